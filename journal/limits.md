@@ -99,6 +99,10 @@ clients cut off when someone waits, it was 2,147.
 One program of 14 rules of 1,024 alternatives took more than the whole of the coordinators' share, which was checked before its size was
 counted. Nobody else could submit anything for 49 s. A query is now admitted only if it leaves room.
 
+The first bound on data sets failed honest loads on 24 real machines. It let each analyst's samples take a quarter of the room, and 14 loaded at once.
+The allowance is now common to all, and others' open loads can only delay a load. Heap dumps from those machines also showed 34 MiB of send buffers, which grow
+with the partitions and so were small on four nodes. Running stages now share one allowance for them.
+
 Shrinking every stage's window by the number of stages would have let 30 idle queries slow the main job. Sharing by what is really in flight does not.
 
 ## Programs in the log

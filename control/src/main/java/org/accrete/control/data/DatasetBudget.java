@@ -26,6 +26,10 @@ final class DatasetBudget {
   private final WorkingState workingState;
   private final Catalogue state;
   private final Map<String, Long> bytesByAnalyst = new HashMap<>();
+
+  /** The part of that which is in open loads, and will mostly be freed when they end. */
+  private final Map<String, Long> openByAnalyst = new HashMap<>();
+
   private long recountAtMillis;
 
   DatasetBudget(WorkingState workingState) {
@@ -33,12 +37,13 @@ final class DatasetBudget {
     this.state = workingState.state();
   }
 
-  /** Refuses unless the analyst may add more. */
-  void checkRoom(String analyst) {
+  /** Refuses for good if the analyst has used their share. Others' open loads are left out. */
+  void checkShare(String analyst) {
     if (workingState.millis() >= recountAtMillis) {
       recount();
     }
-    if (!FairShare.allows(held(analyst), total(), capacityBytes())) {
+    long othersOpen = sum(openByAnalyst) - openByAnalyst.getOrDefault(analyst, 0L);
+    if (!FairShare.allows(held(analyst), total() - othersOpen, capacityBytes())) {
       throw Refusal.failed(
           ("your data sets and open loads take %d MiB of the catalogue, which is your share; drop"
                   + " some, load in fewer and larger blocks, or give the nodes more --memory")
@@ -46,8 +51,21 @@ final class DatasetBudget {
     }
   }
 
+  /** Also has a load wait while all open loads together overdraw the capacity by half. */
+  void checkRoomToLoad(String analyst) {
+    checkShare(analyst);
+    if (!FairShare.allows(held(analyst), total(), capacityBytes() * 3 / 2)) {
+      throw Refusal.unavailable("other analysts' open loads fill the catalogue; try again");
+    }
+  }
+
   void charge(String analyst, long bytes) {
     bytesByAnalyst.merge(analyst, bytes, Long::sum);
+  }
+
+  void chargeOpen(String analyst, long bytes) {
+    charge(analyst, bytes);
+    openByAnalyst.merge(analyst, bytes, Long::sum);
   }
 
   /** Something has been dropped. */
@@ -59,27 +77,30 @@ final class DatasetBudget {
    * What the sample of a table that is added to a relation may take. The relation's sample draws on
    * each table in proportion to its rows, so the 900th append needs very few.
    */
-  long sampleBytes(String analyst, long tableRows, long relationRows) {
+  long tableSampleBytes(String analyst, long tableRows, long relationRows) {
     double proportional = 2.0 * Statistics.SAMPLE_BYTES * tableRows / Math.max(1, relationRows);
-    return Math.min(sampleBytes(analyst), Math.max(LEAST_SAMPLE_BYTES, (long) proportional));
+    return Math.max(LEAST_SAMPLE_BYTES, Math.min(affordableBytes(analyst), (long) proportional));
   }
 
-  /**
-   * What the analyst's next sample may take, so that all of them stay within a quarter of the
-   * capacity.
-   */
-  long sampleBytes(String analyst) {
-    return Math.max(LEAST_SAMPLE_BYTES, (capacityBytes() / 4 - held(analyst)) / 8);
+  /** What the sample of one block of an open load may take. */
+  long blockSampleBytes(String analyst) {
+    return Math.max(LEAST_SAMPLE_BYTES / 4, affordableBytes(analyst));
+  }
+
+  /** Samples stay within a third of the capacity, and one analyst's within half of that. */
+  private long affordableBytes(String analyst) {
+    return (capacityBytes() / 3 - total() - held(analyst)) / 8;
   }
 
   private void recount() {
     recountAtMillis = workingState.millis() + RECOUNT_MILLIS;
     bytesByAnalyst.clear();
+    openByAnalyst.clear();
     for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
       charge(dataset.owner(), dataset.tables().stream().mapToLong(state::tableBytes).sum());
     }
     for (LoadEntry load : state.all(LoadEntry.class)) {
-      charge(
+      chargeOpen(
           load.caller().analyst(),
           load.tables().stream().mapToLong(table -> bytesOf(load, table)).sum());
     }
@@ -103,6 +124,10 @@ final class DatasetBudget {
   }
 
   private long total() {
-    return bytesByAnalyst.values().stream().mapToLong(Long::longValue).sum();
+    return sum(bytesByAnalyst);
+  }
+
+  private static long sum(Map<String, Long> bytes) {
+    return bytes.values().stream().mapToLong(Long::longValue).sum();
   }
 }

@@ -86,7 +86,7 @@ public final class DatasetManager {
   /** Refuses unless the caller could save a query's outputs in this data set. */
   public void checkSave(Caller caller, String name, List<RelationSchema> outputs, boolean replace) {
     checkAddition(caller, name, List.of(), false);
-    budget.checkRoom(caller.analyst());
+    budget.checkShare(caller.analyst());
     if (outputs.isEmpty()) {
       throw Refusal.badRequest("the program has no .output, so there is nothing to save");
     }
@@ -293,7 +293,7 @@ public final class DatasetManager {
     Table table = state.table(added);
     long rows = relation.stream().mapToLong(each -> state.table(each).statistics().rows()).sum();
     Table thinned =
-        table.withSampleOf(budget.sampleBytes(analyst, table.statistics().rows(), rows));
+        table.withSampleOf(budget.tableSampleBytes(analyst, table.statistics().rows(), rows));
     if (thinned.statistics().sample().size() < table.statistics().sample().size()) {
       workingState.put(new TableDescription(thinned));
     }

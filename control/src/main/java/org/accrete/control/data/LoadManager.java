@@ -91,7 +91,7 @@ public final class LoadManager {
       return new LeaderReply.Begun(earlier.get().id());
     }
     datasets.checkAddition(caller, request.dataset(), request.relations(), request.append());
-    datasets.budget().checkRoom(caller.analyst());
+    datasets.budget().checkRoomToLoad(caller.analyst());
     List<LoadEntry> open =
         state.all(LoadEntry.class).stream()
             .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED)
@@ -125,7 +125,7 @@ public final class LoadManager {
     long table = load.id() + index;
     boolean staged = load.stagedTables().contains(table);
     if (!has(load, table, request.block())) {
-      datasets.budget().checkRoom(load.caller().analyst());
+      datasets.budget().checkRoomToLoad(load.caller().analyst());
       return loadingTable(table).slot(request, gateway, staged, state.view());
     }
     return staged && load.phase() == LoadEntry.Phase.CLOSING
@@ -151,10 +151,10 @@ public final class LoadManager {
     if (!has(load, part.table(), part.ordinal())) {
       String analyst = load.caller().analyst();
       Statistics thinned =
-          request.block().statistics().withSampleOf(datasets.budget().sampleBytes(analyst));
+          request.block().statistics().withSampleOf(datasets.budget().blockSampleBytes(analyst));
       LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned));
       workingState.put(block);
-      datasets.budget().charge(analyst, block.heapBytes());
+      datasets.budget().chargeOpen(analyst, block.heapBytes());
       // A holder that has restarted since may have come back without the block.
       boolean isDoubtful =
           !state.view().isWherePlaced(part, request.holders())

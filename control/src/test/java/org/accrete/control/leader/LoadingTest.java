@@ -216,10 +216,24 @@ class LoadingTest {
   }
 
   @Test
+  void aLoadThatIsShortOfRoomOnlyForOthersOpenLoadsIsToldToWait() {
+    long load = cluster.beginLoad("sky", false);
+    Statistics wide = new Statistics(1, 0, Collections.nCopies(150_000, new byte[1]), List.of());
+    cluster.putBlock(load, 0, BlockOrigin.UNKNOWN, wide);
+    LeaderRequest his =
+        new LeaderRequest.BeginLoad(
+            BOB, new LoadRequest("his", "other", List.of(LeaderFixture.EDGE), false));
+
+    assertEquals(Refusal.Kind.UNAVAILABLE, cluster.refusal(his).kind());
+    cluster.ask(new LeaderRequest.AbortLoad(ADA, load), LeaderReply.Done.class);
+    cluster.ask(his, LeaderReply.Begun.class);
+  }
+
+  @Test
   void blocksBeyondAnAnalystsShareOfTheCatalogueAreRefusedUntilSomeAreDropped() {
     long load = cluster.beginLoad("sky", false);
     // As much as 100,000 ordinary blocks take.
-    Statistics wide = new Statistics(1, 0, Collections.nCopies(70_000, new byte[1]), List.of());
+    Statistics wide = new Statistics(1, 0, Collections.nCopies(100_000, new byte[1]), List.of());
     cluster.putBlock(load, 0, BlockOrigin.UNKNOWN, wide);
     LeaderRequest next =
         new LeaderRequest.PlaceBlock(

@@ -62,7 +62,9 @@ final class CreditWindows {
     return exhausted[level] == 0 && !(shared.isContended() && exceedsNarrowedWindow(level));
   }
 
-  private boolean exceedsNarrowedWindow(int level) {
+  boolean isShared() { return shared.isContended(); }
+
+private boolean exceedsNarrowedWindow(int level) {
     for (int member = 0; member < windows.length; member++) {
       if (spent[level][member] > windows[member] / NARROWED_DIVISOR
           && shared.isSpent(member, windows[member])) {

@@ -1,5 +1,6 @@
 package org.accrete.runtime.exchange;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
@@ -82,9 +83,11 @@ final class FrameWriter {
         FrameCodec.writeCredit(frameFor(key.member()), key.worker(), key.level(), bytes));
     int posted = started.cardinality();
     for (int member = started.nextSetBit(0); member >= 0; member = started.nextSetBit(member)) {
-      post(member);
-    }
-    return posted;
+      post(member); }
+if (credits.isShared()) {
+// A grown buffer for every node, in each of many stages, would fill a small heap.
+Arrays.fill(frames, null); }
+return posted;
   }
 
   /** Bytes that have left this node since the last call, which ends a step. */

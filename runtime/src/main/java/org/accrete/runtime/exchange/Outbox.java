@@ -18,6 +18,9 @@ public final class Outbox implements AutoCloseable {
   /** A stage of very many channels has shorter buffers, which take this fraction of the heap. */
   private static final int BUFFERS_PER_HEAP = 32;
 
+/** Running stages share that fraction. Beyond so many, the rest are small or idle. */
+private static final int MOST_SHARERS = 8;
+
   /**
    * The channels of the stage, and then a copy of each that leads to the {@link RelayPartitions}.
    */
@@ -59,7 +62,8 @@ public final class Outbox implements AutoCloseable {
         Stream.concat(channels.stream(), channels.stream().map(each -> each.onLevel(relayLevel)))
             .toList();
     long rowBytes = channels.stream().mapToLong(ChannelSender::bytesPerRow).sum();
-    mostBufferedRows = limits.heapBytes() / BUFFERS_PER_HEAP / Math.max(1, rowBytes);
+    int sharers = Math.clamp(sharedCredit.runningStages(), 1, MOST_SHARERS);
+mostBufferedRows = limits.heapBytes() / BUFFERS_PER_HEAP / sharers / Math.max(1, rowBytes);
     relays = new RelayPartitions(routes);
     firstHopChannel = new int[channels.size()];
     Arrays.setAll(

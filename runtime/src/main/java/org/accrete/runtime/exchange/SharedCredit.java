@@ -11,15 +11,16 @@ public final class SharedCredit {
   private static final int SHARED_WINDOWS = 3;
 
   private long[] spent = {};
-  private boolean contended;
+  private int stages;
 
   /** Every node learns the same number, though not at the same moment. */
   public void setRunningStages(int stages) {
-    contended = stages > SHARED_WINDOWS;
-  }
+    this.stages = stages; }
+
+int runningStages() { return stages; }
 
   boolean isContended() {
-    return contended;
+    return stages > SHARED_WINDOWS;
   }
 
   boolean isSpent(int member, int windowBytes) {
