@@ -2,6 +2,7 @@ package org.accrete.compiler.planner.logical;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -123,6 +124,18 @@ public record Clause(int rule, Variables variables, Atom head, List<Goal> body) 
     return joins() == 1
         && atoms().size() == 1
         && body.stream().filter(Goal::needsOrdering).count() == 1;
+  }
+
+  /**
+   * Whether values of these head columns lead to its rows by a key. If not, a recursion that asked
+   * for one value at a time would go through a whole relation or range for each.
+   */
+  public boolean isLookedUpBy(List<Integer> columns) {
+    Goal given = new Goal.Match(Atom.of("", head.at(columns)));
+    List<Goal> computed = body.stream().filter(goal -> !goal.reads().isEmpty()).toList();
+    List<Register> known = Goal.boundBy(Goal.evaluable(Lists.plus(computed, given)));
+    return joins() == 0
+        || atoms().stream().anyMatch(atom -> !Collections.disjoint(atom.variables(), known));
   }
 
   public List<String> relationsRead() {

@@ -112,6 +112,8 @@ record Demand(String relation, List<Integer> columns, Clause clause, double rows
     double all = statistics.cardinality(relation.name()).distinct(columns);
     Clause clause = use.clause().with(Atom.of("", values), body).withoutUnusedColumns();
     return !columns.isEmpty()
+            && (!use.stratum().isRecursive(clause)
+                || relation.clauses().stream().allMatch(each -> each.isLookedUpBy(columns)))
             && rows * statistics.thresholds().requiredRatio(Heuristics.SELECTIVE_RATIO) <= all
         ? Optional.of(new Demand(relation.name(), columns, clause, rows))
         : Optional.empty();

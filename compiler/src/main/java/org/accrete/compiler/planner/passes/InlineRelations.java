@@ -95,7 +95,8 @@ final class InlineRelations implements Pass {
       for (Goal.Match use : reader.matches(inlinable.keySet())) {
         Definition relation = Objects.requireNonNull(inlinable.get(use.atom().relation()));
         if (clauses.size() * relation.clauses().size() <= MOST_CLAUSES
-            && pays(relation, reader, stratum)) {
+            && pays(relation, reader, stratum)
+            && (!stratum.isRecursive(reader) || isLookedUp(relation, use, reader))) {
           clauses =
               clauses.stream().flatMap(clause -> inlineFirst(clause, relation).stream()).toList();
         }
@@ -130,6 +131,12 @@ final class InlineRelations implements Pass {
               .only(variable -> use.columns().contains(head.indexOf(variable)))
               .rename(variable -> use.at(head.indexOf(variable)));
       return goal instanceof Goal.Match ? new Goal.Match(beneath) : new Goal.Absent(beneath);
+    }
+
+    private static boolean isLookedUp(Definition relation, Goal.Match use, Clause reader) {
+      List<Register> given = Goal.boundBy(Goal.evaluable(Lists.minus(reader.body(), use)));
+      List<Integer> columns = use.atom().only(given::contains).columns();
+      return relation.clauses().stream().allMatch(clause -> clause.isLookedUpBy(columns));
     }
 
     private boolean pays(Definition relation, Clause reader, LogicalProgram.Stratum stratum) {
