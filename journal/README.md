@@ -64,6 +64,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [simulator](simulator.md) | What it found, and what it took to make it find things |
 | [drills](drills.md) | Aiming it at single cases and at promise 4, and what that showed |
 | [transcripts](transcripts.md) | The runtime's own tests and coverage, and each module's size before and after the redesign |
+| [runs of crashes](runs-of-crashes.md) | Why partitions went unprotected; splitting long ranges; power cuts; what `lost_seconds` overstated |
 | [strict checks](strict-checks.md) | Taking back every easing of a test, and mending what then failed |
 | [outside checks](outside-checks.md) | Earlier runs on real machines, and the bugs that they found |
 | [workloads](workloads.md) | Synthetic data, and the opponents that run on it |

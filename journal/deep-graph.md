@@ -127,4 +127,4 @@ Components began on all 200 machines, and the other three on 198 or 199. The fir
 - Of the designs in the first table we built one for components, and one for keyed state. They were not raced against each other.
 - The estimate of the time left is far too low in stages with several pipelines.
 - Not run again since the redesign: 1,000 nodes, rows of 200 bytes, a long query with three losses, and a loss during a seal.
-- One of 1,200 ambushed seeds (5001) reports 61 lost seconds, with memory short and several old disks.
+- One of 1,200 ambushed seeds (5001) reports 61 lost seconds, with memory short and several old disks. [Half of that was a wrong clock](runs-of-crashes.md#what-the-cluster-said-it-had-lost).

@@ -22,7 +22,7 @@ nodes, eight seeds each. A victim was any node, and came back after 3 s.
 
 They made the metric look better and the queries slower, since a returning node was kept idle. They were added for
 [24 starved machines](overload.md), and that run was not repeated. In the worst seed, with or without them, crashes came faster
-than their work was redone for several minutes.
+than their work was redone for several minutes. That has [since been mended](runs-of-crashes.md).
 
 ## Kept
 

@@ -96,7 +96,7 @@ A segment that multiplies rows twice now has a *siding* before the second time. 
 parks its rows there, which ends it quickly, and they fire as facts like any others. The four losses of that run then cost 0.4, 2.2, 2.7
 and 2.9 s, against 1.1, 15.8, 2.7 and 0.9 (one run each). Resuming a firing from a saved position was considered; it would have to be checkpointed,
 and means nothing for a join with a growing store. A `range` has no siding after it, since its rows could be too many to keep,
-so one fact with a range of billions still costs as long as that takes.
+so one fact with a range of billions then cost as long as that took. Ranges are [now split](runs-of-crashes.md#one-fact-with-a-long-range).
 
 ## Checkpoints that choked their own link
 

@@ -41,7 +41,7 @@ some of their work was free. Our first guess was that rewinds filled the backlog
 
 Other changes then took it back to 5 of 32. Partitions that have lost their backup now write their checkpoints before those that only prepare a handover.
 
-**The margin is thin.** The query takes about 237 s of the 315 allowed, and 1 seed of 64 still fails (seed 10; the tests run 1 to 4). A crash costs this small
+**The margin is thin.** The query takes about 237 s of the 315 allowed, and 1 seed of 64 still fails (seed 10; [since mended](runs-of-crashes.md)). A crash costs this small
 cluster about 10 s, mostly because all wait while one partition is restored, and because a handover rewinds as a crash does.
 
 **What it costs.** A rewind to before the discarded rows must go back to the start of the stage. That takes a second crash, or a checkpoint that

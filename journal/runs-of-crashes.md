@@ -1,0 +1,74 @@
+# Runs of crashes, long firings and power cuts
+
+**The problem.** Promise 4 had five known failures, all but one of them in the simulator. Each is now a drill. The figures are simulated seconds.
+
+| drill | before | now |
+| --- | --- | --- |
+| `RUN_OF_CRASHES_SHORT_OF_MEMORY`: must end within 315 s | 3 of 64 seeds failed; median 229 | 0 of 128; median 209, worst 270. Most lost to one crash: 23 |
+| `RUN_OF_CRASHES_AMONG_QUERIES`: three queries on 12 nodes | 1 of 8 had not ended after 1,200; median 735 | 0 of 16; median 457, worst 483. Most lost: 28 |
+| `BLACKOUT_AMONG_QUERIES`: seen recovering | 1 of 16 failed, with 66; median 48 | 0 of 16; median 37, worst 45 |
+| `OWNER_AND_BACKUP_EMPTIED`: reported as lost | 1 of 32 over 60; median 45 | 0 of 32; median 33, worst 41. **The report changed, not the cost** |
+| `LONG_RANGE`: one fact lists a range for 110 s | redone in full | 0 of 32; most lost: 10 |
+
+**The margin is thinnest on 24 nodes.** `RUN_OF_CRASHES_ON_24_NODES` passed 16 seeds, but one reported 53 s.
+
+## The common cause
+
+Every large loss that we traced was a crash that met a partition whose backup had no recent checkpoint, which rewound the stage to about its start.
+A full checkpoint took 2 to 6 s, yet partitions went unprotected for 10 to 27 s. There were four reasons.
+
+| reason | mend |
+| --- | --- |
+| A node that returned became a further backup, which abandoned the main backup's stream. With memory short, the new stream then queued behind others. | The main backup's stream goes on until the new one can begin. |
+| No checkpoint moved while any worker was restoring. | A worker that is ready continues its streams. |
+| A slowly changing partition has hundreds of tiny chunks, and each took a step to restore. Among three queries that lasted from one crash to the next. | A step restores a full chunk's bytes. The simulator charges by the step, so this gains less on real machines. |
+| A restored partition forgot which rows of an exchange it could leave out of its next stream. | The checkpoint's metadata says so. |
+
+We tried each with a switch, on 32 to 128 seeds of the first drill. These were a few lines each, and were not committed.
+
+| tried and dropped | result |
+| --- | --- |
+| Beginning new streams during a recovery | median 207 against 227, but **unsound**: a new stream discards rows, after the partition has said how far it can rewind |
+| The same, discarding nothing | median 234 |
+| No handover while any partition is unprotected | 1 of 128 failed, against none without it |
+| A returning node becomes a backup only shortly before its handover | no clear gain, and the node would delete its files meanwhile |
+| Discarding up to the rewind point | median 205, but a lone crash just after a handover could then lose the stage |
+
+A checkpoint may now be cut between an epoch's start and its rewind. The model allows that too, and Spin finds no error in its 4.4 million states.
+
+## One fact with a long range
+
+A join's rows could already be [parked](recovery.md#one-fact-with-a-minutes-consequences), but a range's could not. A range that has fired for five seconds now parks its remainder as pieces.
+
+- **The pieces are fixed by the range alone, and parked rows form a set.** Otherwise a crash just after the split would repeat the split, and double the remaining work. That was true of parked joins too.
+- Our first version cut only the top level at fixed places. With the drills' vectors of four rows, a crash then cost up to 46 s.
+- Splitting after one second, as joins are, made a drill with firings of two seconds about 20% slower.
+
+On four local nodes, a range of three billion took 29 s undisturbed, and 31 to 33 with each node in turn killed at 14 s.
+
+Still repeated in full: a range of floats, an aggregate over one group inside a rule, and a single join of one fact with a hub's rows.
+
+## What the cluster said it had lost
+
+**Ambush seed 5001** reported 61 s, of which 30 never passed. Its leader was down for 0.06 s, won the election, and believed its wrong wall clock. A restarted leader now asks
+the nodes that survived, and only after a power cut to all of them does it trust wall clocks. `LEADER_BACK_AT_ONCE` is that case.
+
+**Two disks emptied at once** cost about 35 s by the client's clock, and were reported as up to 60 or more. A worker kept the replay of partitions that it had handed over.
+It now keeps only its share. That form of `STAGE_GIVEN_UP` had demanded a report of at least the stage's age, which it met only by overstating: survivors keep their facts, and often redo 30 s of work in 27 to 29.
+So **its assertion was replaced**. The query must end within 60 s of an undisturbed run, and report at least 70% of the stage's age, as in `EPOCH_WHILE_REDOING`. Seeds 13 and 26 had failed for reporting over 60 s,
+and that limit is unchanged. `lost_seconds` is still an estimate: it waits for the unluckiest worker, and leaves out what a dead one owed.
+
+## A power cut to every machine
+
+On real machines one query was seen recovering for 64 s after one. Those logs are gone. Three queries on six simulated nodes showed up to 66 s: the outage, restoring everything, a handover,
+and the 15 s for which a checkpoint was not synced. A checkpoint that is still growing after 15 s is now synced every 5. This was not timed on real disks.
+
+## Checkpoints on a full disk
+
+A seed of `DISKS_SHARED_BY_EIGHT` then failed a query whose checkpoints, six times the size of its parts, left no room to seal. A backup now drops its checkpoints when its disk refuses a part.
+Dropping them at any refusal let a query that could never fit run on for 100 s.
+
+## Still open
+
+Of 1,500 fresh seeds none failed, and of 1,000 ambushed ones, one: **ambush seed 200,483 misses the deadline**, as it did before these changes. Its last fault is over after 10 s, and its recursion is still advancing after 190.
+One rule looks up a computed key, and we suspect its plan.
