@@ -9,7 +9,7 @@ import org.accrete.core.plan.Table;
 /** What a query should do now. */
 public sealed interface NextAction {
   /**
-   * Run this stage, add what it seals and the errors it reports to the situation, and ask again.
+   * Run this stage, add what it seals and the errors it reports to the context, and ask again.
    *
    * @param unneededTables the names of this query's tables that neither this stage nor a later one
    *     reads

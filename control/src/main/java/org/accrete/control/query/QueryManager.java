@@ -157,7 +157,7 @@ public final class QueryManager implements ClusteringQueries {
         caller,
         request,
         compiled ->
-            queryScheduler.situation(
+            queryScheduler.planningContext(
                 compiled, inputsToExplain(request, compiled), SealedWork.none(0)));
   }
 

@@ -163,7 +163,7 @@ final class QueryScheduler {
   }
 
   /** What the planner needs to know about a query with these inputs and tables of its own. */
-  PlanningContext situation(
+  PlanningContext planningContext(
       CompiledQuery compiled, Map<String, List<Long>> inputs, SealedWork work) {
     Map<String, List<Table>> stored = new TreeMap<>();
     inputs.forEach((name, ids) -> stored.put(name, ids.stream().map(state::table).toList()));
@@ -237,7 +237,7 @@ final class QueryScheduler {
     SealedWork work = state.get(SealedWork.class, run.id());
     if (run.review.isDue(stage, progress.get(), work, context.thresholds())) {
       CompiledQuery compiled = run.compiled.resultNow();
-      PlanningContext situation = situation(compiled, run.submission.stored(), work);
+      PlanningContext planningContext = planningContext(compiled, run.submission.stored(), work);
       run.review.start(
           stage,
           progress.get(),
@@ -246,7 +246,7 @@ final class QueryScheduler {
                   .planningPool()
                   .submit(
                       run.analyst(),
-                      () -> Planner.isWorthReplanning(compiled.program(), situation, rows)));
+                      () -> Planner.isWorthReplanning(compiled.program(), planningContext, rows)));
     }
     run.review
         .sizesToReplanWith(stage)
@@ -278,20 +278,20 @@ final class QueryScheduler {
       run.waitReason = "the cluster is still forming";
     } else if (awaited.isDone() && (pendingPlan == null || isStale(pendingPlan))) {
       CompiledQuery compiled = run.compiled.resultNow();
-      PlanningContext situation =
-          situation(compiled, run.submission.stored(), state.get(SealedWork.class, run.id()));
+      PlanningContext planningContext =
+          planningContext(compiled, run.submission.stored(), state.get(SealedWork.class, run.id()));
       Map<String, Integer> keys = run.submission.request().clusterKeys();
       run.pendingPlan =
           new ActiveQuery.PendingPlan(
-              situation,
+              planningContext,
               context
                   .planningPool()
                   .submit(
                       run.analyst(),
                       () ->
                           keys.isEmpty()
-                              ? Planner.next(compiled.program(), situation)
-                              : ClusteringPlanner.next(keys, situation)),
+                              ? Planner.next(compiled.program(), planningContext)
+                              : ClusteringPlanner.next(keys, planningContext)),
               workingState.millis());
     } else if (awaited.isDone() && pendingPlan != null) {
       switch (pendingPlan.next().resultNow()) {

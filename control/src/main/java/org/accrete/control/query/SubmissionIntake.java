@@ -69,12 +69,12 @@ final class SubmissionIntake {
   }
 
   DeferredReply explain(
-      Caller caller, QueryRequest request, Function<CompiledQuery, PlanningContext> situation) {
+      Caller caller, QueryRequest request, Function<CompiledQuery, PlanningContext> planning) {
     return whileCompiling(
         caller,
         request,
         compiled -> {
-          PlanningContext now = situation.apply(compiled);
+          PlanningContext now = planning.apply(compiled);
           CompletableFuture<String> text =
               context
                   .planningPool()

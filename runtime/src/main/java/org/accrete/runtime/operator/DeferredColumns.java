@@ -34,7 +34,7 @@ final class DeferredColumns {
     }
     List<Integer> tested =
         fragment.steps().subList(0, last + 1).stream()
-            .flatMap(step -> FragmentedPlan.reads(step).stream())
+            .flatMap(step -> RegisterLiveness.reads(step).stream())
             .toList();
     return fragment.entry().stream()
         .filter(binding -> !tested.contains(binding.register()))

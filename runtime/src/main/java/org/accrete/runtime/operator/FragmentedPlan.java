@@ -251,7 +251,7 @@ public final class FragmentedPlan {
   /** Works from the last step back, and returns the first fragment. */
   private PlanFragment splitAtExchanges(int number, Pipeline pipeline, boolean hubsOnly) {
     List<Step> steps = pipeline.steps();
-    List<NavigableSet<Integer>> live = liveness(steps, List.of());
+    List<NavigableSet<Integer>> live = RegisterLiveness.liveAfterEach(steps, List.of());
     int end = steps.size();
     int exit = -1;
     int level = 0;
@@ -345,82 +345,14 @@ public final class FragmentedPlan {
 
   private void addParkingChannel(PlanFragment fragment) {
     fragmentsByParkingChannel.put(channels.size(), fragment);
-    channels.add(
-        new Channel(fragment.entryTypes(), new Route.Anywhere(), Store.Merge.COLLECT));
+    channels.add(new Channel(fragment.entryTypes(), new Route.Anywhere(), Store.Merge.COLLECT));
   }
 
   private static boolean multiplies(Step step) {
     return step instanceof Step.Probe
         || step instanceof Step.ProbeStore
-        || (step instanceof Step.ProbeOneOf && !writes(step).isEmpty())
+        || (step instanceof Step.ProbeOneOf && !RegisterLiveness.writes(step).isEmpty())
         || step instanceof Step.Range;
-  }
-
-  /** For each step, the registers needed after it. An exchange also carries its key. */
-  static List<NavigableSet<Integer>> liveness(List<Step> steps, List<Integer> atEnd) {
-    List<NavigableSet<Integer>> after = new ArrayList<>();
-    NavigableSet<Integer> live = new TreeSet<>(atEnd);
-    for (Step step : steps.reversed()) {
-      if (step instanceof Step.Exchange) {
-        live.addAll(reads(step));
-      }
-      after.addFirst(new TreeSet<>(live));
-      writes(step).forEach(live::remove);
-      live.addAll(reads(step));
-    }
-    return after;
-  }
-
-  static List<Integer> reads(Step step) {
-    return switch (step) {
-      case Step.Aggregate aggregate -> {
-        Set<Integer> read = new TreeSet<>(List.of(aggregate.value()));
-        aggregate.steps().forEach(inner -> read.addAll(reads(inner)));
-        aggregate.steps().forEach(inner -> writes(inner).forEach(read::remove));
-        read.remove(aggregate.row());
-        yield List.copyOf(read);
-      }
-      case Step.Probe probe -> probe.key();
-      case Step.ProbeStore probe -> probe.key();
-      case Step.Seek seek -> with(seek.key(), seek.equal().register());
-      case Step.AntiSeek antiSeek -> with(antiSeek.key(), antiSeek.equal().register());
-      case Step.Exists exists -> exists.key();
-      case Step.Count count -> count.key();
-      case Step.Select select -> with(select.options(), select.choice());
-      case Step.ProbeOneOf(int choice, List<Step.Probe> probes) ->
-          with(probes.stream().flatMap(probe -> probe.key().stream()).toList(), choice);
-      case Step.Compute compute -> compute.value().registers();
-      case Step.Filter filter -> filter.test().registers();
-      case Step.Range range when range.step() == Step.Range.TOWARDS ->
-          List.of(range.from(), range.to());
-      case Step.Range range -> List.of(range.from(), range.to(), range.step());
-      case Step.Exchange(Route.Hashed hashed) -> hashed.key();
-      case Step.Exchange(Route.Sliced sliced) ->
-          Stream.concat(sliced.key().stream(), sliced.spread().stream()).toList();
-      case Step.Exchange _, Step.PartitionNumber _ -> List.of();
-      case Step.Emit emit -> emit.registers();
-    };
-  }
-
-  private static List<Integer> with(List<Integer> registers, int last) {
-    return Stream.concat(registers.stream(), Stream.of(last)).toList();
-  }
-
-  static List<Integer> writes(Step step) {
-    return switch (step) {
-      case Step.Probe probe -> probe.bindings().stream().map(Binding::register).toList();
-      case Step.ProbeStore probe -> probe.bindings().stream().map(Binding::register).toList();
-      case Step.Seek seek -> seek.bindings().stream().map(Binding::register).toList();
-      case Step.Exists exists -> List.of(exists.register());
-      case Step.Count count -> List.of(count.register());
-      case Step.Select select -> List.of(select.register());
-      case Step.ProbeOneOf oneOf -> writes(oneOf.probes().getFirst());
-      case Step.Compute compute -> List.of(compute.register());
-      case Step.PartitionNumber partitionNumber -> List.of(partitionNumber.register());
-      case Step.Range range -> List.of(range.register());
-      case Step.Aggregate aggregate -> List.of(aggregate.register());
-      case Step.AntiSeek _, Step.Filter _, Step.Exchange _, Step.Emit _ -> List.of();
-    };
   }
 
   /** Restates a route over registers as one over the columns that carry them. */

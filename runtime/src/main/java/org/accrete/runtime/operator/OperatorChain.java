@@ -134,8 +134,8 @@ public final class OperatorChain {
   }
 
   public boolean splitsRange() {
- return fragment.rangeSplit().isPresent();
- }
+    return fragment.rangeSplit().isPresent();
+  }
 
   public boolean isDone() {
     return depth < 0;
@@ -210,7 +210,7 @@ public final class OperatorChain {
       Step step, RowVector input, RowVector output, NavigableSet<Integer> liveAfter) {
     List<Type> types = fragment.pipeline().registers();
     NavigableSet<Integer> carried = new TreeSet<>(liveAfter);
-    FragmentedPlan.writes(step).forEach(carried::remove);
+    RegisterLiveness.writes(step).forEach(carried::remove);
     return switch (step) {
       case Step.Probe probe -> {
         List<Binding> needed = live(probe.bindings(), liveAfter);
@@ -277,7 +277,7 @@ public final class OperatorChain {
       NavigableSet<Integer> carried,
       NavigableSet<Integer> liveAfter) {
     NavigableSet<Integer> needed = new TreeSet<>(carried);
-    needed.addAll(FragmentedPlan.reads(step));
+    needed.addAll(RegisterLiveness.reads(step));
     RowVector chosen = input.sibling();
     List<VectorOperator> cases = new ArrayList<>();
     for (Step.Probe probe : step.probes()) {
@@ -291,7 +291,7 @@ public final class OperatorChain {
   private VectorOperator aggregation(
       Step.Aggregate step, RowVector vector, NavigableSet<Integer> liveAfter) {
     List<NavigableSet<Integer>> live =
-        FragmentedPlan.liveness(step.steps(), List.of(step.row(), step.value()));
+        RegisterLiveness.liveAfterEach(step.steps(), List.of(step.row(), step.value()));
     List<RowVector> vectors = new ArrayList<>(List.of(vector.sibling()));
     List<VectorOperator> inner = new ArrayList<>();
     for (Step each : step.steps()) {
@@ -306,7 +306,7 @@ public final class OperatorChain {
         step,
         vector,
         liveAfter,
-        new AggregateOperator.Inner(FragmentedPlan.reads(step), vectors, inner, counting),
+        new AggregateOperator.Inner(RegisterLiveness.reads(step), vectors, inner, counting),
         fragment.pipeline(),
         symbols);
   }

@@ -67,7 +67,11 @@ final class RangeOperator extends ExpandingOperator {
       for (int column = 0; column < source.length; column++) {
         Arrays.fill(columns[column], source[column][current]);
       }
-      split(input.registers[step.from()][current], input.registers[step.to()][current], columns, pieces);
+      split(
+          input.registers[step.from()][current],
+          input.registers[step.to()][current],
+          columns,
+          pieces);
       current++;
       started = false;
     }
@@ -79,8 +83,8 @@ final class RangeOperator extends ExpandingOperator {
   }
 
   /**
-   * Cuts a range into a vector of equal pieces, and likewise the piece that has been begun,
-   * until one starts at the next value. The cuts do not depend on that value, so a firing that is
+   * Cuts a range into a vector of equal pieces, and likewise the piece that has been begun, until
+   * one starts at the next value. The cuts do not depend on that value, so a firing that is
    * repeated comes to the same pieces, however far it gets.
    */
   private void split(long from, long end, long[][] columns, ObjIntConsumer<long[][]> pieces) {

@@ -18,7 +18,6 @@ import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Source;
-import org.accrete.core.plan.Table;
 
 /**
  * The ways to start a partial plan and to take it one goal further, each with its estimated cost.
@@ -99,7 +98,8 @@ public final class AccessPathEnumerator {
   PartialPlan best(Clause clause) {
     List<PartialPlan> starts = new ArrayList<>();
     for (Goal.Match match : Lists.ofKind(Goal.Match.class, clause.body())) {
-      starts.addAll(scans(clause, match));
+      starts.addAll(
+          new ScanEnumerator(clause, match, statsOf(match.atom()), indexes, this::buildCost).all());
     }
     PartialPlan nothing = new PartialPlan(clause, CostEstimate.of(1));
     nothing.startFromNothing();
@@ -173,60 +173,6 @@ public final class AccessPathEnumerator {
     List<String> unfinished =
         Lists.without(clause.atoms().stream().map(Atom::relation).toList(), relations.keySet());
     return unfinished.size() <= 1 && unfinished.stream().allMatch(growing::knows);
-  }
-
-  private List<PartialPlan> scans(Clause clause, Goal.Match match) {
-    Atom atom = match.atom();
-    RelationStats stats = statsOf(atom);
-    List<PartialPlan> partials = new ArrayList<>();
-    for (Index index : indexes.available(stats)) {
-      if (index.columns().containsAll(atom.columns())
-          && !(index.table().route() instanceof Route.Everywhere)) {
-        partials.add(scan(clause, match, index, 0));
-      }
-    }
-    PartialPlan direct = new PartialPlan(clause, start(atom, (double) stats.rows()));
-    direct.startFrom(match, Optional.empty(), (stage, bindings) -> stage.scan(stats, bindings));
-    partials.add(direct);
-    if (stats.isShared() && stats.distinct(atom.columns()) * MANY_REPEATS < stats.rows()) {
-      Index projection =
-          IndexCatalogue.hashed(stats, atom.columns(), atom.columns(), atom.columns());
-      partials.add(scan(clause, match, projection, buildCost(projection)));
-    }
-    if (stats.rows() > indexes.largeRows()) {
-      for (Index grouped : GroupLocalJoin.forSelfJoin(clause, match, stats, indexes.largeRows())) {
-        partials.add(scan(clause, match, grouped, buildCost(grouped)));
-      }
-    }
-    return partials;
-  }
-
-  private PartialPlan scan(Clause clause, Goal.Match match, Index index, double buildCost) {
-    Table table = index.table();
-    boolean keysOnly =
-        index.key().containsAll(match.atom().columns())
-            && table.key().size() < table.types().size();
-    double rows = keysOnly && !index.key().contains(-1) ? index.keys() : index.rows();
-    PartialPlan partial = new PartialPlan(clause, start(match.atom(), rows).addCost(buildCost));
-    partial.use(index);
-    if (match.atom().columns().containsAll(index.key())) {
-      partial.comeInRunsOf(match.atom().at(index.key()));
-    }
-    partial.startFrom(
-        match,
-        table.route() instanceof Route.Hashed(List<Integer> key)
-            ? Optional.of(index.inRelation(key))
-            : Optional.empty(),
-        (_, bindings) -> List.of(new Source.Scan(table.id(), keysOnly, index.translate(bindings))));
-    return partial;
-  }
-
-  private CostEstimate start(Atom atom, double rows) {
-    CostEstimate cost = CostEstimate.of(rows);
-    for (int column : atom.columns()) {
-      cost = cost.reading(atom.at(column), statsOf(atom), column);
-    }
-    return cost;
   }
 
   private List<PartialPlan> probes(PartialPlan partial, Goal goal, Atom atom) {
