@@ -293,8 +293,13 @@ public final class Partition implements PartitionContext, AutoCloseable {
    * again.
    */
   public void discardFiredRows() {
+    discardRowsFiredUpTo(checkpointedEverywhere);
+  }
+
+  /** The same for any generation that has drained. */
+  public void discardRowsFiredUpTo(int generation) {
     for (SequentialPending cursor : cursors()) {
-      discardedUpTo = Math.max(discardedUpTo, cursor.discardFired(checkpointedEverywhere));
+      discardedUpTo = Math.max(discardedUpTo, cursor.discardFired(generation));
     }
   }
 

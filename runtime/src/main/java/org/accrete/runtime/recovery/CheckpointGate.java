@@ -22,6 +22,10 @@ final class CheckpointGate {
     return !disabled && !(isFull && onlyChanges) && nowNanos - notBeforeNanos >= 0;
   }
 
+  boolean isDisabled() {
+    return disabled;
+  }
+
   void setDisabled(boolean isDisabled) {
     disabled = isDisabled;
   }

@@ -151,6 +151,10 @@ public final class CheckpointSender {
     gate.setDisabled(false);
   }
 
+  public boolean isDisabled() {
+    return gate.isDisabled();
+  }
+
   /** What the last checkpoint that reached the backups covers. */
   public int confirmedCovers() {
     return confirmedCovers;

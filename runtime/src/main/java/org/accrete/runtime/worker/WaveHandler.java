@@ -58,6 +58,10 @@ final class WaveHandler {
   }
 
   private static void advanceCheckpoints(OwnedPartition owned, Wave wave) {
+    if (owned.checkpointSender.isDisabled() && wave.drained() > owned.partition.covers()) {
+      // With no checkpoint a rewind goes back to the start, so parked rows need not outlast firing.
+      owned.partition.discardRowsFiredUpTo(wave.drained());
+    }
     owned.partition.drained(wave.drained());
     owned.partition.allHaveCheckpointed(wave.checkpointed());
     if (wave.wantsCheckpoints()) {

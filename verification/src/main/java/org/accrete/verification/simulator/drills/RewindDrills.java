@@ -5,6 +5,8 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.List;
 import java.util.Map;
+import org.accrete.control.api.QueryReport;
+import org.accrete.control.api.QueryReport.Count;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.simulator.DrillCluster;
@@ -82,6 +84,28 @@ final class RewindDrills {
     cluster.rollBackCheckpointsOf(victims.get(1));
     cluster.inject(FaultType.KILL, victims.get(1), 60 * SECOND);
     cluster.finish(query);
+  }
+
+  /**
+   * The last stage of components has no checkpoints. It drops its exchange's rows as soon as they
+   * have fired, and after a crash sends them again to the restored partitions alone.
+   */
+  static void ofOnePassThatParksRows(DrillCluster cluster) {
+    long query = cluster.submit(DrillPrograms.component(cluster.random(), 20_000));
+    while (labelsSoFar(cluster.status(query)) < 10_000) {
+      cluster.assertAtMost("seconds before the last stage", cluster.status(query).seconds(), 60);
+      cluster.advance(MILLISECOND);
+    }
+    cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), 600 * SECOND);
+    cluster.finish(query);
+  }
+
+  private static long labelsSoFar(QueryReport query) {
+    return query.stages().stream()
+        .filter(stage -> stage.title().equals("least"))
+        .flatMap(stage -> stage.rowsByRelation().stream())
+        .mapToLong(Count::count)
+        .sum();
   }
 
   /**
