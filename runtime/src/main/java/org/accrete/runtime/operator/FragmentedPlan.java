@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
@@ -40,6 +41,7 @@ public final class FragmentedPlan {
   private static final int BYTES_PER_STORE = 2048;
 
   private final StagePlan plan;
+  private final Set<Long> probedTables;
   private final List<Channel> channels = new ArrayList<>();
   private final Map<Integer, PlanFragment> fragmentsByExchange = new LinkedHashMap<>();
   private final Map<Integer, PlanFragment> fragmentsByParkingChannel = new LinkedHashMap<>();
@@ -47,6 +49,7 @@ public final class FragmentedPlan {
 
   public FragmentedPlan(StagePlan plan) {
     this.plan = plan;
+    probedTables = probedBy(plan);
     for (Store store : plan.stores()) {
       channels.add(new Channel(store.types(), store.route(), store.merge()));
     }
@@ -144,6 +147,10 @@ public final class FragmentedPlan {
 
   /** Whether the stage looks up keys in the table, and so reads it in no order. */
   public boolean probes(long table) {
+    return probedTables.contains(table);
+  }
+
+  private static Set<Long> probedBy(StagePlan plan) {
     return plan.pipelines().stream()
         .flatMap(pipeline -> pipeline.steps().stream())
         .flatMap(step ->
@@ -152,15 +159,16 @@ public final class FragmentedPlan {
               case Step.ProbeOneOf oneOf -> oneOf.probes().stream();
               default -> Stream.of(step);
             })
-        .anyMatch(step ->
+        .flatMap(step ->
             switch (step) {
-              case Step.Probe probe -> plan.layers(probe.table()).contains(table);
-              case Step.Seek seek -> plan.layers(seek.table()).contains(table);
-              case Step.AntiSeek antiSeek -> plan.layers(antiSeek.table()).contains(table);
-              case Step.Exists exists -> plan.layers(exists.table()).contains(table);
-              case Step.Count count -> plan.layers(count.table()).contains(table);
-              default -> false;
-            });
+              case Step.Probe probe -> plan.layers(probe.table()).stream();
+              case Step.Seek seek -> plan.layers(seek.table()).stream();
+              case Step.AntiSeek antiSeek -> plan.layers(antiSeek.table()).stream();
+              case Step.Exists exists -> plan.layers(exists.table()).stream();
+              case Step.Count count -> plan.layers(count.table()).stream();
+              default -> Stream.<Long>empty();
+            })
+        .collect(Collectors.toSet());
   }
 
   /**

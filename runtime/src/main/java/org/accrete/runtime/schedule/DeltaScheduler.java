@@ -1,6 +1,8 @@
 package org.accrete.runtime.schedule;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -78,7 +80,11 @@ public final class DeltaScheduler {
   private final int firingRows;
   private final long overdueNanos;
   private final LongSupplier clock;
-  private final List<SourceState> inputs = new ArrayList<>();
+  private final List<SourceState> parkedRows = new ArrayList<>();
+
+  /** The one being read comes first. There is one for each append, so there may be thousands. */
+  private final Deque<SourceState> inputs = new ArrayDeque<>();
+
   private final List<SourceState> stores = new ArrayList<>();
   private final List<FiringQueue> windowedQueues = new ArrayList<>();
   private int turn;
@@ -103,10 +109,10 @@ public final class DeltaScheduler {
     this.clock = clock;
     for (FragmentedPlan.FiringSource firingSource : fragmentedPlan.firingSources()) {
       Source source = firingSource.source();
-      int number = inputs.size() + stores.size();
+      int number = parkedRows.size() + inputs.size() + stores.size();
       List<PlanFragment> started = firingSource.fragments();
       if (source instanceof Source.Fired parked && fragmentedPlan.isIntermediate(parked.store())) {
-        inputs.addFirst(
+        parkedRows.addFirst(
             new SourceState(number, started, new long[parked.bindings().size()][vectorRows]));
         if (started.getFirst().listsPieces(parked.store())) {
           // A piece that was parked again whole would be taken for one that has been fired.
@@ -182,10 +188,16 @@ public final class DeltaScheduler {
   }
 
   private boolean begin(List<Partition> among) {
-    for (SourceState input : inputs) {
-      if (begin(input, among)) {
+    for (SourceState parked : parkedRows) {
+      if (begin(parked, among)) {
         return true;
       }
+    }
+    for (int tried = 0; tried < inputs.size(); tried++) {
+      if (begin(inputs.getFirst(), among)) {
+        return true;
+      }
+      inputs.addLast(inputs.removeFirst());
     }
     for (int tried = 0; tried < stores.size(); tried++) {
       turn = (turn + 1) % stores.size();
@@ -234,7 +246,8 @@ public final class DeltaScheduler {
     }
     long nowNanos = clock.getAsLong();
     current.heavySinceNanos = OptionalLong.of(current.heavySinceNanos.orElse(nowNanos));
-    return nowNanos - current.heavySinceNanos.getAsLong() >= overdueNanos * (chain.splitsRange() ? RANGE_PATIENCE : 1);
+    return nowNanos - current.heavySinceNanos.getAsLong()
+        >= overdueNanos * (chain.splitsRange() ? RANGE_PATIENCE : 1);
   }
 
   /** Takes the firing through its source's chains, one after another. */
