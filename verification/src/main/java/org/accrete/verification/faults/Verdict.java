@@ -39,7 +39,7 @@ final class Verdict {
   /** Prints it, and returns whether every promise was kept. */
   static boolean print(History history, PrintStream out) {
     List<Judgement> judgements =
-        Promise.all().stream()
+        Promise.all().parallelStream()
             .map(promise ->
                 new Judgement(
                     promise.name(),

@@ -34,7 +34,7 @@ public final class Recorder implements Closeable {
 
   public static List<Event> read(Path file) throws IOException {
     try (Stream<String> lines = Files.lines(file)) {
-      return lines.map(Recorder::parse).toList();
+      return lines.parallel().map(Recorder::parse).toList();
     }
   }
 
