@@ -116,7 +116,7 @@ public final class DeltaScheduler {
             new SourceState(number, started, new long[parked.bindings().size()][vectorRows]));
         if (started.getFirst().listsPieces(parked.store())) {
           // A piece that was parked again whole would be taken for one that has been fired.
-          inputs.getFirst().mostAtOnce = 1;
+          parkedRows.getFirst().mostAtOnce = 1;
         }
       } else if (source instanceof Source.Fired fromStore) {
         List<Type> types = fragmentedPlan.plan().stores().get(fromStore.store()).readTypes();
