@@ -179,3 +179,10 @@ The roll call was removed in `6ec190c1` ("Keep one failure detector"), with 537 
 a query's first 24 s, and so never the job that matters. A silent loss in a query of under a second costs about 1.5 s more again;
 the table under [the roll call](#the-roll-call) has both. An operator who wants the old speed can set `--failure-timeout 250ms`,
 which lacks the roll call's care for the last copy and for general slowness. [Other policies](one-of-each.md) went with it.
+
+## A leader that hears nobody
+
+In an outside check on 24 machines, a leader was paused for 49 s and then elected again. Within a second it evicted all 23 healthy nodes, whose answers were queued
+behind its own backlog, and readmitted them 15 ms later. By then it owned every partition, and queries crawled for minutes. So while more than half of the
+members are suspected at once, each is now probed for four timeouts. A refused connection still counts at once. Never evicting a majority was not an option,
+since a rack can really be lost. Unit tests hold the rule; the simulator has no drill in which a leader's inbox is that slow.

@@ -38,6 +38,9 @@ final class FailureDetector {
   /** Room for a large host and the children of one node on it. */
   private static final int MOST_BYSTANDERS = 64;
 
+  /** When most members seem silent at once, the leader is probably just slow to hear them. */
+  private static final int TIMEOUTS_FOR_A_MAJORITY = 4;
+
   /**
    * A member to evict.
    *
@@ -275,6 +278,9 @@ final class FailureDetector {
     long extra =
         Math.max(0, timeoutByNode.getOrDefault(node, timeout).nanos(now) - timeout.nanos(now));
     long leastProbing = suspect.accused ? 2 * timings.heartbeatNanos() : timings.suspicionNanos();
+    if (suspects.size() + unasked.size() > view.get().liveIds().size() / 2) {
+      leastProbing = TIMEOUTS_FOR_A_MAJORITY * limit;
+    }
     long silence = now - suspect.silentSince;
     return silence >= limit + extra
         && now - suspect.probedSince >= leastProbing

@@ -68,6 +68,23 @@ class FailureDetectorTest {
   }
 
   @Test
+  void aLeaderThatHearsHardlyAnyoneFirstSuspectsItself() {
+    silent.addAll(ids(1, 2, 3, 4, 5, 6, 7, 8));
+    detector.probeAll();
+    accuse(1, 4);
+    assertEquals(ids(), run(4_000, () -> {}));
+    silent.retainAll(ids(4));
+    assertEquals(ids(4), run(20_000, () -> {}));
+  }
+
+  @Test
+  void aMajorityThatStaysSilentIsLostInTheEnd() {
+    silent.addAll(ids(3, 4, 5, 6, 7, 8));
+    detector.probeAll();
+    assertEquals(ids(3, 4, 5, 6, 7, 8), run(7_000, () -> {}));
+  }
+
+  @Test
   void anAccuserThatHearsNothingIsTheOneLost() {
     silent.add(Members.id(7));
     assertEquals(ids(7), run(2_000, () -> List.of(1, 4).forEach(peer -> accuse(7, peer))));
