@@ -65,8 +65,11 @@ and once it would be over a quarter of the large one the whole is built again. S
 all rows appended since the last whole build. Writing a rule once for each layer needed no change to the runtime, but doubles the pipelines
 for each atom. Merging the two locally would save the exchange and still pay for the seal and the copy.
 
-Views, such as lineage's counts, are still dropped and made again in full. And 900 appends of 8,000 rows are not as fast as one load:
-their first index took 1.5 s for 0.4, on a busy machine, since each append is a scan and a set of files of its own.
+Views, such as lineage's counts, are still dropped and made again in full. Their rules may negate, so an append can take rows away from them.
+
+Lineage over 900 appends of 20,000 rows took 6.2 and 6.7 s, against 2.9 and 3.0 over one load (3 nodes on a busy machine). We had blamed the many small files. A
+profile blamed two searches through all 900 scans, one for each file that was opened and one for each firing. Without them it takes 3.8 and 3.7 s against 3.0 and 2.8.
+What is left is a scan and a set of files for each append; merging small appends was not built.
 
 ## `accrete run`
 A quarter to a third of its processor time was the optimising compiler. It now inlines as little as a node does, which took 36 and 41 s of
