@@ -87,7 +87,7 @@ So the caps did not merely add up to too much: the largest users had none. We th
 | 99,000 facts, again and again | about ten copies on the leader | limits follow the smallest node, and the catalogue counts against the budget |
 | loads of 150 relations, and hundreds of indexes | samples of up to 768 KiB for each table | samples shrink, and both have a share of the catalogue |
 | 24 requests at once for the tasks of 10¹¹ generated rows | 79 MiB of tasks | they reserve room too |
-| 100 outputs in one stage | 64 MiB of send buffers | they are shorter when there are many, and charged to the stage |
+| 100 outputs in one stage | 64 MiB of send buffers | they are shorter when there are many, and all but the first 16 are charged to the stage |
 | 21 heavy recursions, with slow disks and pauses | 95 MiB of batches in inboxes | many stages share three credit windows (`SharedCredit`) |
 
 Fixed parts that add up would have been simpler, but our own client's largest block needs half of a small heap. A stage cannot wait
@@ -101,7 +101,11 @@ counted. Nobody else could submit anything for 49 s. A query is now admitted onl
 
 The first bound on data sets failed honest loads on 24 real machines. It let each analyst's samples take a quarter of the room, and 14 loaded at once.
 The allowance is now common to all, and others' open loads can only delay a load. Heap dumps from those machines also showed 34 MiB of send buffers, which grow
-with the partitions and so were small on four nodes. Running stages now share one allowance for them.
+with the partitions and so were small on four nodes. Running stages now share one allowance for them. Charging every buffer to its stage was a mistake:
+the library's `components` became the largest holder, and was failed in place of a flood of symbols.
+
+With narrowed windows and a slow disk, a stage could wait over 5 s for its turn on one worker while all its senders waited for credit, which the leader took for a lost message.
+A stage that has rows waiting and has had no turn now counts as making progress.
 
 Shrinking every stage's window by the number of stages would have let 30 idle queries slow the main job. Sharing by what is really in flight does not.
 

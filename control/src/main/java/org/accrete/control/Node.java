@@ -129,8 +129,7 @@ public final class Node implements Network.Receiver {
             storage.checkpoints(),
             new DeferredDecisions(
                 decision -> mailbox.execute(() -> ifLeading(leader -> leader.decide(decision)))));
-    treeNode =
-        new TreeNode(
+    heap.countArrivals(engine::arrivedBytes); treeNode = new TreeNode(
             self,
             coordinators,
             folder,

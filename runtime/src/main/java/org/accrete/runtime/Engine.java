@@ -1,5 +1,6 @@
 package org.accrete.runtime;
 
+import org.accrete.runtime.exchange.Inbox;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -166,7 +167,10 @@ public final class Engine implements Network.Receiver {
     }
   }
 
-  /** On the leader, how a running stage is doing. */
+  /** Of the rows that have arrived for all stages, and wait to be merged. */
+public long arrivedBytes() { return assignments.values().stream().flatMap(assignment -> assignment.inboxes.stream()).mapToLong(Inbox::bytes).sum(); }
+
+/** On the leader, how a running stage is doing. */
   public Optional<StageProgress> progress(long stage) {
     return waves.progress(stage);
   }

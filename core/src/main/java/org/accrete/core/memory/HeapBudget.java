@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,6 +30,7 @@ public final class HeapBudget {
   private final AtomicLong leasedBytes = new AtomicLong();
   private final AtomicLong queuedBytes = new AtomicLong();
   private volatile long catalogueBytes;
+  private volatile LongSupplier arrivedBytes = () -> 0;
   private volatile List<Account> accounts = List.of();
 
   public HeapBudget(long capacityBytes) {
@@ -67,6 +69,14 @@ public final class HeapBudget {
     catalogueBytes = Math.clamp(bytes - capacityBytes / 8, 0, capacityBytes / 4);
   }
 
+  /**
+   * Names what tells the bytes of rows that wait to be merged. Flow control bounds those, and they
+   * can be neither refused nor dropped, so leases beyond a quarter of the budget make way for them.
+   */
+  public void countArrivals(LongSupplier bytes) {
+    arrivedBytes = bytes;
+  }
+
   /** An empty account, which counts towards the total once it is {@linkplain #retain retained}. */
   public Account open(String analyst) {
     return new Account(analyst);
@@ -83,6 +93,12 @@ public final class HeapBudget {
 
   private long stageLimitBytes() {
     return Math.clamp(leftForStages(), capacityBytes / 4, capacityBytes / 2);
+  }
+
+  private long leaseRoomBytes() {
+    long free = freeBytes();
+    return Math.min(
+        free, Math.max(free - arrivedBytes.getAsLong(), capacityBytes / 4 - leasedBytes.get()));
   }
 
   private long freeBytes() {
@@ -106,7 +122,7 @@ public final class HeapBudget {
     /** Whether it now holds so many bytes. Shrinking always succeeds. */
     public boolean tryResize(long wanted) {
       synchronized (HeapBudget.this) {
-        if (wanted > bytes && wanted - bytes > freeBytes()) {
+        if (wanted > bytes && wanted - bytes > leaseRoomBytes()) {
           return false;
         }
         leasedBytes.addAndGet(wanted - bytes);

@@ -65,6 +65,15 @@ class HeapBudgetTest {
   }
 
   @Test
+  void leasesMakeWayForArrivedRowsButKeepAQuarter() {
+    HeapBudget budget = new HeapBudget(1600);
+    budget.countArrivals(() -> 5000);
+
+    assertFalse(budget.lease().tryResize(401));
+    assertTrue(budget.lease().tryResize(400));
+  }
+
+  @Test
   void aDictionaryAsksBeforeItGrowsAndSurvivesARefusal() {
     SymbolDictionary symbols = new SymbolDictionary(new HeapBudget(1 << 20).open("ada")::charge);
     long kept = symbols.intern("kept");

@@ -1,7 +1,6 @@
 package org.accrete.runtime.exchange;
 
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.plan.Route;
@@ -23,10 +22,6 @@ final class ChannelSender implements AutoCloseable {
   /** Between those, a batch is about this fraction of a vector. */
   private static final int BATCHES_PER_VECTOR = 4;
 
-  /** The working arrays of a sender, its partitioner and its combiners, in buffered rows. */
-  private static final int VECTORS_OF_SCRATCH = 4;
-
-  private final LongConsumer beforeGrowth;
   private final int number;
   private final Channel channel;
   private final FrameWriter frameWriter;
@@ -55,10 +50,7 @@ final class ChannelSender implements AutoCloseable {
       int partitions,
       long mostRows,
       RuntimeLimits limits,
-      Memory memory,
-      LongConsumer beforeGrowth) {
-    beforeGrowth.accept((long) VECTORS_OF_SCRATCH * limits.vectorRows() * bytesPerRow(channel));
-    this.beforeGrowth = beforeGrowth;
+      Memory memory) {
     this.number = number;
     this.channel = channel;
     this.frameWriter = frameWriter;
@@ -199,7 +191,7 @@ final class ChannelSender implements AutoCloseable {
     }
     if (size + count > partitions.length) {
       int rows = Math.min(capacity, 4 * (size + count));
-      beforeGrowth.accept((rows - partitions.length) * bytesPerRow(channel));
+
       Arrays.setAll(buffer, column -> Arrays.copyOf(buffer[column], rows));
       partitions = Arrays.copyOf(partitions, rows);
       order = new int[rows];

@@ -62,9 +62,11 @@ final class CreditWindows {
     return exhausted[level] == 0 && !(shared.isContended() && exceedsNarrowedWindow(level));
   }
 
-  boolean isShared() { return shared.isContended(); }
+  boolean isShared() {
+    return shared.isContended();
+  }
 
-private boolean exceedsNarrowedWindow(int level) {
+  private boolean exceedsNarrowedWindow(int level) {
     for (int member = 0; member < windows.length; member++) {
       if (spent[level][member] > windows[member] / NARROWED_DIVISOR
           && shared.isSpent(member, windows[member])) {

@@ -83,11 +83,13 @@ final class FrameWriter {
         FrameCodec.writeCredit(frameFor(key.member()), key.worker(), key.level(), bytes));
     int posted = started.cardinality();
     for (int member = started.nextSetBit(0); member >= 0; member = started.nextSetBit(member)) {
-      post(member); }
-if (credits.isShared()) {
-// A grown buffer for every node, in each of many stages, would fill a small heap.
-Arrays.fill(frames, null); }
-return posted;
+      post(member);
+    }
+    if (credits.isShared()) {
+      // A grown buffer for every node, in each of many stages, would fill a small heap.
+      Arrays.fill(frames, null);
+    }
+    return posted;
   }
 
   /** Bytes that have left this node since the last call, which ends a step. */

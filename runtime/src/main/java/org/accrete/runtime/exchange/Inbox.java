@@ -1,5 +1,6 @@
 package org.accrete.runtime.exchange;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -18,7 +19,7 @@ public final class Inbox {
   private final Queue<Batch> forRelay = new ConcurrentLinkedQueue<>();
   private final List<Queue<Batch>> byChannel = new ArrayList<>();
   private final Queue<FrameCodec.Credit> credits = new ConcurrentLinkedQueue<>();
-  private final Runnable wake;
+  private final AtomicLong bytes = new AtomicLong(); private final Runnable wake;
 
   public Inbox(List<Channel> channels, Runnable wake) {
     this.wake = wake;
@@ -29,19 +30,30 @@ public final class Inbox {
 
   /** The next batch for the {@link #STORES}, or of an exchange's channel. */
   public @Nullable Batch poll(int channel) {
-    return (channel == STORES ? forStores : byChannel.get(channel)).poll();
+    return take(channel == STORES ? forStores : byChannel.get(channel));
   }
 
   /** The next batch that is only passing, to be merged with others and sent on. */
   public @Nullable Batch pollForRelay() {
-    return forRelay.poll();
+    return take(forRelay); }
+
+/** Of the batches that are waiting. */
+public long bytes() { return bytes.get(); }
+
+private @Nullable Batch take(Queue<Batch> queue) { Batch batch = queue.poll(); if (batch != null) { bytes.addAndGet(-batch.bytes()); } return batch; }
+
+  public boolean isEmpty() {
+    return credits.isEmpty()
+        && forStores.isEmpty()
+        && forRelay.isEmpty()
+        && byChannel.stream().allMatch(Queue::isEmpty);
   }
 
   FrameCodec.@Nullable Credit pollCredit() {
     return credits.poll();
   }
 
-  void offer(Batch batch) {
+  void offer(Batch batch) { bytes.addAndGet(batch.bytes());
     (batch.channel() < byChannel.size() ? byChannel.get(batch.channel()) : forRelay).add(batch);
     wake.run();
   }

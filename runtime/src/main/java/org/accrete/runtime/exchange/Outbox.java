@@ -18,8 +18,14 @@ public final class Outbox implements AutoCloseable {
   /** A stage of very many channels has shorter buffers, which take this fraction of the heap. */
   private static final int BUFFERS_PER_HEAP = 32;
 
-/** Running stages share that fraction. Beyond so many, the rest are small or idle. */
-private static final int MOST_SHARERS = 8;
+  /** Running stages share that fraction. Beyond so many, the rest are small or idle. */
+  private static final int MOST_SHARERS = 8;
+
+  /** An ordinary stage has no more senders than this, and must never fail for their sake. */
+  private static final int UNCHARGED_SENDERS = 16;
+
+  /** The least buffer and the working arrays of a sender, its partitioner and its combiners. */
+  private static final int VECTORS_PER_SENDER = 5;
 
   /**
    * The channels of the stage, and then a copy of each that leads to the {@link RelayPartitions}.
@@ -41,8 +47,12 @@ private static final int MOST_SHARERS = 8;
   private final boolean[] behind;
   private boolean onlyForRestored;
   private int generation;
+  private int senderCount;
 
-  /** {@code beforeGrowth} hears roughly how much heap each buffer is about to take. */
+  /**
+   * {@code beforeGrowth} hears roughly how much heap each sender beyond the usual few is about to
+   * take.
+   */
   public Outbox(
       List<Channel> channels,
       RoutingTable routes,
@@ -63,7 +73,7 @@ private static final int MOST_SHARERS = 8;
             .toList();
     long rowBytes = channels.stream().mapToLong(ChannelSender::bytesPerRow).sum();
     int sharers = Math.clamp(sharedCredit.runningStages(), 1, MOST_SHARERS);
-mostBufferedRows = limits.heapBytes() / BUFFERS_PER_HEAP / sharers / Math.max(1, rowBytes);
+    mostBufferedRows = limits.heapBytes() / BUFFERS_PER_HEAP / sharers / Math.max(1, rowBytes);
     relays = new RelayPartitions(routes);
     firstHopChannel = new int[channels.size()];
     Arrays.setAll(
@@ -129,6 +139,12 @@ mostBufferedRows = limits.heapBytes() / BUFFERS_PER_HEAP / sharers / Math.max(1,
 
   private void sendOn(int channel, long[][] columns, int count, int cause, int from) {
     if (senders[channel] == null) {
+      if (++senderCount > UNCHARGED_SENDERS) {
+        beforeGrowth.accept(
+            VECTORS_PER_SENDER
+                * ChannelSender.bytesPerRow(channels.get(channel))
+                * limits.vectorRows());
+      }
       senders[channel] =
           new ChannelSender(
               channel,
@@ -137,8 +153,7 @@ mostBufferedRows = limits.heapBytes() / BUFFERS_PER_HEAP / sharers / Math.max(1,
               partitions,
               mostBufferedRows,
               limits,
-              memory,
-              beforeGrowth);
+              memory);
       if (firstHopChannel[channel % firstHopChannel.length] >= firstHopChannel.length) {
         senders[channel].alwaysCombine();
       }

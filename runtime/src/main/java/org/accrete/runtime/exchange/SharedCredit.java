@@ -15,9 +15,12 @@ public final class SharedCredit {
 
   /** Every node learns the same number, though not at the same moment. */
   public void setRunningStages(int stages) {
-    this.stages = stages; }
+    this.stages = stages;
+  }
 
-int runningStages() { return stages; }
+  int runningStages() {
+    return stages;
+  }
 
   boolean isContended() {
     return stages > SHARED_WINDOWS;

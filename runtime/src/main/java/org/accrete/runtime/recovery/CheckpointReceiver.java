@@ -180,8 +180,8 @@ public final class CheckpointReceiver implements Agent {
       incoming.put(slot, current);
     }
     if (current.refused) {
- return new CheckpointMessage.Refused(stream);
- } else if (chunk.number() >= current.stored) {
+      return new CheckpointMessage.Refused(stream);
+    } else if (chunk.number() >= current.stored) {
       current.early.put(chunk.number(), chunk);
     }
     try {

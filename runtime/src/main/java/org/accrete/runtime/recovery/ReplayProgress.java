@@ -26,7 +26,8 @@ public final class ReplayProgress {
 
   /** The worker's other partitions have moved away, and taken their share of every replay along. */
   public void keep(double fraction) {
-    replays.replaceAll(replay -> new Replay(replay.afterEpoch, factsFired + (long) (fraction * (replay.due - factsFired))));
+    replays.replaceAll(replay ->
+        new Replay(replay.afterEpoch, factsFired + (long) (fraction * (replay.due - factsFired))));
   }
 
   public void fired(long facts) {

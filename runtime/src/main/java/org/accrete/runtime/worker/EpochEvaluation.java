@@ -86,6 +86,7 @@ final class EpochEvaluation implements AutoCloseable {
   private int draining = Rewind.NOTHING;
   private long drainingSinceNanos;
   private boolean overdue;
+  private boolean steppedSinceWave;
   private long budgetSinceFlush;
 
   private final HeapBudget.Account heap;
@@ -198,6 +199,7 @@ final class EpochEvaluation implements AutoCloseable {
 
   /** Handles about so many rows at most: waves and other queries get their turn even mid-hub. */
   int step(int budgetRows, boolean mayFire) {
+    steppedSinceWave = true;
     firingTimer.beginStep();
     outbox.collectCredit(inbox);
     int paging = spillScheduler.step(mayFire);
@@ -322,6 +324,9 @@ final class EpochEvaluation implements AutoCloseable {
 
   /** Moves on to a wave's generation and horizon. */
   void apply(Wave wave, long nowNanos) {
+    // Waiting for a turn behind other stages' slow steps must not look like a lost message.
+    counters.effort += steppedSinceWave || inbox.isEmpty() ? 0 : 1;
+    steppedSinceWave = false;
     if (wave.generation() > outbox.generation()) {
       draining = wave.generation() - 1;
       drainingSinceNanos = nowNanos;
