@@ -28,7 +28,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [composition](composition.md) | Includes, parameters and stored relations are linked into one text; assumptions are relations |
 | [planner](planner.md) | One stage at a time, join orders, and which indexes to keep |
 | [components](components.md) | Uniting links where they lie, in place of propagating labels |
-| [optimiser](optimiser.md) | Pure passes, errors that no plan can hide, what each pass gains, and the spellings that still cost |
+| [optimiser](optimiser.md) | Pure passes, errors that no plan can hide, cyclic joins, replanning, what each pass and policy gains, and the spellings that still cost |
 | [lineage](lineage.md) | A particle's rows together, counts kept whole, and what a hop costs |
 
 | the cluster | |
