@@ -205,6 +205,16 @@ enum ProgramPattern {
       far(x, x, 0) :- edge(x, _).
       far(g, y, d + 1) :- far(g, x, d), edge(x, y).
       near(g, x) :- start(g), far(g, x, d), d < 3.
+      """),
+  CONTRADICTIONS(
+      """
+      .decl hop(x: ID, y: ID)
+      .decl found(x: ID) .output found
+      hop(x, z) :- edge(x, y), seed(y, z).
+      found(x) :- start(x), count : { edge(x, _) } > 1.
+      found(y) :- found(x), hop(x, y), "history" = "mass".
+      found(y) :- found(x), member(x, s, y), s = 1, s <= 1.
+      found(y) :- found(x), member(y, s, x), s = 2, s < 2.
       """);
 
   private static final String INPUTS =

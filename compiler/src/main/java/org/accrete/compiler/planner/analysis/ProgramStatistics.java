@@ -46,7 +46,7 @@ public final class ProgramStatistics {
    * Analyses the relations that are new or defined differently, and all that read them, and returns
    * itself.
    */
-  public ProgramStatistics covering(LogicalProgram program) {
+  public ProgramStatistics update(LogicalProgram program) {
     Set<String> changed = new HashSet<>();
     for (LogicalProgram.Stratum stratum : program.allStrata()) {
       Cancellation.check();

@@ -83,7 +83,7 @@ public final class ProgramLowering {
       Cancellation.check();
       List<Definition> lowered =
           lowering.lower(stratum, new LoweringScope(statistics, names, stratum.relations()));
-      statistics.covering(new LogicalProgram(lowered, List.of()));
+      statistics.update(new LogicalProgram(lowered, List.of()));
       definitions.addAll(lowered);
     }
     List<Rule> rules =

@@ -49,7 +49,7 @@ final class MagicSets implements Pass {
         Optional<LogicalProgram> restricted = restrict(program, stratum, outside, statistics);
         if (restricted.isPresent()) {
           program = restricted.get();
-          statistics.covering(program);
+          statistics.update(program);
           uses = Use.allIn(program);
           copies += outside.size();
         }

@@ -32,6 +32,7 @@ public final class Optimizer {
           new Normalize(),
           new RemoveConstantColumns(),
           INLINE,
+          new DropContradictions(),
           new SolveJoinKeys(),
           new IsolateExistenceTests(),
           new ShareIntersections(),
@@ -70,8 +71,8 @@ public final class Optimizer {
       program = pass.apply(before, statistics);
       applications.add(new Application(pass.name(), before, program));
       if (!program.equals(before)) {
-        statistics.covering(program);
-        rulesToCheck.addAll(rulesNoLongerWitnessed(before, program, pass, statistics));
+        statistics.update(program);
+        rulesToCheck.addAll(rulesWhoseErrorsMayBeMissed(before, program, pass, statistics));
       }
     }
     return new Result(program, rulesToCheck, applications);
@@ -82,7 +83,7 @@ public final class Optimizer {
     return PASSES.stream().filter(pass -> !names.contains(pass.name())).toList();
   }
 
-  private static List<Integer> rulesNoLongerWitnessed(
+  private static List<Integer> rulesWhoseErrorsMayBeMissed(
       LogicalProgram before, LogicalProgram after, Pass pass, ProgramStatistics statistics) {
     Set<Clause> remaining = evaluatedClauses(after).collect(toSet());
     Set<Integer> remainingRules = remaining.stream().map(Clause::rule).collect(toSet());

@@ -47,7 +47,7 @@ final class PushDownFilters implements Pass {
                 outside.getFirst(),
                 passedOn(outside.getFirst(), stratum),
                 tests);
-        statistics.covering(program);
+        statistics.update(program);
         uses = Use.allIn(program);
       }
     }

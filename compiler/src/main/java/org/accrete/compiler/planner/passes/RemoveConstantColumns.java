@@ -85,10 +85,10 @@ final class RemoveConstantColumns implements Pass {
       changed.add(Definition.of(Merge.SET, List.of(narrow(copy, narrowed))));
     }
     LogicalProgram result = program.with(changed);
-    ProgramStatistics covering = statistics.covering(result);
+    ProgramStatistics updated = statistics.update(result);
     return changed.isEmpty()
         ? program
-        : result.rewriteClauses(clause -> List.of(Normalize.normalize(clause, covering)));
+        : result.rewriteClauses(clause -> List.of(Normalize.normalize(clause, updated)));
   }
 
   private static Map<Integer, Expression> constantsOf(
