@@ -77,4 +77,74 @@ of 21 and 18 haloes.
 | `limits` gave a day as "1440 min 0 s". | It is "24 h 0 min". |
 
 **Still open.** `load`, `views` and `profile` would be better mended than documented. The reply to undoing a drain counted all 24
-partitions as under-replicated, while 12 were moving and no node was lost. That was seen once, and not looked into.
+partitions as under-replicated, while 12 were moving and no node was lost. [The second reader](#the-guides) found out why.
+
+## A second reader
+
+Another reader repeated both trials, again from the repository alone.
+
+### Recovery in ten sentences
+
+| | the reader's sentence | checked in |
+| --- | --- | --- |
+| 1 | The leader cuts time into generations, and a fact is stamped with the one in which it fires. | `GenerationClock`, `PendingFacts.fired` |
+| 2 | When two waves show that a generation's batches have all arrived, every partition covers it. | `GenerationClock.observe`, `Partition.drained` |
+| 3 | Whenever a partition covers more, it streams its changes to its backup. | `CheckpointSender` |
+| 4 | Firing pauses if a checkpoint takes over ten seconds, but not for a lost backup. | `CheckpointSender.lags` |
+| 5 | A fault starts an epoch, in which only waves that every partition answered count. | `StageCoordinator.returned` |
+| 6 | New owners restore checkpoints, and each partition reports what its state covers. | `Partition.covers` |
+| 7 | The leader commits the least of those as the rewind's point. | `StageCoordinator.chooseRewind` |
+| 8 | Every fact that fired after that point is pending again, and no store loses a row. | `Partition.rewind` |
+| 9 | What the survivors already cover is sent only to the partitions that were just restored. | `Rewind.next` |
+| 10 | A young or single-pass stage has no checkpoints, so a crash repeats it from its start. | `CheckpointPolicy` |
+
+Four were not quite right:
+
+- **6.** A state that has missed earlier rewinds may claim no more than the earliest of their points.
+- **7.** The rewind goes to the start if it would need discarded backlog rows. ARCHITECTURE.md now says so.
+- **9.** The rows go to every partition that was *ever* restored in the stage.
+- **10.** A single pass does take checkpoints, once saving is cheap, repeating would be slow, or it has met three faults.
+
+### A pass that was kept
+
+`DropContradictions` drops a clause in which a comparison of constants is false. These are the plans that `explain main-branch`
+gives without a data set. The queries were not timed.
+
+| `main_progenitor_by` | stages | scans | recursions |
+| --- | --- | --- | --- |
+| `history` | 13, and still 13 | 19, now 14 | 3, and still 3 |
+| `mass` | 13, now 10 | 19, now 11 | 3, now 2 |
+
+With `mass`, the whole recursion over histories had been computed and then thrown away.
+
+It could have been part of `Normalize`. But that pass promises to preserve errors, so the optimiser checks less after it, and dropping a
+clause can leave a failing rule with no reader. As a pass of its own, it gets that check without any code. It runs after inlining, which can
+bring two constants together. It does not follow emptiness into a relation's readers, since `Simplifier` does that for each stage.
+
+CONTRIBUTING.md's steps worked at the first attempt. They lacked the command for step 4, the table in ARCHITECTURE.md, and a word on errors.
+
+### Names
+
+| name | what it is | now |
+| --- | --- | --- |
+| `ProgramStatistics.covering` | analyses what has changed, in place; nothing to do with what a partition covers | `update` |
+| `Optimizer.rulesNoLongerWitnessed` | rules whose errors the rewritten program may not meet | `rulesWhoseErrorsMayBeMissed` |
+| `canFail`, `mayFail` | on some values; on these inputs | explained in CONTRIBUTING.md |
+| `Rewind.ahead`, `Rewind.behind` | a generation; a list of partitions | explained in the record's comment |
+| attempt, backlog, drained, parked | terms of recovery | in the glossary |
+
+`Stratum.isPlain` and `Workload.effort` could not be guessed either, but their comments explain them.
+
+### The guides
+
+The README's demo and cluster, and the tutorial, ran word for word. The operator's guide was followed with four processes and TLS: tokens,
+revoking, metrics, a drain and its undoing, a coordinator's replacement, its return on an empty folder, and a folder that vanishes.
+systemd, Slurm, lost logs, wrong folders and full disks were not tried.
+
+| what puzzled | what was done |
+| --- | --- |
+| The guide said that `cluster status` shows `under_replicated`. Only `--json` does. | It quotes the words that are printed. |
+| Undoing a drain again counted all 24 partitions as under-replicated, and the cluster as degraded. It was healthy five seconds later. | `ReplicaTracker` trusts no report from before a reassignment. The guide says so. |
+| `--help` kept the credentials in `/etc/accrete`, but the guide and the systemd unit in a folder below it. | The help follows the guide. |
+| The tutorial's results are named `.csv`, but have tabs and no header. It used `-D`, `-F` and `--fact` without explaining them. | Explained. |
+| While nodes are still starting, `cluster status` advises starting them. | Left. The guide warns of it. |

@@ -13,6 +13,10 @@ import java.util.TreeSet;
  * what follows from a firing up to there need not go to them. They have been in one worker's memory
  * since the stage began, so that stays true through any later rewind that does not find them behind
  * too.
+ *
+ * @param point the least generation that any partition covers
+ * @param ahead the least that is covered by any partition that has never been restored
+ * @param behind the partitions that have been restored, in this epoch or an earlier one
  */
 public record Rewind(long epoch, int point, int ahead, List<Integer> behind) {
   /** The generation before any firing. */

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
         cluster.pem, and a token.
 
         Example:
-          accrete credentials /etc/accrete\
+          accrete credentials /etc/accrete/credentials\
         """)
 public final class CredentialsCommand extends Subcommand {
   @Parameters(paramLabel = "DIR", description = "Credentials that are already there are kept.")

@@ -32,7 +32,8 @@ import picocli.CommandLine.Option;
 
         Example:
           accrete node --data /scratch/accrete --listen 0.0.0.0:7400 --advertise rack1-1 \\
-              --coordinators rack1-1:7400,rack2-1:7400,rack3-1:7400 --credentials /etc/accrete\
+              --coordinators rack1-1:7400,rack2-1:7400,rack3-1:7400 \\
+              --credentials /etc/accrete/credentials\
         """)
 public final class NodeCommand extends Subcommand {
   @Option(
