@@ -53,10 +53,10 @@ Still repeated in full: a range of floats, an aggregate over one group inside a 
 **Ambush seed 5001** reported 61 s, of which 30 never passed. Its leader was down for 0.06 s, won the election, and believed its wrong wall clock. A restarted leader now asks
 the nodes that survived, and only after a power cut to all of them does it trust wall clocks. `LEADER_BACK_AT_ONCE` is that case.
 
-**Two disks emptied at once** cost about 35 s by the client's clock, and were reported as up to 60 or more. A worker kept the replay of partitions that it had handed over.
-It now keeps only its share. That form of `STAGE_GIVEN_UP` had demanded a report of at least the stage's age, which it met only by overstating: survivors keep their facts, and often redo 30 s of work in 27 to 29.
+**Two disks emptied at once** cost 33 to 54 s by the client's clock in six seeds, and were reported as up to 60 or more. A worker kept the replay of partitions that it had handed over.
+It now keeps only its share. That form of `STAGE_GIVEN_UP` had demanded a report of at least the stage's age, which it met only by overstating: survivors keep their facts, and sometimes redo 30 s of firings in 27 to 29.
 So **its assertion was replaced**. The query must end within 60 s of an undisturbed run, and report at least 70% of the stage's age, as in `EPOCH_WHILE_REDOING`. Seeds 13 and 26 had failed for reporting over 60 s,
-and that limit is unchanged. `lost_seconds` is still an estimate: it waits for the unluckiest worker, and leaves out what a dead one owed.
+and that limit is unchanged. `lost_seconds` is still an estimate: it waits for the unluckiest worker, and leaves out what a dead one owed. In this drill it now says too little.
 
 ## A power cut to every machine
 
@@ -70,5 +70,7 @@ Dropping them at any refusal let a query that could never fit run on for 100 s.
 
 ## Still open
 
-Of 1,500 fresh seeds none failed, and of 1,000 ambushed ones, one: **ambush seed 200,483 misses the deadline**, as it did before these changes. Its last fault is over after 10 s, and its recursion is still advancing after 190.
-One rule looks up a computed key, and we suspect its plan.
+Of 3,500 fresh seeds none failed, and of 2,200 ambushed ones, two. **Both miss the deadline**, as they did before these changes, and neither is a drill yet. Their faults are over after 10 s, and they advance steadily to the end.
+
+- **Ambush seed 200,483.** One recursive rule looks up a computed key, and we suspect its plan.
+- **Ambush seed 300,009.** Memory is short, and four queries share slow workers for 150 s. An analyst's next two queries then pass the deadline.
