@@ -105,7 +105,9 @@ with the partitions and so were small on four nodes. Running stages now share on
 the library's `components` became the largest holder, and was failed in place of a flood of symbols.
 
 With narrowed windows and a slow disk, a stage could wait over 5 s for its turn on one worker while all its senders waited for credit, which the leader took for a lost message.
-A stage that has rows waiting and has had no turn now counts as making progress.
+A stage that has rows waiting and has had no turn now counts as making progress, which was not enough, and a wave that is held up counts as two seconds at most. With 21 heavy
+queries and a slow disk, six runs of nine had such a recovery before the second change, and none of three after it. Their heaps peaked at 97 to 109 MiB of 128 after a
+full collection. One earlier run had exhausted it, before requests made way for inboxes.
 
 Shrinking every stage's window by the number of stages would have let 30 idle queries slow the main job. Sharing by what is really in flight does not.
 

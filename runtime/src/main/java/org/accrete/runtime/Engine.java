@@ -1,6 +1,5 @@
 package org.accrete.runtime;
 
-import org.accrete.runtime.exchange.Inbox;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -21,6 +20,7 @@ import org.accrete.core.wire.Codec;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.FrameCodec;
+import org.accrete.runtime.exchange.Inbox;
 import org.accrete.runtime.memory.MemoryAdmission;
 import org.accrete.runtime.output.SealQueue;
 import org.accrete.runtime.output.SmallResultCollector;
@@ -168,9 +168,14 @@ public final class Engine implements Network.Receiver {
   }
 
   /** Of the rows that have arrived for all stages, and wait to be merged. */
-public long arrivedBytes() { return assignments.values().stream().flatMap(assignment -> assignment.inboxes.stream()).mapToLong(Inbox::bytes).sum(); }
+  public long arrivedBytes() {
+    return assignments.values().stream()
+        .flatMap(assignment -> assignment.inboxes.stream())
+        .mapToLong(Inbox::bytes)
+        .sum();
+  }
 
-/** On the leader, how a running stage is doing. */
+  /** On the leader, how a running stage is doing. */
   public Optional<StageProgress> progress(long stage) {
     return waves.progress(stage);
   }

@@ -1,10 +1,10 @@
 package org.accrete.runtime.exchange;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,8 @@ public final class Inbox {
   private final Queue<Batch> forRelay = new ConcurrentLinkedQueue<>();
   private final List<Queue<Batch>> byChannel = new ArrayList<>();
   private final Queue<FrameCodec.Credit> credits = new ConcurrentLinkedQueue<>();
-  private final AtomicLong bytes = new AtomicLong(); private final Runnable wake;
+  private final AtomicLong bytes = new AtomicLong();
+  private final Runnable wake;
 
   public Inbox(List<Channel> channels, Runnable wake) {
     this.wake = wake;
@@ -35,12 +36,21 @@ public final class Inbox {
 
   /** The next batch that is only passing, to be merged with others and sent on. */
   public @Nullable Batch pollForRelay() {
-    return take(forRelay); }
+    return take(forRelay);
+  }
 
-/** Of the batches that are waiting. */
-public long bytes() { return bytes.get(); }
+  /** Of the batches that are waiting. */
+  public long bytes() {
+    return bytes.get();
+  }
 
-private @Nullable Batch take(Queue<Batch> queue) { Batch batch = queue.poll(); if (batch != null) { bytes.addAndGet(-batch.bytes()); } return batch; }
+  private @Nullable Batch take(Queue<Batch> queue) {
+    Batch batch = queue.poll();
+    if (batch != null) {
+      bytes.addAndGet(-batch.bytes());
+    }
+    return batch;
+  }
 
   public boolean isEmpty() {
     return credits.isEmpty()
@@ -53,7 +63,8 @@ private @Nullable Batch take(Queue<Batch> queue) { Batch batch = queue.poll(); i
     return credits.poll();
   }
 
-  void offer(Batch batch) { bytes.addAndGet(batch.bytes());
+  void offer(Batch batch) {
+    bytes.addAndGet(batch.bytes());
     (batch.channel() < byChannel.size() ? byChannel.get(batch.channel()) : forRelay).add(batch);
     wake.run();
   }

@@ -59,6 +59,7 @@ final class StageCoordinator {
   private int checkpointed = Rewind.NOTHING;
   private long effort = -1;
   private long effortNanos;
+  private long observedNanos;
   private long usageNanos;
   private long snapshotSettled = Wave.NO_SNAPSHOT;
   private long snapshotSettledNanos;
@@ -189,6 +190,11 @@ final class StageCoordinator {
     if (window.binds() || termination.awaitsConfirmation() || generations.awaitsConfirmation()) {
       pacer.sendNow(nowNanos);
     }
+    // While a wave waits for a worker, so does the credit that others need. Little of that counts.
+    effortNanos +=
+        Math.clamp(
+            nowNanos - observedNanos - 2 * SECOND_NANOS, 0, Math.max(0, nowNanos - effortNanos));
+    observedNanos = nowNanos;
     if (report.workload().effort() != effort || report.workload().paused()) {
       effort = report.workload().effort();
       effortNanos = nowNanos;
