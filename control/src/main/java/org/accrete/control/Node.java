@@ -129,7 +129,9 @@ public final class Node implements Network.Receiver {
             storage.checkpoints(),
             new DeferredDecisions(
                 decision -> mailbox.execute(() -> ifLeading(leader -> leader.decide(decision)))));
-    heap.countArrivals(engine::arrivedBytes); treeNode = new TreeNode(
+    heap.countArrivals(engine::arrivedBytes);
+    treeNode =
+        new TreeNode(
             self,
             coordinators,
             folder,
@@ -246,7 +248,10 @@ public final class Node implements Network.Receiver {
       case ControlMessage.Probe _ ->
           sender.send(
               from,
-              new ControlMessage.ProbeReply(self.incarnation(), treeNode.sharedState().position(), committedState.idleNanos()));
+              new ControlMessage.ProbeReply(
+                  self.incarnation(),
+                  treeNode.sharedState().position(),
+                  committedState.idleNanos()));
 
       case ControlMessage.ProbeReply reply -> {
         if (treeNode.sharedState().state().view().isLive(from, reply.incarnation())) {

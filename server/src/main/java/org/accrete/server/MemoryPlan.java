@@ -31,8 +31,8 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
             "-Xmx" + heapBytes / MEBIBYTE + "m",
             "-XX:MaxDirectMemorySize=" + directBytes / MEBIBYTE + "m",
             "-XX:+UseG1GC",
-// The compiler frees much native memory, which the C library would otherwise keep.
-"-XX:TrimNativeHeapInterval=5000",
+            // The compiler frees much native memory, which the C library would otherwise keep.
+            "-XX:TrimNativeHeapInterval=5000",
             // The node counts processors again to choose its threads, and must come to the same
             // number.
             "-XX:ActiveProcessorCount=" + threads,

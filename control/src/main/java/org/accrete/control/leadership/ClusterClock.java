@@ -6,8 +6,9 @@ import org.accrete.control.state.ClusterTime;
  * The time by which queries are measured and things expire. It goes on from the last commit by
  * monotonic clocks, so a leader with a wrong date cannot fail a query or delete a result.
  *
- * <p>A leader that has itself restarted asks the coordinators that have not. If there are none, only wall clocks know how long it was down. They are believed up to half a
- * minute; the rest of a longer outage is not counted.
+ * <p>A leader that has itself restarted asks the coordinators that have not. If there are none,
+ * only wall clocks know how long it was down. They are believed up to half a minute; the rest of a
+ * longer outage is not counted.
  */
 final class ClusterClock {
   private static final long LONGEST_OUTAGE_MILLIS = 30_000;

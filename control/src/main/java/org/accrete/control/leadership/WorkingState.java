@@ -4,9 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.List;
 import java.util.Map;
-import org.accrete.control.state.PublishedSnapshot;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +21,7 @@ import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.EntryKey;
 import org.accrete.control.state.IdCounters;
 import org.accrete.control.state.LogEntry;
+import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableDescription;
@@ -116,7 +115,12 @@ public final class WorkingState {
     // A wrong wall clock must not shorten a snapshot's life.
     for (PublishedSnapshot published :
         skipped > 0 ? state.all(PublishedSnapshot.class) : List.<PublishedSnapshot>of()) {
-      put(new PublishedSnapshot(published.query(), published.sequence(), published.atMillis() + skipped, published.tables()));
+      put(
+          new PublishedSnapshot(
+              published.query(),
+              published.sequence(),
+              published.atMillis() + skipped,
+              published.tables()));
     }
   }
 

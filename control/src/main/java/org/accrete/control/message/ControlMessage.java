@@ -62,7 +62,8 @@ public sealed interface ControlMessage {
    *
    * @param idleNanos since it last applied a change from the log, or else since it started
    */
-  record ProbeReply(long incarnation, HistoryPosition position, long idleNanos) implements ControlMessage {}
+  record ProbeReply(long incarnation, HistoryPosition position, long idleNanos)
+      implements ControlMessage {}
 
   /** To the leader: the sender has trouble with a peer. Repeated while the trouble lasts. */
   record Suspicion(NodeId peer, Symptom symptom, long epoch, long forNanos)

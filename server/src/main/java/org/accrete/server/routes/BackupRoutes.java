@@ -76,7 +76,8 @@ final class BackupRoutes {
   }
 
   private BackupApi.Plan begin(RouteRequest request) {
-    request.room().await(TASK_HEAP_BYTES / 2); BackupApi.Begin begin = request.json(BackupApi.Begin.class);
+    request.room().await(TASK_HEAP_BYTES / 2);
+    BackupApi.Begin begin = request.json(BackupApi.Begin.class);
     List<BackupApi.Relation> relations = new ArrayList<>();
     List<String> tasks = new ArrayList<>();
     for (QueryResult.Relation stored : atOneMoment(begin.dataset())) {

@@ -29,9 +29,9 @@ final class LoadRoutes {
   private static final int BLOCKS_PER_SPLIT = Integer.MAX_VALUE / LoadTaskPlanner.MAX_SPLITS;
 
   /** For compiling a schema, listing files, and a reply of some 100,000 tasks. */
-private static final int SOURCE_HEAP_BYTES = 36 << 20;
+  private static final int SOURCE_HEAP_BYTES = 36 << 20;
 
-private final ClusterService service;
+  private final ClusterService service;
   private final ClusterRoutes cluster;
   private final LoadTaskPlanner tasks;
   private final ConcurrencyLimit limit;
@@ -54,12 +54,21 @@ private final ClusterService service;
     routeTable.add("POST", "/api/v1/loads/{load}/commit", this::commit);
     routeTable.add("DELETE", "/api/v1/loads/{load}", this::abort);
     addSource(routeTable, "generated", request -> tasks.plan(request.json(GeneratorSpec.class)));
-addSource(routeTable, "files", request -> tasks.plan(request.json(LoadApi.ServerFiles.class)));
-addSource(routeTable, "simulation", request -> tasks.plan(request.json(LoadApi.Simulation.class)));
-addSource(routeTable, "backup", request -> tasks.plan(request.json(BackupApi.Restore.class))); }
+    addSource(routeTable, "files", request -> tasks.plan(request.json(LoadApi.ServerFiles.class)));
+    addSource(
+        routeTable, "simulation", request -> tasks.plan(request.json(LoadApi.Simulation.class)));
+    addSource(routeTable, "backup", request -> tasks.plan(request.json(BackupApi.Restore.class)));
+  }
 
-private static void addSource(RouteTable routeTable, String kind, RouteTable.Action plan) {
-routeTable.add("POST", "/api/v1/sources/" + kind, request -> { request.room().await(SOURCE_HEAP_BYTES); return plan.run(request); }); }
+  private static void addSource(RouteTable routeTable, String kind, RouteTable.Action plan) {
+    routeTable.add(
+        "POST",
+        "/api/v1/sources/" + kind,
+        request -> {
+          request.room().await(SOURCE_HEAP_BYTES);
+          return plan.run(request);
+        });
+  }
 
   private LoadApi begin(RouteRequest request) {
     LoadApi.Begin begin = request.json(LoadApi.Begin.class);

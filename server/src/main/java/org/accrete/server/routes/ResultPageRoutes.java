@@ -77,8 +77,8 @@ final class ResultPageRoutes {
     ThreadPriority.lower();
     RowBlock rows = rows(relation, from, count);
     // One row may have far more text than a page should, and JSON may spell a byte with six.
-boolean swells = format.equals("json") && rows.textBytes() > 2 * MOST_TEXT_BYTES;
-request.room().resize(valueBytes + textHeapBytes(rows.textBytes()) * (swells ? 3 : 1));
+    boolean swells = format.equals("json") && rows.textBytes() > 2 * MOST_TEXT_BYTES;
+    request.room().resize(valueBytes + textHeapBytes(rows.textBytes()) * (swells ? 3 : 1));
     return switch (format) {
       case "block" -> new HttpReply(200, "application/octet-stream", rows.encode());
       case "text" -> new HttpReply(200, "text/tab-separated-values; charset=utf-8", text(rows));

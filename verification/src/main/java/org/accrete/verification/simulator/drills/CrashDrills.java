@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.accrete.control.api.QueryReport;
-import org.accrete.core.query.QueryState;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.query.QueryState;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.ExampleSize;
 import org.accrete.verification.simulator.DrillCluster;
@@ -44,8 +44,10 @@ final class CrashDrills {
     long startNanos = cluster.timeline().now();
     do {
       cluster.advance(SECOND);
-    } while (queries.stream().anyMatch(query -> cluster.status(query).state() == QueryState.RECOVERING));
-    cluster.assertAtMost("seconds seen recovering", (cluster.timeline().now() - startNanos) / 1e9, MINUTE);
+    } while (queries.stream()
+        .anyMatch(query -> cluster.status(query).state() == QueryState.RECOVERING));
+    cluster.assertAtMost(
+        "seconds seen recovering", (cluster.timeline().now() - startNanos) / 1e9, MINUTE);
     queries.forEach(cluster::finish);
   }
 
@@ -171,7 +173,10 @@ final class CrashDrills {
     cluster.assertAtMost(
         "seconds that the query is too short to tell", 1.5 * MINUTE - undisturbed, 0);
     long query = cluster.submit(job);
-    cluster.advance(cluster.random().chance(0.5) ? cluster.random().logUniform(5 * SECOND, 8 * SECOND) : (long) (0.85 * undisturbed * SECOND));
+    cluster.advance(
+        cluster.random().chance(0.5)
+            ? cluster.random().logUniform(5 * SECOND, 8 * SECOND)
+            : (long) (0.85 * undisturbed * SECOND));
     cluster.inject(FaultType.KILL, cluster.random().pick(cluster.nodes()), 5 * SECOND);
     cluster.assertAtMost(
         "seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, MINUTE / 2);
@@ -220,7 +225,8 @@ final class CrashDrills {
     double undone = emptyTwoDisksDuring(cluster, query);
     QueryReport ended = cluster.finish(query);
     cluster.assertAtMost("seconds that both disks cost", ended.seconds() - undisturbed, MINUTE);
-    cluster.assertAtMost("fraction of the loss that is not reported", 1 - mostLost(ended) / undone, 0.3);
+    cluster.assertAtMost(
+        "fraction of the loss that is not reported", 1 - mostLost(ended) / undone, 0.3);
   }
 
   private static Example depths(String pragmas) {
@@ -249,7 +255,11 @@ final class CrashDrills {
   }
 
   private static void crashThroughout(
-      DrillCluster cluster, List<Long> queries, int mostCrashes, List<NodeId> among, FaultType... kinds) {
+      DrillCluster cluster,
+      List<Long> queries,
+      int mostCrashes,
+      List<NodeId> among,
+      FaultType... kinds) {
     int crashes = 0;
     for (cluster.advance(15 * SECOND);
         !queries.stream().allMatch(query -> cluster.status(query).state().ended());

@@ -74,7 +74,9 @@ public enum Drill {
   SECOND_CRASH(DrillSettings.slow(6), RewindDrills::interruptedByASecondCrash),
   EPOCH_WHILE_REDOING(DrillSettings.slow(5), RewindDrills::interruptedByAnElection),
   DISCARDED_ROWS(DrillSettings.slow(6).shortOfMemory(), RewindDrills::pastDiscardedRows),
-  DISCARDED_ROWS_OF_ONE_PASS(DrillSettings.of(5).shortOfMemory().withGenerationsOf(MILLISECOND), RewindDrills::ofOnePassThatParksRows),
+  DISCARDED_ROWS_OF_ONE_PASS(
+      DrillSettings.of(5).shortOfMemory().withGenerationsOf(MILLISECOND),
+      RewindDrills::ofOnePassThatParksRows),
   HALF_SAVED_BACKLOGS(DrillSettings.slow(5).withVectorsOf(8), RewindDrills::ofHalfSavedBacklogs),
   LATE_BATCHES(DrillSettings.slow(5), RewindDrills::whileBatchesAreInTransit),
   NARROWED_JOIN(DrillSettings.slow(5), RewindDrills::pastFactsThatHaveYetToFire),

@@ -200,7 +200,8 @@ enum Flaw {
       drill(Drill.BLACKOUT), edit("StorageAgent", "backgroundSync.advance();", "")),
 
   LONG_FIRINGS_ARE_NOT_MATERIALIZED(
-      drill(Drill.LONG_FIRING), edit("DeltaScheduler", "isOverdue(current, chains.get(current.started - 1))", "false")),
+      drill(Drill.LONG_FIRING),
+      edit("DeltaScheduler", "isOverdue(current, chains.get(current.started - 1))", "false")),
 
   TESTED_COUNT_JOINS_AT_EVERY_RISE(
       drill(Drill.RISING_COUNT_OF_A_COMPUTED_GROUP),
@@ -276,13 +277,16 @@ enum Flaw {
 
   A_FURTHER_BACKUP_RESTARTS_THE_STREAM(
       test("CheckpointSenderTest", "aFurtherBackupWaitsUntilTheMainOneHasItsCheckpoint"),
-      edit("CheckpointSender", "!window.backups().contains(backups.getFirst())", "!window.backups().containsAll(backups)")),
+      edit(
+          "CheckpointSender",
+          "!window.backups().contains(backups.getFirst())",
+          "!window.backups().containsAll(backups)")),
 
-  RANGES_ARE_NOT_SPLIT(
-      drill(Drill.LONG_RANGE), edit("OperatorChain", "depth == splitAt", "false")),
+  RANGES_ARE_NOT_SPLIT(drill(Drill.LONG_RANGE), edit("OperatorChain", "depth == splitAt", "false")),
 
   PARKED_ROWS_ARE_ADDED_AGAIN(
-      drill(Drill.LONG_RANGE), edit("Partition", "Store.Merge.SET, types", "Store.Merge.COLLECT, types")),
+      drill(Drill.LONG_RANGE),
+      edit("Partition", "Store.Merge.SET, types", "Store.Merge.COLLECT, types")),
 
   ANY_SPILL_BEGINS_TURNS(
       transcript("spills-of-the-stage-before"),
