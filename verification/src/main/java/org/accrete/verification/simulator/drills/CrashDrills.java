@@ -209,36 +209,41 @@ final class CrashDrills {
    * so that there is a derived table to lose.
    */
   static void ofBothHolders(DrillCluster cluster) {
-    long query = cluster.submit(depths(".pragma \"disable-passes\" \"inline-relations\"\n"));
-    double undone = emptyTwoDisksDuring(cluster, query);
-    cluster.assertAtMost(
-        "seconds lost and not reported", undone - mostLost(cluster.finish(query)), 0);
-  }
-
-  /**
-   * With the edges inlined no table is lost, only partitions and their checkpoints. The survivors
-   * keep their facts, so redoing may take a little less than the time that was undone.
-   */
-  static void ofAnOwnerAndItsBackup(DrillCluster cluster) {
-    double undisturbed = cluster.finish(cluster.submit(depths(""))).seconds();
-    long query = cluster.submit(depths(""));
-    double undone = emptyTwoDisksDuring(cluster, query);
-    QueryReport ended = cluster.finish(query);
-    cluster.assertAtMost("seconds that both disks cost", ended.seconds() - undisturbed, MINUTE);
-    cluster.assertAtMost(
-        "fraction of the loss that is not reported", 1 - mostLost(ended) / undone, 0.3);
-  }
-
-  private static Example depths(String pragmas) {
     String text =
         """
+        .pragma "disable-passes" "inline-relations"
         .decl edge(from: number, to: number)
         edge(x / 2, x) :- x = range(1, 400).
         .decl depth(vertex: number, min steps: number) .output depth
         depth(0, 0).
         depth(y, d + 1 + k) :- depth(x, d), edge(x, y), k = range(0, TRIES).
         """;
-    return DrillPrograms.withRepeatedWork(pragmas + text, Map.of(), 200);
+    long query = cluster.submit(DrillPrograms.withRepeatedWork(text, Map.of(), 200));
+    double undone = emptyTwoDisksDuring(cluster, query);
+    cluster.assertAtMost(
+        "seconds lost and not reported", undone - mostLost(cluster.finish(query)), 0);
+  }
+
+  /**
+   * With the edges inlined by hand no table is lost, only partitions and their checkpoints. The
+   * survivors keep their facts, so redoing may take a little less than the time that was undone.
+   */
+  static void ofAnOwnerAndItsBackup(DrillCluster cluster) {
+    String text =
+        """
+        .decl depth(vertex: number, min steps: number) .output depth
+        depth(0, 0).
+        depth(y, d + 1 + k) :- depth(x, d), y = range(1, 400), x = y / 2, k = range(0, TRIES).
+        """;
+    Example job = DrillPrograms.withRepeatedWork(text, Map.of(), 200);
+    double undisturbed = cluster.finish(cluster.submit(job)).seconds();
+    long query = cluster.submit(job);
+    double undone = emptyTwoDisksDuring(cluster, query);
+    QueryReport ended = cluster.finish(query);
+    cluster.assertAtMost("stages besides the recursion", ended.stages().size() - 1, 0);
+    cluster.assertAtMost("seconds that both disks cost", ended.seconds() - undisturbed, MINUTE);
+    cluster.assertAtMost(
+        "fraction of the loss that is not reported", 1 - mostLost(ended) / undone, 0.3);
   }
 
   /** Returns the age of the query's stage, in seconds. */
