@@ -13,10 +13,13 @@ import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.query.QueryState;
+import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.port.StageUsage;
 import org.junit.jupiter.api.Test;
 
 /** What one analyst's requests leave for the others. */
@@ -37,6 +40,23 @@ class SharingTest extends QueryScenario {
     }
     assertEquals(
         QueryState.RUNNING, cluster.status(submit(LeaderFixture.BOB, request(ENDLESS))).state());
+  }
+
+  /** Together they would fit in the nodes' whole memory, but stages cannot have the heap. */
+  @Test
+  void theYoungerOfTwoQueriesYieldsOnceTheirStateWouldSpill() {
+    long memoryBytes = LeaderFixture.NODES.stream().mapToLong(NodeIdentity::memoryBytes).sum();
+    long older = submit(LeaderFixture.ADA, request(ENDLESS));
+    cluster.pass(1000);
+    long younger = submit(LeaderFixture.BOB, request(ENDLESS));
+    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, memoryBytes * 3 / 10), 0, List.of());
+    cluster.pass(1000);
+    assertEquals(QueryState.RUNNING, cluster.status(younger).state());
+
+    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, memoryBytes * 4 / 10), 0, List.of());
+    cluster.pass(1000);
+    assertEquals(QueryState.RUNNING, cluster.status(older).state());
+    assertEquals(QueryState.QUEUED, cluster.status(younger).state());
   }
 
   @Test
