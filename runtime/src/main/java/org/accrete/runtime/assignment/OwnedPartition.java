@@ -191,10 +191,13 @@ public final class OwnedPartition implements AutoCloseable {
 
   /**
    * A stage that only moves rows can gain nothing by moving them again. So a node that joins in the
-   * middle of one gets no checkpoints, and its handover waits for the next stage.
+   * middle of one gets no checkpoints, and its handover waits for the next stage. In a run of
+   * faults it must not wait, or all partitions would pile up on the nodes that have yet to crash.
    */
   private boolean mayMoveTo(NodeId node) {
-    return !assignment.fragmentedPlan.onlyMovesRows() || originalBackups.contains(node);
+    return !assignment.fragmentedPlan.onlyMovesRows()
+        || originalBackups.contains(node)
+        || assignment.order.isInARunOfFaults();
   }
 
   public boolean isRestored() {
