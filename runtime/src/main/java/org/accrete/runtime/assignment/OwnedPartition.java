@@ -191,13 +191,10 @@ public final class OwnedPartition implements AutoCloseable {
 
   /**
    * A stage that only moves rows can gain nothing by moving them again. So a node that joins in the
-   * middle of one gets no checkpoints, and its handover waits for the next stage. In a run of
-   * faults it must not wait, or all partitions would pile up on the nodes that have yet to crash.
+   * middle of one gets no checkpoints, and its handover waits for the next stage.
    */
   private boolean mayMoveTo(NodeId node) {
-    return !assignment.fragmentedPlan.onlyMovesRows()
-        || originalBackups.contains(node)
-        || assignment.order.isInARunOfFaults();
+    return !assignment.fragmentedPlan.onlyMovesRows() || originalBackups.contains(node);
   }
 
   public boolean isRestored() {

@@ -26,12 +26,6 @@ public record StageOrder(
     List<Rewind> rewinds,
     long quotaBytes,
     Optional<Snapshot> snapshot) {
-  private static final int FEW_RECOVERIES = 2;
-
-  /** Whether it has been interrupted so often that it can no longer count on ending soon. */
-  public boolean isInARunOfFaults() {
-    return rewinds.size() - 1 > FEW_RECOVERIES;
-  }
 
   /**
    * A request to write what the {@code Seal.Shown} stores hold now, each merged with its previous

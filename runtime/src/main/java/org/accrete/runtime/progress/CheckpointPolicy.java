@@ -23,6 +23,9 @@ final class CheckpointPolicy {
   private static final int YOUNG_STAGE = 200;
   private static final int LONGEST_RECOMPUTATION = 400;
 
+  /** Recomputing begins at the start each time, so a run of faults needs checkpoints. */
+  private static final int MOST_RECOMPUTATIONS = 2;
+
   /** If a node's state comes to fewer chunks than this for each generation, saving costs little. */
   private static final int CHEAP_CHUNKS = 2;
 
@@ -52,10 +55,9 @@ final class CheckpointPolicy {
   void observe(StageOrder order, WaveReport.Workload workload, long nowNanos) {
     double age = (double) (nowNanos - startNanos) / limits.generationNanos();
     int recoveries = order.rewinds().size() - 1;
-    // Recomputing begins at the start each time, so a run of faults needs checkpoints.
     checkpoints |=
         isOnePass
-            ? order.isInARunOfFaults() || (age > YOUNG_PASS && isWorthSaving(workload, age))
+            ? recoveries > MOST_RECOMPUTATIONS || (age > YOUNG_PASS && isWorthSaving(workload, age))
             : recoveries > 0 || age > YOUNG_STAGE;
   }
 
