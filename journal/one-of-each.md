@@ -73,7 +73,7 @@ It improved a count on tiny graphs, and no time. **So the aim of 1.5 times Dijks
   (`StageTask`) and for taking turns in memory (`SpillScheduler`), and `SpaceAdmission` judges by bytes. Each is decided where the others' figures are not yet known.
 - **Checkpoints have exceptions besides the plan's mark.** `CheckpointPolicy` decides when a stage that would be recomputed needs them after all, and `CheckpointGate`
   holds them back during a seal and after a refusal. The first guards promise 4.
-- **The `Worklist` is still mutable.** No logical pass sees it, but 17 classes of the physical planner do, where 28 did.
+- **The `Worklist` is still mutable.** No logical pass sees it, but 16 classes of the physical planner do, where 28 did.
 - ***Lookup* has two meanings:** a selective query, and a search of an index.
 
 ## Lines and thresholds
@@ -81,20 +81,20 @@ It improved a count on tiny graphs, and no time. **So the aim of 1.5 times Dijks
 `bin/code-size COMMIT` prints these. Lines are of main sources, with comments. Thresholds are named numeric constants, which include tags, offsets and units. Numbers
 that are written in place, or in a record of settings, are not counted.
 
-| module (and its old name) | lines at `0106c5a` | `87f65b67` | `bdd6ee19` | thresholds at `0106c5a` | `87f65b67` | `bdd6ee19` |
+| module (and its old name) | lines at `0106c5a` | `87f65b67` | `265a047c` | thresholds at `0106c5a` | `87f65b67` | `265a047c` |
 | --- | --- | --- | --- | --- | --- | --- |
-| `core` (`base`) | 4,339 | 7,093 | 7,344 | 36 | 66 | 75 |
-| `compiler` (`language`) | 12,319 | 18,921 | 19,112 | 74 | 105 | 92 |
-| `runtime` (`engine`) | 12,021 | 14,597 | 14,630 | 122 | 141 | 134 |
-| `storage` | 4,097 | 4,283 | 4,306 | 78 | 79 | 77 |
-| `control` | 8,999 | 12,748 | 13,422 | 106 | 147 | 150 |
-| `server` and `client` (`cluster`) | 6,806 | 10,848 | 11,391 | 74 | 120 | 124 |
-| `cli` | 5,117 | 5,562 | 5,611 | 45 | 27 | 25 |
+| `core` (`base`) | 4,339 | 7,093 | 7,420 | 36 | 66 | 75 |
+| `compiler` (`language`) | 12,319 | 18,921 | 20,289 | 74 | 105 | 96 |
+| `runtime` (`engine`) | 12,021 | 14,597 | 15,233 | 122 | 141 | 139 |
+| `storage` | 4,097 | 4,283 | 4,356 | 78 | 79 | 78 |
+| `control` | 8,999 | 12,748 | 13,638 | 106 | 147 | 151 |
+| `server` and `client` (`cluster`) | 6,806 | 10,848 | 11,416 | 74 | 120 | 125 |
+| `cli` | 5,117 | 5,562 | 5,622 | 45 | 27 | 25 |
 | `formats` | 2,743 | 5,024 | 5,038 | 34 | 65 | 63 |
 | `workloads` | 1,711 | 2,203 | 2,203 | 22 | 35 | 35 |
-| `verification` | 10,083 | 12,684 | 13,192 | 42 | 47 | 51 |
-| `benchmarks` | 2,068 | 3,432 | 3,619 | 21 | 29 | 29 |
-| all | 70,303 | 97,395 | 99,868 | 654 | 861 | 855 |
+| `verification` | 10,083 | 12,684 | 13,472 | 42 | 47 | 51 |
+| `benchmarks` | 2,068 | 3,432 | 3,654 | 21 | 29 | 29 |
+| all | 70,303 | 97,395 | 102,341 | 654 | 861 | 867 |
 
 **Every module has grown since `0106c5a`.** We read through the product's constants, most of them beside their uses. 33 meant the same as another, or
 belonged to the careful start, and are gone; new features have added others since. The rest bound a queue or a request, size a buffer, set a timeout, or describe a file format. Giving unrelated ones a common
