@@ -2,7 +2,8 @@
 
 ## The problem
 Analysts mostly ask new questions, so they wait for first runs. The aim was to halve those, with a machine lost, at 150
-million rows a machine. **It was missed.** [docs/performance.md](../docs/performance.md) has today's figures.
+million rows a machine. **It was missed at first, and was then met by [clustering a table as it is loaded](clustering.md).**
+[docs/performance.md](../docs/performance.md) has today's figures.
 
 Figures here are from 8 virtual machines of 2 cores and 8 GB, with TLS, 1.2 billion rows and 112 partitions. Each is one run,
 and the machines had other tenants: the old build's components took 45 s, and 68 s an hour later. "Old" is `0106c5a`.
@@ -48,15 +49,9 @@ The budget is not always on because a thin recursion on idle cores waits for hop
 - **`sun.misc.Unsafe` for native memory** saved `accrete run` about 10% of its processor time, too little for a deprecated interface. Never committed.
 
 ## What was not built
-What is left of an index build is one exchange and one copy, about half each. All of these were only reckoned, from the figures above.
-- **Clustering a table as it is loaded.** Done after the load, it would take 40 to 58 s off three of the four first runs and add them to
-  every load, components' too. That only moves the cost. A real gain needs rows to go to their partitions *instead of* to two disks
-  first, and so a load that can ask its client for lost blocks again. That is the design to build next: it would save about the 22 to 60 s that loads take now.
-- **An index with one copy**, rebuilt from the input after a loss. It saves 12 to 30 s, and a loss would cost about 10 more. A rebuilt
-  part would have to equal the lost one byte for byte, because checkpoints hold positions in it.
+What was left of an index build was one exchange and one copy, about half each. [Clustering, and an index with one copy](clustering.md), were built later.
 - **Saving an answer keyed by its first column**, which costs nothing if that column has many values. A saved relation that begins with
   a snapshot number would fill some partitions six times over, and nothing would notice.
-- **Fewer hops.** Lineage's two recursions take 5 s each here, 5 ms a hop. Links among more than 48 nodes rest as they did.
 
 ## Appends
 An append used to drop every index. Now an index of a whole relation stays, and the next query indexes only what has been

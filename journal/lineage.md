@@ -76,6 +76,31 @@ that were never committed. Each hop is some 36 frames between 12 workers, and th
 remains. Avoiding those would take a copy of the tree on every node, which would win a benchmark and could not be
 done for the institute's 30 billion rows, where 900 hops do not matter.
 
+### On 81 machines
+They do matter: on 200 machines a hop took 25 ms, and 1,800 of them were half of a repeated query. We reproduced that on 81 virtual machines
+of 2 cores, with 3 billion rows and every galaxy asked about, so that each machine had the institute's frontier. One cluster ran all of these,
+once each, with the views kept. The pauses were switched in a build that was never committed. Every answer equalled the constructed one.
+
+| seconds for repeated lineage | two recursions in turn | side by side |
+| --- | --- | --- |
+| a link rests 10 µs for each byte, up to 32 ms, as it did | 53.3 | 31.8 |
+| a quarter of that | | 23.3 |
+| no rests unless the workers are busy | 31.8 | 21.9 |
+| no rests and no budget, ever | | 21.3 |
+| no rests, and always a budget of 1,400 writes a second for each core | | **15.4** |
+
+- **Side by side** (`DropImpliedGuards`). `ancestor` read `parent`, and so waited for all 900 of its hops. But it asks only about haloes that are
+  `matched`, which a short induction shows, so it can read the counts itself. Evaluating both as one recursion would need no proof. It was not
+  built, because it joins two growing relations, which costs memory in just the cases that cannot be foreseen. The price of the pass is that
+  the second recursion applies the filter again.
+- **Rests.** A rest in proportion to the last write makes the next write larger, so even this thin flow settled at the longest rest. We had expected
+  no delay at all to be best. But then packets took 85% of the processors, and rows queued behind them. So a node whose workers have time
+  to spare now keeps to twice the usual budget, and a busy one rests as before. That mixture was not itself timed on so many machines. Below 49
+  nodes nothing has changed.
+
+With the last row's settings a first run took 35.6 s for 55.0, and its counts, which send most, 20 s for 19. One galaxy took 3.3 and 3.7 s, after a
+first query of 17 s that indexed `member` by halo. A machine among 200 has 28 links for these 16, so its hops should be slower by up to that ratio.
+
 ## Other ways to write it
 Six other lineage programs were written and run on 30 million rows, to see what only suited ours.
 - With `t < s, t >= s - 2` for "one or two snapshots before", the join paired every snapshot with every other:

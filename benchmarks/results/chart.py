@@ -12,7 +12,7 @@ WORKLOADS = {
     "shortest-paths": "shortest paths, power law",
     "components": "components, power law",
 }
-BUILDS = {"previous": "#b0b7c3", "current": "#2b6cb0"}
+BUILDS = {"previous": "#b0b7c3", "plain": "#7fa8d4", "clustered": "#2b6cb0"}
 LEFT, PIXELS_PER_SECOND, BAR, GAP = 220, 1.4, 18, 14
 
 
