@@ -100,4 +100,4 @@ that are written in place, or in a record of settings, are not counted.
 belonged to the careful start, and are gone; new features have added others since. The rest bound a queue or a request, size a buffer, set a timeout, or describe a file format. Giving unrelated ones a common
 name would only have hidden them. A search of the class files found no unused class, and no unused method but some accessors of records and a few that serve tests. A search for repeated
 passages gave 343 pairs, of which 323 were alike only in shape. We merged two, the checkpoints of two stores and two options of the command line. The others that we opened
-are lists of operators or options. `bin/coverage runtime` gives 95%.
+are lists of operators or options. `bin/coverage runtime` gives 94%.
