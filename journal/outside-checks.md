@@ -2,9 +2,57 @@
 
 [docs/promises.md](../docs/promises.md) describes the check. Classes have their names of the time; see [renaming](renaming.md).
 
+## Why a wrong answer was missed, and what now finds it
+
+The run on `78901a43` met [the bug in restoring backlogs](#the-run-on-78901a43) and passed it. There were three reasons.
+
+- **The load was spread too thin.** The bug loses rows only if a restored backlog still has some waiting. `bulk` held at most 80 million rows on 24 nodes, of which three took turns;
+  the wrong answers came from 60 million on four that all did. We infer that the backlogs were short, so that the bug showed as a stage that would not end.
+- **Only sets outgrew memory,** and the other heavy queries derive most rows many times, which makes good a lost one.
+- **The symptom was excused.** Every partition and further crash excused a flat minute, so faults every 25 seconds could excuse anything. The 174 lost seconds were seen and passed.
+
+The `oversized` analyst now outgrows memory with eight kinds of store and stage, and derives hardly a row twice. A further fault excuses only the recovery that the cluster reports for it.
+We took the mend out again to see whether that is enough. Each run had three or four nodes of 448M that all take turns, 12 to 45 million rows, and 15 or 16 kills and pauses.
+
+| engine | runs | with a wrong answer |
+| --- | --- | --- |
+| `120a6bf8` without the mend | 8 | **4**: counts, components, and `min` twice |
+| `120a6bf8` | 14 | 0 |
+| `46d968b2` (one run `a2e6832a`), also with appends, clustered loads, hubs, empty disks and second crashes; 771 answers | 25 | 0 |
+
+So one run finds such a bug about half of the time. We have not shown that the mixed load on 24 machines would. We found no relative of it.
+Most of these runs break `CrashesCostUnderAMinute` by the time until a new answer, which means little when every query is large. But with a crash every
+ten seconds on `120a6bf8`, single queries took up to 160 seconds longer than their 17 to 34: they hardly advanced until the faults stopped.
+
+## The runs on `eb54b3a0` and `711e7863`
+
+These were made to find defects while they could still be mended. There were 24 machines of two cores. Nine nodes had 448M, six of them taking turns, and the rest 2G.
+
+| engine | minutes | faults | queries | complete and exact (after a recovery) | what failed |
+| --- | --- | --- | --- | --- | --- |
+| `eb54b3a0` | 28 | 45 | 2,354 | 1,759 (273) | bugs 26 and 27 |
+| `711e7863` | 21, cut short | 25 | 1,263 | 920 (121) | bugs 28 to 31 |
+| `a2e6832a` | 5, cut short | 7 | 376 | 264 (42) | nothing so far |
+
+No answer was wrong or partial, no acknowledged load was lost, and no snapshot went back.
+
+26. **Small nodes ran out of heap** four times, and an honest query failed for it. Two dumps showed 34 MB of send buffers each. The heap now has one budget.
+27. **A leading node of 448M held 480 MiB.** Freed native memory is now trimmed; that this was the cause is a guess.
+28. **The new bound on the catalogue refused 5 of 504 honest loads,** when many analysts loaded at once. Others' open loads now only delay a load.
+29. **The new budget failed `components` three times** for its send buffers. An ordinary stage is no longer charged for them.
+30. **A leader evicted all 23 other nodes.** It had been paused for 49 seconds while there was no quorum, was elected again, and was slow to read their answers. They were back within
+    20 ms, but it now owned all 144 partitions. A leader now [waits longer](failure-detection.md) before it evicts a majority.
+31. **Partitions come back slowly on a busy cluster.** After that eviction two small nodes did all the work, and 340 seconds later only 9 partitions had left them. One query lost 186 seconds.
+    A drain, during which a node lost power and another was cut off, still had one of eight partitions to move after 150 seconds. **This is open.**
+
+One more query was counted as losing 73 seconds, because the run was stopped before it could be repeated without faults.
+
+**Flaws of the check itself,** all mended. `NodesDieOnlyWhenKilled` now hears of every exit from whatever starts the nodes, and found those four. A pause or a partition no longer explains a new process.
+Killed leaders stay down for the planned time. A slow query was repeated after its data had changed, which could have passed for a wrong answer.
+
 ## The run on `78901a43`
 
-The counts and times are in [the results](../docs/promises.md#results-on-real-machines). There were 24 virtual machines of two cores and one for the clients.
+The last run had 1,660 queries, of which 1,263 were complete and exact, 288 of them after a recovery. There were 24 virtual machines of two cores and one for the clients.
 Six nodes had `--memory 448M`, three of them with `-Daccrete.page-cache=0`, and the rest 2G. Two analysts are new: one appends to deep forests, and one replaces and drops relations.
 
 | engine | seed | minutes | faults | what failed |
@@ -17,7 +65,7 @@ Six nodes had `--memory 448M`, three of them with `-Daccrete.page-cache=0`, and 
 That is short of the hour that we wanted. The last run had the first one's seeds, and was not repeated. Later commits, which change when partitions take turns, how much memory
 admission claims and when timelines are saved, were not checked.
 
-**Open: the heap's limits add up to more than the heap.** A node with a heap of 128 MiB ran out of it ten seconds into a flood of symbols, while fetches waited there and another
+**Since mended: the heap's limits added up to more than the heap.** A node with a heap of 128 MiB ran out of it ten seconds into a flood of symbols, while fetches waited there and another
 node's disk did 20 operations a second. It answered one fetch with a final 500, and exited. A second such node exited too, and a third later ran out while `long-symbols` ran, and only closed a connection.
 We have no heap dump, so the cause is inferred: send queues may take half the heap, symbols a third, and received checkpoints, request bodies and answers an eighth each. One budget for all
 of them should mend it. We made no change, since we could not have checked it, and the simulator has no heap to run out of.
