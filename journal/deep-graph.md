@@ -85,8 +85,7 @@ Every digest equals the one that follows from how the graph was made.
 | `height` | 291, of which the index took 65; 333 | 425 in the recursion, and 516 during the index build |
 
 **`height` with a loss misses the bound** of the fault-free time × 8/7 + 60 s. The runs of 333 s and 516 s were back to back on the same machines,
-so the bound was 440 s. The index took 151 s instead of 100, and the recursion 365 s instead of 233. We suspect that seven machines no longer hold the
-index and the state in memory, and did not confirm it. The run of 425 s has no twin: we stopped that by mistake after 380 s.
+so the bound was 440 s. The index took 151 s instead of 100, and the recursion 365 s instead of 233. The causes are [below](#why-a-loss-cost-too-much). The run of 425 s has no twin: we stopped that by mistake after 380 s.
 
 | components, seconds for 1.2 billion edges | | against state that fits |
 | --- | --- | --- |
@@ -120,11 +119,69 @@ Components began on all 200 machines, and the other three on 198 or 199. The fir
   2.4 GB, and the query's peak was 1.4.
 - **Huge pages** behind mapped indexes gave `height` 445 million facts after 71 s, against 352 million.
 
+## Mending the misses
+
+We ran each aim again on four groups of 8 machines. [deep-graph.csv](../benchmarks/results/deep-graph.csv) has every run, with its group. Builds
+changed in other ways meanwhile, runs were single and not alternated, and one build's components took from 327 to 425 s. So small differences mean nothing.
+
+### Why a loss cost too much
+
+Both misses came back: `height` took 443 s against a bound of 425, and shortest paths 175 against 162. We had suspected that
+seven machines cannot hold the recursion of `height`, but they ran it with next to no page faults. There were two other causes.
+
+- **One stage built two indexes**, 29 GB where stages have 32. Seven machines had to spill it, at 10,000 page faults a second. The planner now leaves out an index that
+  would take a stage past the memory, and asks for it again. The two builds then took 72 s instead of 94, and 90 with a loss instead of 155.
+- **Two nodes began to take turns for nothing.** They still held 3 GB that the index build had freed, so reading the index back looked like thrashing.
+  Turns last for the rest of an epoch, and the recursion took 95 s instead of 32. Freed memory is now given back before such reading counts.
+  (The runs of shortest paths below had a variant of that change, which gave it back less often.)
+
+| seconds, on the same machines | no fault | bound | a machine lost |
+| --- | --- | --- | --- |
+| components | 363 | 475 | 387 while labels descended; 376 in the answer's seal |
+| shortest paths | 103 | 178 | 122 in the index build; 130 in its seal; 124 in the recursion |
+| `height` | 278 | 378 | 299 in an index's seal; 321 at the recursion's end, with a later build |
+| `height`, on slower machines | 378 | 492 | 397 in an index's seal; 364 early in the recursion |
+
+### Components
+
+We had meant to take checkpoints out of the elimination, and found that it had none. The waste was in two other stages.
+
+| stage | before | after | change |
+| --- | --- | --- | --- |
+| labels climb, in the last slice | 86 to 96 s | 57 to 84 | A shallow recursion fires its facts in the order in which they lie. Best first, it read them at random, queued every improvement, and had narrow credit windows |
+| every vertex takes its label | 69 to 75 s | 58 to 81 | Its exchange is its rows' last hop, so only restored partitions need them again, and it goes without checkpoints (`Channel.isLastHop`) |
+| the whole query, on one group | 379 s | 327, 363 | |
+
+That is 4 to 14%, and the bytes exchanged are the same 84 GB. We counted one more design and did not build it: an index of the whole forest by parent, which
+saves one of five exchanges and adds most of a copy.
+
+**The second change broke the run with a quarter of the memory.** Rows that waited for their partition's turn were dropped only when a checkpoint began, so they now
+stayed, and the disks filled after 986 s. A stage without checkpoints now drops them once they have fired. The run then took 958 s, which is 2.7 times as much an edge as a graph
+that fits (86 s for 293 million edges), and left 2.1 GB on the disk that we watched. With half the memory it took 539 s.
+
+### Eight analysts
+
+Admission did not see the state of components, and judged memory by all of `--memory`, a third of which stages cannot have. Three of them and an index build ran
+together, and after 6 minutes none had left its first stage. Now they run one at a time. Of two components, three `height`s and three shortest paths, six were exact after 1,727 s.
+We had to stop at 1,857 s, with the seventh half done and the last waiting.
+
+Where the disks had 2.9 GiB to spare, `height` was refused at once, but components only after 75 s. A spanning forest now counts among the tables that are
+certain; a drill shows that, and we did not run it again on machines. The certain part is a third of what components need, so a query in between still fails only when the disks are full.
+
+### The rest
+
+- **Cancelling** was answered within 0.15 s in an elimination, a seal and a recursion. The workers of the node that we watched were idle from then on.
+- **Snapshots of components** had 272, 491 and 542 million rows after 15, 114 and 220 s. Each took 12 to 22 s.
+- **The time left** now follows the last ten seconds, and covers shallow recursions and seals. It does not foresee the seal, and is still several times too low when cheap pipelines come first.
+- **A long query**, shortest paths at 2,400 fares an edge, lost three machines in turn, each replaced by an empty one. It was exact after 977 s, and each loss cost 7 or 8 s.
+- **Rows of 25 columns**, about 190 bytes on disk, made 146 million edges no slower for components (42 s against 40 and 45), and a little slower for shortest paths (20 s against 16 and 17).
+
 ## Still open
 
-- Slices and arrays beside keys are two cures for two kinds of plan. Any other recursion whose state or index is larger than memory still takes turns,
-  and we expect it to be slow on a deep graph. We did not measure it.
+- **A run of crashes with memory short is very slow.** With half the memory, a node was killed every 40 s, eight times, and was back 5 s later. A slice that takes 31 s took
+  440, and four recoveries reported 62 to 95 lost seconds. The query did advance, and we stopped it in its seventh slice. A node that returns gets no partitions during a single pass, so
+  they piled up on three machines. Letting them return (`36cfd192`) spread the work, but the slice still took about 430 s, with up to 92 lost, so we took that out.
+- **A deep recursion whose index exceeds the page cache all but stops.** With half the memory, shortest paths made 157 million of their 300 million facts in 30 s. Then the state pushed
+  the index out, and they made 0.13 million a second, reading 1.5 GB a second on each node: every hop reads the whole index. We stopped the run after 312 s.
 - Of the designs in the first table we built one for components, and one for keyed state. They were not raced against each other.
-- The estimate of the time left is far too low in stages with several pipelines.
-- Not run again since the redesign: 1,000 nodes, rows of 200 bytes, a long query with three losses, and a loss during a seal.
 - One of 1,200 ambushed seeds (5001) reports 61 lost seconds, with memory short and several old disks. [Half of that was a wrong clock](runs-of-crashes.md#what-the-cluster-said-it-had-lost).
