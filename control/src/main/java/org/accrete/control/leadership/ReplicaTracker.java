@@ -62,14 +62,19 @@ public final class ReplicaTracker {
     return report != null && !report.partial().contains(partition);
   }
 
-  /** Whether the node has all of the partition that can be had, and its checkpoints too. */
-  public boolean couldTakeOver(NodeId node, int partition) {
+  /** Whether the node has all of the partition that can be had. */
+  public boolean hasItsParts(NodeId node, int partition) {
     return hasReported(
         node,
         report ->
-            !report.uncheckpointed().contains(partition)
-                && (!report.partial().contains(partition)
-                    || report.unavailable().containsAll(report.lacking())));
+            !report.partial().contains(partition)
+                || report.unavailable().containsAll(report.lacking()));
+  }
+
+  /** Whether it has the partition's checkpoints too. */
+  public boolean couldTakeOver(NodeId node, int partition) {
+    return hasItsParts(node, partition)
+        && hasReported(node, report -> !report.uncheckpointed().contains(partition));
   }
 
   /** Whether every part of the table would survive the loss of a host. */

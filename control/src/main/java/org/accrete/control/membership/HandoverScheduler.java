@@ -105,6 +105,8 @@ final class HandoverScheduler {
           || workingState.millis() - targetChosenAtMillis >= RunningStage.LONG_MILLIS) {
         addTargetsAsBackups(state.view().placement());
       }
+    } else if (isOverdue()) {
+      handOver(moving.stream().filter(this::hasItsParts).toList());
     } else if (state.all(RunningStage.class).stream().anyMatch(this::isLongAndSealing)) {
       awaitsSeal = true;
     } else if (awaitsSeal) {
@@ -136,6 +138,29 @@ final class HandoverScheduler {
         handOver(ready);
       }
     }
+  }
+
+  /**
+   * Among many queries, some stage is always sealing or has no checkpoints yet. That is not waited
+   * for indefinitely if the even placement could soon do every running stage again.
+   */
+  private boolean isOverdue() {
+    long now = workingState.millis();
+    if (now - waitingSinceMillis < LONGEST_DELAY_MILLIS || state.count(RunningStage.class) < 2) {
+      return false;
+    }
+    List<Member> live = state.view().live();
+    double speedUp =
+        Placement.busiestWorker(state.view().placement(), live)
+            / Placement.busiestWorker(target, live);
+    return state.all(RunningStage.class).stream()
+            .allMatch(stage -> now - stage.startedAtMillis() < speedUp * HANDOVER_INTERVAL_MILLIS)
+        && moving.stream().anyMatch(this::hasItsParts);
+  }
+
+  private boolean hasItsParts(ReplicaSet aim) {
+    return aim.holders().stream()
+        .allMatch(node -> replicaTracker.hasItsParts(node, aim.partition()));
   }
 
   private void handOver(List<ReplicaSet> ready) {

@@ -46,6 +46,7 @@ public enum Drill {
   BRIEF_EVICTION(DrillSettings.slow(5), RejoinDrills::beforeItsWorkerNotices),
   PARTITIONS_RETURN(DrillSettings.of(8), RejoinDrills::besideASlowNode),
 
+  PARTITIONS_RETURN_UNDER_LOAD(DrillSettings.slow(10), RejoinDrills::afterACollapse),
   COORDINATORS_DESTROYED(DrillSettings.slow(8), CoordinatorDrills::allOfTheFirstAreDestroyed),
   START_ON_EMPTY_DISKS(DrillSettings.of(6), CoordinatorDrills::startOnEmptyDisks),
   REQUEST_AFTER_WRONG_START(DrillSettings.of(6), CoordinatorDrills::askAWorkerAfterAWrongStart),

@@ -2,8 +2,11 @@ package org.accrete.verification.simulator.drills;
 
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
-import java.util.List;
 import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.accrete.control.api.ClusterService;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
@@ -66,6 +69,29 @@ final class RejoinDrills {
       cluster.inject(FaultType.KILL, workers.get(2), SECOND);
       cluster.advance(15 * SECOND);
     }
+  }
+
+  /**
+   * The coordinators are left with every partition. Queries overlap, so some stage is always too
+   * young to have a checkpoint, or is building an index and sends newcomers none.
+   */
+  static void afterACollapse(DrillCluster cluster) {
+    Supplier<Long> submit =
+        () -> cluster.submit(DrillPrograms.paths(DrillPrograms.star(cluster.random().between(300, 2_000)), 1));
+    cluster.workers().forEach(node -> cluster.inject(FaultType.KILL, node, 10 * SECOND));
+    cluster.advance(5 * SECOND);
+    long backNanos = cluster.timeline().now() + 5 * SECOND;
+    List<Long> running = new ArrayList<>(Stream.generate(submit).limit(8).toList());
+    while (!cluster.workers().stream().allMatch(node -> ownsAnything(cluster, node))) {
+      cluster.assertAtMost("seconds until every node has work", (cluster.timeline().now() - backNanos) / 1e9, 100);
+      cluster.advance(SECOND);
+      for (int place = 0; place < running.size(); place++) {
+        if (cluster.status(running.get(place)).state().ended()) {
+          cluster.finish(running.set(place, submit.get()));
+        }
+      }
+    }
+    running.forEach(cluster::finish);
   }
 
   static boolean ownsAnything(DrillCluster cluster, NodeId node) {

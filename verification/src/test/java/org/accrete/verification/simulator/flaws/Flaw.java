@@ -288,6 +288,9 @@ enum Flaw {
       drill(Drill.LONG_RANGE),
       edit("Partition", "Store.Merge.SET, types", "Store.Merge.COLLECT, types")),
 
+  HANDOVERS_WAIT_FOR_EVERY_CHECKPOINT(
+      drill(Drill.PARTITIONS_RETURN_UNDER_LOAD), edit("HandoverScheduler", "if (isOverdue())", "if (false)")),
+
   ANY_SPILL_BEGINS_TURNS(
       transcript("spills-of-the-stage-before"),
       edit("OutOfCoreRecovery", "pager.isThrashing() || hasMuchToWrite()", "true")),
