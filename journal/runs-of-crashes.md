@@ -77,9 +77,14 @@ Among a dozen queries, some stage is always too young to have checkpoints, or is
 After a minute, and with several stages running, a handover now waits only for the parts, provided that the even placement could do each stage again within 30 s. In `PARTITIONS_RETURN_UNDER_LOAD`, 7 of 8 seeds still had idle nodes
 after 100 s, and now none has after 61. This was not tried on real machines. An older stage still holds handovers back until it has been checkpointed or has ended.
 
+## A seal that never ended
+
+Ambush seed 400,134 hung for good. After an epoch, a sealed part is published again from its mapped file. That file rotted just after its checksum was compared, so the new backup was sent bad bytes for ever.
+A publisher now checks its own bytes when a replica complains. If they are damaged the upload fails, and the node's partitions go to their backups, as for any damaged block. The case is a test in `PublishTest`.
+
 ## Still open
 
-Of 3,500 fresh seeds none failed, and of 2,200 ambushed ones, two. **Both miss the deadline**, as they did before these changes, and neither is a drill yet. Their faults are over after 10 s, and they advance steadily to the end.
+Of 4,000 fresh seeds none failed, and of 2,500 ambushed ones, that one and two more. **Both miss the deadline**, as they did before these changes, and neither is a drill yet. Their faults are over after 10 s, and they advance steadily to the end.
 
 - **Ambush seed 200,483.** One recursive rule matches its trigger against a computed key, so each fact joins three whole relations and is tested last. An index on the computed key would mend it.
 - **Ambush seed 300,009.** Its last query sums over the product of two relations, and had made 350,000 rows of it at the deadline. Factorising such aggregates would mend it.

@@ -2,6 +2,7 @@ package org.accrete.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.lang.foreign.MemorySegment;
+import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Part;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,21 @@ class PublishTest {
     cluster.place(0, 1, 2);
     cluster.await(published);
     assertTrue(cluster.holders(part).contains(2));
+  }
+
+  /** Ambush seed 400,134: a sealed part is published again from its file, which then rots. */
+  @Test
+  void bytesThatRotOnTheirWayFailThePartInsteadOfBeingSentForEver() throws IOException {
+    StorageCluster cluster = new StorageCluster(folder, 1, "a", "b", "c");
+    Part part = cluster.invent(500);
+    cluster.await(cluster.publish(0, part));
+    cluster.node(1).kill();
+    cluster.place(0, 2);
+    MemorySegment rotten = MemorySegment.ofArray(new byte[500]);
+    CompletableFuture<DurablePart> published = cluster.node(0).storage.publish(part, rotten);
+
+    Exception failure = assertThrows(CompletionException.class, () -> cluster.await(published));
+    assertInstanceOf(CorruptBlock.class, failure.getCause());
   }
 
   @Test

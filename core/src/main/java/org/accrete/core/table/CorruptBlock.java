@@ -6,7 +6,7 @@ public final class CorruptBlock extends RuntimeException {
 
   private final transient Part part;
 
-  CorruptBlock(Part part, long offset) {
+  public CorruptBlock(Part part, long offset) {
     super(
         "a file of table %d is damaged near byte %d of %d"
             .formatted(part.table(), offset, part.bytes()));

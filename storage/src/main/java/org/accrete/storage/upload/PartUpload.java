@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.accrete.core.table.CorruptBlock;
+import org.accrete.core.table.Checksums;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Part;
@@ -48,6 +50,8 @@ public final class PartUpload {
   private final Map<NodeId, Long> offeredNanos = new HashMap<>();
   private int readers;
   private boolean ending;
+  private boolean rechecking;
+  private boolean damaged;
 
   public PartUpload(
       StorageIo io,
@@ -80,6 +84,24 @@ public final class PartUpload {
     offeredNanos.put(node, io.nanos());
   }
 
+  /**
+   * A replica got bytes that do not match. If they are a mapped file that has rotted since it was
+   * published, no replica ever will get the right ones, so the upload fails.
+   */
+  public void recheck() {
+    if (rechecking || acquire().isEmpty()) {
+      return;
+    }
+    rechecking = true;
+    Consumer<Boolean> finish =
+        intact -> {
+          release();
+          rechecking = false;
+          damaged |= !intact;
+        };
+    io.callBlocking(() -> Checksums.of(bytes) == part.checksum(), finish, _ -> finish.accept(false));
+  }
+
   /** The bytes, which stay valid until a matching {@link #release}; nothing once it is ending. */
   Optional<MemorySegment> acquire() {
     if (ending) {
@@ -102,7 +124,7 @@ public final class PartUpload {
       replicas = replicas.stream().limit(1).toList();
     }
     refusals.keySet().retainAll(replicas);
-    Optional<String> failure = failure();
+    Optional<Exception> failure = damaged ? Optional.of(new CorruptBlock(part, 0)) : failure().map(IOException::new);
     boolean durable =
         holders.containsAll(replicas)
             && (view.isStaged(part) ? !replicas.isEmpty() : view.spanEnoughHosts(replicas));
@@ -120,7 +142,7 @@ public final class PartUpload {
     } else if (readers == 0) {
       DurablePart stored = new DurablePart(part, replicas);
       failure.ifPresentOrElse(
-          reason -> outcome.completeExceptionally(new IOException(reason)),
+          outcome::completeExceptionally,
           () -> outcome.complete(stored));
       return true;
     }
