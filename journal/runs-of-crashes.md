@@ -84,9 +84,10 @@ A publisher now checks its own bytes when a replica complains. If they are damag
 
 ## Still open
 
-Of 4,000 fresh seeds none failed, and of 2,500 ambushed ones, that one and two more. **Both miss the deadline**, as they did before these changes, and neither is a drill yet. Their faults are over after 10 s, and they advance steadily to the end.
+Of 5,500 fresh seeds none failed, and of 3,700 ambushed ones, that one and four more. **All four miss the deadline**, as they did before these changes, and none is a drill yet. Their nodes are short of memory, and their queries advance steadily to the end.
 
 - **Ambush seed 200,483.** One recursive rule matches its trigger against a computed key, so each fact joins three whole relations and is tested last. An index on the computed key would mend it.
 - **Ambush seed 300,009.** Its last query sums over the product of two relations, and had made 350,000 rows of it at the deadline. Factorising such aggregates would mend it.
+- **Ambush seeds 500,657 and 501,168.** An analyst's later queries pass the deadline, after earlier ones of 30 to 280 s. We did not look further.
 
-Both fail with ample memory too. We did not add an optimiser pass for either.
+The first two fail with ample memory too. We did not add an optimiser pass for either.
