@@ -66,6 +66,21 @@ Lineage over 900 appends of 20,000 rows took 6.2 and 6.7 s, against 2.9 and 3.0 
 profile blamed two searches through all 900 scans, one for each file that was opened and one for each firing. Without them it takes 3.8 and 3.7 s against 3.0 and 2.8.
 What is left is a scan and a set of files for each append; merging small appends was not built.
 
+## The whole library beside DuckDB
+We had compared three programs, found 1.1 times, and expected the rest to be alike. With SQL for all 19, DuckDB is 1.7 times as fast
+([the table](../docs/performance.md#beside-duckdb)). The earlier figures, one run each from text, were 3.8 s against 1.0 for lineage, 0.7 against 1.6 for shortest paths and 1.0 against 2.4
+for components. All 19 answers agreed at once, which is also a check of the library by other means. Sizes above 20 million rows were not run.
+
+The profile is flat, and the loss is in the plans. On a busy machine, with 8 threads:
+
+- **Whole-catalogue work for a few galaxies.** `mergers` spent 1.4 s of 4.7 on two indexes of all 20 million haloes and on counting every id, to check the 317,000 that it visits.
+  Magic sets do not restrict that count, because a recursion's result is guessed to be as large as its input. The passes would have to run on true sizes.
+- **Scans that exchange every row** to meet a small relation that is too large to copy to each partition. A filter sent to the scan would avoid it.
+- **Stages.** `mergers` had 32, at 30 to 100 ms each.
+- **Intermediate relations are sealed.** `descendants` writes and indexes 39 million rows that DuckDB pipes into a sum.
+
+Only two things were tried: [copying probed files](checksums.md#small-files-are-copied-after-all), and dropping rules that cannot hold. The four above were not.
+
 ## `accrete run`
 A quarter to a third of its processor time was the optimising compiler. It now inlines as little as a node does, which took 36 and 41 s of
 processor to 25 and 28. The profiles of a toy query were thought to mislead the compiler, but those of lineage on 3 million rows help other programs
