@@ -56,6 +56,12 @@ A limit on a commit's time alone would have been simpler, but when every disk is
 
 We cannot prove that this is what happened in that run. A commit that takes over 2 s is now logged, so the next one will tell.
 
+## Followers whose writes are slow
+
+The test of slow followers failed once in a whole run, and then 13 times in 90 on a busy machine. Ratis sends no heartbeat while an append is under way, so both followers
+timed out, and gave each other the pre-vote that deposed a healthy leader. The test had passed only because the timeouts are random. A coordinator now refuses
+a pre-vote while another has just told it that it leads, unless that one's disk lags. The same test then failed 0 times in 180.
+
 ## Old, empty and damaged disks
 
 Raft assumes that a disk never forgets. Let A and B commit a load while C lags, roll B back, and take A

@@ -20,7 +20,8 @@ record CoordinatorStatus(
     long lastTerm,
     long lastIndex,
     long syncedIndex,
-    boolean leaderless) {
+    boolean leaderless,
+    boolean leads) {
 
   static final Comparator<CoordinatorStatus> BY_LOG =
       Comparator.comparingLong(CoordinatorStatus::lastTerm)

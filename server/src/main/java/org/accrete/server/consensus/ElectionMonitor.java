@@ -72,7 +72,15 @@ final class ElectionMonitor {
 
   CoordinatorStatus status(VoterConfiguration askers) {
     return server.status(
-        askers, () -> leaderLags || server.leader().map(this::isLost).orElse(true));
+        askers,
+        () -> leaderLags || server.leader().map(this::isLost).orElseGet(() -> !hearsALeader()));
+  }
+
+  /** Whether another coordinator has just said that it leads, and its disk keeps up. */
+  boolean hearsALeader() {
+    return !leaderLags
+        && fresh().values().stream()
+            .anyMatch(other -> other.leads() && other.term() >= server.term());
   }
 
   Consensus.Voters voters() {

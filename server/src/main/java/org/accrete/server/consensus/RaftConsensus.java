@@ -243,7 +243,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     return switch (envelope.request()) {
       case ConsensusRequest.GetStatus _ ->
           Codec.encode(CoordinatorStatus.class, current.status(senders));
-      case ConsensusRequest.Vote(byte[] message) -> server.vote(message, senders);
+      case ConsensusRequest.Vote(byte[] message) ->
+          server.vote(message, senders, current.hearsALeader());
       case ConsensusRequest.Append(byte[] message) -> server.appendEntries(message, senders);
       case ConsensusRequest.Install(byte[] message) -> server.installSnapshot(message, senders);
       case ConsensusRequest.ReadIndex(byte[] message) -> server.readIndex(message);

@@ -127,7 +127,8 @@ final class RatisServer implements AutoCloseable {
         last.getTerm(),
         last.getIndex(),
         division.getRaftLog().getFlushIndex(),
-        leaderless.getAsBoolean());
+        leaderless.getAsBoolean(),
+        leads());
   }
 
   CompletableFuture<Void> append(Message entry) {
@@ -181,8 +182,12 @@ final class RatisServer implements AutoCloseable {
             .build());
   }
 
-  byte[] vote(byte[] message, VoterConfiguration senders) throws IOException {
+  byte[] vote(byte[] message, VoterConfiguration senders, boolean hearsALeader) throws IOException {
     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message);
+    if (request.getPreVote() && hearsALeader) {
+      // Ratis sends no heartbeats while a write is under way, so a slow one times followers out.
+      throw new IOException("the leader is well");
+    }
     // A pre-vote binds nobody, and its answer is how a candidate learns the latest term.
     requireCurrentTerm(request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm(), senders);
     if ((hadLog || peers.cluster() != 0) && request.getCandidateLastEntry().getTerm() <= 0) {
