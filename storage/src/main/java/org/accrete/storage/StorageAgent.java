@@ -162,9 +162,9 @@ final class StorageAgent implements Agent {
       case StorageMessage.Chunk(Part part, int chunk) ->
           downloads.of(part).forEach(each -> each.accept(from, chunk, frame.payload()));
       case StorageMessage.Suspect(Part part) -> {
- scrubber.suspect(part);
- uploads.of(part).forEach(PartUpload::recheck);
- }
+        scrubber.suspect(part);
+        uploads.of(part).forEach(PartUpload::recheck);
+      }
       case StorageMessage.Confirm request -> gc.confirm(from, request);
       case StorageMessage.Confirmed reply -> gc.confirmed(from, reply);
     }

@@ -13,10 +13,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.accrete.core.table.CorruptBlock;
-import org.accrete.core.table.Checksums;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DurablePart;
+import org.accrete.core.table.Checksums;
+import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
 import org.accrete.storage.manifest.ManifestView;
 import org.accrete.storage.message.StorageFrame;
@@ -99,7 +99,8 @@ public final class PartUpload {
           rechecking = false;
           damaged |= !intact;
         };
-    io.callBlocking(() -> Checksums.of(bytes) == part.checksum(), finish, _ -> finish.accept(false));
+    io.callBlocking(
+        () -> Checksums.of(bytes) == part.checksum(), finish, _ -> finish.accept(false));
   }
 
   /** The bytes, which stay valid until a matching {@link #release}; nothing once it is ending. */
@@ -124,7 +125,8 @@ public final class PartUpload {
       replicas = replicas.stream().limit(1).toList();
     }
     refusals.keySet().retainAll(replicas);
-    Optional<Exception> failure = damaged ? Optional.of(new CorruptBlock(part, 0)) : failure().map(IOException::new);
+    Optional<Exception> failure =
+        damaged ? Optional.of(new CorruptBlock(part, 0)) : failure().map(IOException::new);
     boolean durable =
         holders.containsAll(replicas)
             && (view.isStaged(part) ? !replicas.isEmpty() : view.spanEnoughHosts(replicas));
@@ -141,9 +143,7 @@ public final class PartUpload {
       }
     } else if (readers == 0) {
       DurablePart stored = new DurablePart(part, replicas);
-      failure.ifPresentOrElse(
-          outcome::completeExceptionally,
-          () -> outcome.complete(stored));
+      failure.ifPresentOrElse(outcome::completeExceptionally, () -> outcome.complete(stored));
       return true;
     }
     return false;

@@ -2,9 +2,9 @@ package org.accrete.verification.simulator.drills;
 
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.accrete.control.api.ClusterService;
@@ -77,13 +77,16 @@ final class RejoinDrills {
    */
   static void afterACollapse(DrillCluster cluster) {
     Supplier<Long> submit =
-        () -> cluster.submit(DrillPrograms.paths(DrillPrograms.star(cluster.random().between(300, 2_000)), 1));
+        () ->
+            cluster.submit(
+                DrillPrograms.paths(DrillPrograms.star(cluster.random().between(300, 2_000)), 1));
     cluster.workers().forEach(node -> cluster.inject(FaultType.KILL, node, 10 * SECOND));
     cluster.advance(5 * SECOND);
     long backNanos = cluster.timeline().now() + 5 * SECOND;
     List<Long> running = new ArrayList<>(Stream.generate(submit).limit(8).toList());
     while (!cluster.workers().stream().allMatch(node -> ownsAnything(cluster, node))) {
-      cluster.assertAtMost("seconds until every node has work", (cluster.timeline().now() - backNanos) / 1e9, 100);
+      cluster.assertAtMost(
+          "seconds until every node has work", (cluster.timeline().now() - backNanos) / 1e9, 100);
       cluster.advance(SECOND);
       for (int place = 0; place < running.size(); place++) {
         if (cluster.status(running.get(place)).state().ended()) {

@@ -31,7 +31,9 @@ final class DrillsTest {
 
   /** A seed of these takes several times as long as one of any other. */
   private static final Set<Drill> COSTLY =
-      Set.of(Drill.PARTITIONS_RETURN_UNDER_LOAD, Drill.BLACKOUT_AMONG_QUERIES,
+      Set.of(
+          Drill.PARTITIONS_RETURN_UNDER_LOAD,
+          Drill.BLACKOUT_AMONG_QUERIES,
           Drill.RUN_OF_CRASHES_AMONG_QUERIES,
           Drill.RUN_OF_CRASHES_ON_24_NODES);
 

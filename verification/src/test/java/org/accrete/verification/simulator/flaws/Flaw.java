@@ -289,7 +289,8 @@ enum Flaw {
       edit("Partition", "Store.Merge.SET, types", "Store.Merge.COLLECT, types")),
 
   HANDOVERS_WAIT_FOR_EVERY_CHECKPOINT(
-      drill(Drill.PARTITIONS_RETURN_UNDER_LOAD), edit("HandoverScheduler", "if (isOverdue())", "if (false)")),
+      drill(Drill.PARTITIONS_RETURN_UNDER_LOAD),
+      edit("HandoverScheduler", "if (isOverdue())", "if (false)")),
 
   ANY_SPILL_BEGINS_TURNS(
       transcript("spills-of-the-stage-before"),
