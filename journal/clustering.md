@@ -46,3 +46,10 @@ the input, which [components](components.md) of ordered data gain much from.
 
 ## What is left
 Lineage's counts are now four fifths of its first run. They hold 26 bytes for each row of input, which is more than seven machines' budget, and after a loss they took 51 to 80 s.
+
+## On 200 machines
+Lineage over 30 billion rows, with a node stopped for good: 297 s at `265a047c` with clustering, and 536 s at `0106c5a` on the same machines just afterwards. The loads took 324 and 190 s.
+The reviewers had timed `0106c5a` at 297 s with no loss (not our figure), so we first feared that nothing had been gained; these hosts lost up to a fifth of their processors to other tenants.
+The counts still send a row for each row of input, 800 GB through relays, and spill. The loss cost them 32 s by the system's own estimate.
+Second runs took 30 and 29 s against 117, which is 3.9 times where the aim was 4. One galaxy took 6.5 and 6.0 s against an aim of 5, of which 4 s are hops.
+The loads took so long that the other three workloads were not run.
