@@ -2,6 +2,20 @@
 
 [docs/promises.md](../docs/promises.md) describes the check. Classes have their names of the time; see [renaming](renaming.md).
 
+## The run on `265a047c`
+
+[The results](../docs/promises.md#results-on-real-machines) have the counts. It had the seed and the first 16 minutes of faults of [the run on `711e7863`](#the-runs-on-eb54b3a0-and-711e7863), and was not repeated.
+It completed 27 queries a minute, where that one did 44. Its hosts were busier; we did not separate that from changes to the engine.
+
+- **Bugs 26 to 29 did not come back:** no exit, at most 412 of 448 MiB, no refused load and no honest query that failed.
+- **Bug 30's own sequence was not played again,** since no node took itself for the leader when the pause was due. We paused the leader and another coordinator together for 49 seconds instead, and no epoch had fewer than 20 nodes.
+- **Bug 31 is open,** and broke `MachinesComeAndGo`. From reading `HandoverScheduler`, no handover is made while any long stage seals, and each fault chooses the targets afresh. We did not test that this is the cause.
+- **`CrashesCostUnderAMinute` was broken twice,** by `oversized-components` (141 seconds, 77 explained) and `oversized-set` (65 seconds, no run to compare with). We left the verdict as it is.
+- **The worst excused case** was one `long-paths` query that met three partitions and the pause of two coordinators within 130 seconds. It was seen recovering for 158 seconds, and took 183 longer than the 40 that it needs.
+  The other excused times were 64 to 182 seconds, for long paths, lineage, components and the `bulk` and `oversized` queries. An outage still excuses a flat minute and the work before it, which is generous.
+
+In the 25 aimed runs below, two `components` queries were also counted as losing 81 and 117 seconds for want of a run to compare with. The one that we read had met one pause, and reported 7.
+
 ## Why a wrong answer was missed, and what now finds it
 
 The run on `78901a43` met [the bug in restoring backlogs](#the-run-on-78901a43) and passed it. There were three reasons.
