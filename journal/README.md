@@ -82,3 +82,20 @@ started from. They are not in this repository, and figures from them are marked 
 | [one machine](performance-runs.md) | Earlier builds against each other, one thread, DuckDB and Spark |
 | [many machines](scale-runs.md) | 200 machines and 1,000 nodes |
 | [sharing](sharing-runs.md) | Hubs, little memory, forty analysts and lookups |
+
+## Bugs
+
+One entry for each bug: how it showed, its cause, the fix and its cost, and the test that shows it.
+
+| bug | state |
+| --- | --- |
+| **The coordinators' log and drains** | |
+| **Parts, disks and the cluster's history** | |
+| **Requests, tokens and connections** | |
+| **The replicated state and fair shares** | |
+| **The compiler and the planner** | |
+| **Stores, spills and memory** | |
+| **Recovery** | |
+| **Backups and the nodes' files** | |
+| **Files, clients and the rule library** | |
+| **The checks** | |
