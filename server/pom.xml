@@ -183,6 +183,13 @@
       <version>2.2.8</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>org.accrete</groupId>
+      <artifactId>accrete-core</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
