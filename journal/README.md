@@ -95,6 +95,8 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | **The replicated state and fair shares** | |
 | **The compiler and the planner** | |
 | **Stores, spills and memory** | |
+| [One crash split components that have self-loops](bug-self-loops-split-components.md) | fixed |
+| [A sum of over 2^31 values wrapped round](bug-sum-of-billions-wraps.md) | fixed |
 | **Recovery** | |
 | **Backups and the nodes' files** | |
 | **Files, clients and the rule library** | |

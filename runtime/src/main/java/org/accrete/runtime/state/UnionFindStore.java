@@ -15,9 +15,14 @@ import org.accrete.core.table.KeyColumns;
  * its own pairs, it is a union-find with splicing that is spread over all partitions; its trees are
  * shallow whatever the ids, because vertices are ordered by a hash.
  *
- * <p>Invariant: the pairs connect all the parents that one vertex was ever offered. So any of those
- * will do, and a checkpoint holds each vertex only once, however often its parent changes. A
- * checkpoint ends with the pairs made up to the moment when its last vertex was written.
+ * <p>Invariant: the pairs connect all the parents that one vertex was ever offered. A vertex that
+ * has been offered none is a root, and names itself. So every pair is of vertices later than the
+ * one that made it, and no fired pair depends on itself.
+ *
+ * <p>Any of a vertex's parents will therefore do. A checkpoint holds the vertex when it is new and
+ * when it stops being a root, and restoring never replaces one parent by another: the pair that
+ * connects them may lie beyond the end of a stream that was cut short. A checkpoint ends with the
+ * pairs made up to the moment when its last vertex was written.
  */
 final class UnionFindStore implements StoreState {
 
@@ -32,7 +37,8 @@ final class UnionFindStore implements StoreState {
   private final int parent;
   private final EliminationOrder order;
   private final ScratchBuffers scratch;
-  private final RowStore parents;
+  private final Rows parents;
+  private final DirtyBitmap dirty;
   private final RowStore pairs;
   private final RowHashIndex index;
   private boolean savingPairs;
@@ -43,45 +49,68 @@ final class UnionFindStore implements StoreState {
     parent = types.size() - 1;
     vertex = parent - 1;
     order = new EliminationOrder(types.getLast(), scratch.symbols);
-    parents = new RowStore(types, Store.Merge.COLLECT, scratch);
+    parents = new Rows(scratch.memory, types.size());
+    dirty = new DirtyBitmap(scratch.memory);
     pairs = new RowStore(types, Store.Merge.SET, scratch);
-    index = new RowHashIndex(parents.facts(), KeyColumns.leading(types, parent), scratch);
+    index = new RowHashIndex(parents, KeyColumns.leading(types, parent), scratch);
   }
 
   @Override
   public void merge(long[][] columns, int count) {
-    Rows rows = parents.facts();
     int[] found = scratch.rows;
     int[] chosen = scratch.chosen;
     long[] offers = columns[parent];
-    int added = index.findOrAdd(columns, count, found);
-    rows.write(parent, rows.size() - added, offers, chosen, added);
+    findOrAdd(columns, count);
     long[] differences = scratch.values;
-    rows.gather(parent, found, count, differences);
+    parents.gather(parent, found, count, differences);
     for (int i = 0; i < count; i++) {
       differences[i] ^= offers[i];
     }
     int disputed = SelectionVectors.nonZero(differences, count, chosen);
     int made = 0;
     for (int i = 0; i < disputed; i++) {
-      long offered = offers[chosen[i]];
-      long held = rows.get(found[chosen[i]], parent);
-      if (offered != held) {
-        long later = order.later(offered, held);
-        rows.set(found[chosen[i]], parent, later);
+      int row = found[chosen[i]];
+      long self = parents.get(row, vertex);
+      long held = parents.get(row, parent);
+      long later = order.later(offers[chosen[i]], held);
+      long earlier = offers[chosen[i]] ^ held ^ later;
+      if (later != held) {
+        parents.set(row, parent, later);
+        if (held == self) {
+          dirty.mark(row);
+        }
+      }
+      if (earlier != later && earlier != self) {
         for (int key = 0; key < vertex; key++) {
           columns[key][made] = columns[key][chosen[i]];
         }
-        columns[vertex][made] = offered ^ held ^ later;
+        columns[vertex][made] = earlier;
         columns[parent][made++] = later;
       }
     }
     pairs.merge(columns, made);
   }
 
+  /**
+   * Gives new vertices their first parents, and lists each vertex's row in {@code scratch.rows}.
+   */
+  private void findOrAdd(long[][] columns, int count) {
+    int known = parents.size();
+    int added = index.findOrAdd(columns, count, scratch.rows);
+    parents.write(parent, known, columns[parent], scratch.chosen, added);
+    markDirtyFrom(known);
+  }
+
+  private void markDirtyFrom(int firstRow) {
+    dirty.reserve(parents.size());
+    for (int row = firstRow; row < parents.size(); row++) {
+      dirty.mark(row);
+    }
+  }
+
   @Override
   public Rows facts() {
-    return parents.facts();
+    return parents;
   }
 
   @Override
@@ -91,54 +120,53 @@ final class UnionFindStore implements StoreState {
 
   @Override
   public void beginCheckpoint() {
-    parents.beginCheckpoint();
+    dirty.beginPass(parents.size());
     savingPairs = false;
   }
 
   @Override
   public boolean save(ByteSink out) {
     if (!savingPairs) {
-      int start = out.size();
-      if (parents.save(out.putInt(PARENTS))) {
+      if (saveParents(out)) {
         return true;
       }
-      out.truncate(start);
       pairs.beginCheckpoint();
       savingPairs = true;
     }
     return pairs.save(out.putInt(PAIRS));
   }
 
+  private boolean saveParents(ByteSink out) {
+    int count = dirty.take(scratch.rows);
+    if (count == 0) {
+      return false;
+    }
+    out.putInt(PARENTS).putInt(count);
+    for (int column = 0; column < types.size(); column++) {
+      parents.gather(column, scratch.rows, count, scratch.values);
+      scratch.packValues(out, types.get(column), count);
+    }
+    return true;
+  }
+
   @Override
   public void markAllDirty() {
-    parents.markAllDirty();
+    markDirtyFrom(0);
     pairs.markAllDirty();
   }
 
   @Override
   public void restore(ByteBuffer section) {
     if (section.getInt() == PAIRS) {
-      long known = pairs.size();
       pairs.restore(section);
-      replaceOwnParents(known);
-    } else {
-      int count = section.getInt();
-      merge(scratch.unpack(section, types, count), count);
+      return;
     }
-  }
-
-  /**
-   * A link from a vertex to itself makes it its own parent, and that is the one parent that will
-   * not do once there is another. The pair that was made then names the other.
-   */
-  private void replaceOwnParents(long firstPair) {
-    long[][] pair = scratch.columns(types.size());
-    int count = firstPair < pairs.size() ? pairs.read(firstPair, scratch.vectorRows, pair) : 0;
-    index.find(pair, count, scratch.rows);
+    int count = section.getInt();
+    long[][] columns = scratch.unpack(section, types, count);
+    findOrAdd(columns, count);
     for (int i = 0; i < count; i++) {
-      int row = scratch.rows[i];
-      if (row != RowHashIndex.ABSENT && parents.facts().get(row, parent) == pair[vertex][i]) {
-        parents.facts().set(row, parent, pair[parent][i]);
+      if (parents.get(scratch.rows[i], parent) == columns[vertex][i]) {
+        parents.set(scratch.rows[i], parent, columns[parent][i]);
       }
     }
   }
@@ -146,6 +174,7 @@ final class UnionFindStore implements StoreState {
   @Override
   public void close() {
     parents.close();
+    dirty.close();
     pairs.close();
     index.close();
   }
