@@ -9,7 +9,8 @@ import org.accrete.core.plan.Reduction;
 /**
  * A sum that loses nothing, so that it is the same in any order and any grouping. It is a row of
  * limbs: three that count, and then the digits of one long integer, 32 bits apart. A float is an
- * integer number of 2^-1074. Fewer than 2^30 additions cannot overflow a limb.
+ * integer number of 2^-1074. The digits have room for 2^30 additions, and are carried before that
+ * is used up. The last holds whatever is left, with the sign.
  */
 public final class ExactSum {
   private static final int COUNT = 0;
@@ -21,8 +22,11 @@ public final class ExactSum {
   private static final int FRACTION_BITS = 52;
   private static final int LEAST_EXPONENT = -1074;
 
+  private static final int ADDITIONS_PER_CARRY = 1 << 29;
+
   private final Type type;
   private final long[] limbs;
+  private int additions;
 
   public ExactSum(Type type) {
     this.type = type;
@@ -51,6 +55,7 @@ public final class ExactSum {
 
   public void clear() {
     Arrays.fill(limbs, 0);
+    additions = 0;
   }
 
   /** Counts rows without adding values. */
@@ -66,8 +71,8 @@ public final class ExactSum {
     switch (type) {
       case FLOAT -> addFloat(value);
       case UNSIGNED -> {
-        limbs[FIRST_DIGIT] += value & DIGIT_MASK;
-        limbs[FIRST_DIGIT + 1] += value >>> DIGIT_BITS;
+        addLimb(FIRST_DIGIT, value & DIGIT_MASK);
+        addLimb(FIRST_DIGIT + 1, value >>> DIGIT_BITS);
       }
       default -> addLimb(FIRST_DIGIT, value);
     }
@@ -83,12 +88,23 @@ public final class ExactSum {
 
   /** Adds one limb of another sum. */
   public void addLimb(int limb, long amount) {
-    if (limb < FIRST_DIGIT) {
+    if (limb < FIRST_DIGIT || limb == limbs.length - 1) {
       limbs[limb] += amount;
     } else {
       limbs[limb] += amount & DIGIT_MASK;
       limbs[limb + 1] += amount >> DIGIT_BITS;
+      if (++additions == ADDITIONS_PER_CARRY) {
+        carry();
+      }
     }
+  }
+
+  private void carry() {
+    for (int limb = FIRST_DIGIT; limb < limbs.length - 1; limb++) {
+      limbs[limb + 1] += limbs[limb] >> DIGIT_BITS;
+      limbs[limb] &= DIGIT_MASK;
+    }
+    additions = 0;
   }
 
   private void addFloat(long bits) {

@@ -33,6 +33,21 @@ class ExactSumTest {
   }
 
   @Test
+  void billionsOfValuesDoNotOverflowALimb() {
+    long values = (1L << 31) + 5;
+    ExactSum part = new ExactSum(Type.NUMBER);
+    for (long i = 0; i < values; i++) {
+      part.add(-1);
+    }
+    assertEquals(-values, part.integer().longValueExact());
+    ExactSum total = new ExactSum(Type.NUMBER);
+    for (int limb = 0; limb < part.limbs(); limb++) {
+      total.addLimb(limb, part.limb(limb));
+    }
+    assertEquals(-values, total.integer().longValueExact());
+  }
+
+  @Test
   void aSumMayPassThroughOverflowOnItsWay() {
     ExactSum sum = new ExactSum(Type.NUMBER);
     for (long value : new long[] {Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, -5}) {
