@@ -99,5 +99,15 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [A sum of over 2^31 values wrapped round](bug-sum-of-billions-wraps.md) | fixed |
 | **Recovery** | |
 | **Backups and the nodes' files** | |
+| [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |
+| [a link with the name of a backup's marker emptied any file](bug-backup-marker-link.md) | fixed |
+| [a backup's entry in its parent folder was not synced](bug-backup-not-synced.md) | fixed |
+| [a backup could not be restored because of a column's name](bug-restore-column-names.md) | fixed |
+| [reading Parquet ended nodes, and called sound backups damaged](bug-parquet-heap.md) | fixed |
+| [a backup of many files could not be committed](bug-backup-of-many-files.md) | fixed |
+| [a load read the cluster's secret through a swapped link](bug-swapped-link.md) | fixed |
+| [with `--on-nodes`, a file's name came from a link's target](bug-names-from-link-target.md) | fixed |
+| [a file that changed during its load gave a mixture](bug-file-changed-during-load.md) | fixed |
+| [nodes mixed copies of a file that differed between the samples](bug-copies-differ-between-samples.md) | fixed |
 | **Files, clients and the rule library** | |
 | **The checks** | |

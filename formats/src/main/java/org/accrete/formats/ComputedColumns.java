@@ -96,11 +96,25 @@ final class ComputedColumns {
       long position = 0;
       for (FileSplit split : splits) {
         long first = position;
-        completed.add(blocks -> read(split, first, fillers, blocks));
+        completed.add(completing(split, first, fillers));
         position += counted ? split.countRows() : 0;
       }
     });
     return completed;
+  }
+
+  private FileSplit completing(FileSplit split, long first, List<Filler> fillers) {
+    return new FileSplit() {
+      @Override
+      public void read(Consumer<RowBlock> blocks) {
+        ComputedColumns.this.read(split, first, fillers, blocks);
+      }
+
+      @Override
+      public long heapBytes() {
+        return split.heapBytes();
+      }
+    };
   }
 
   private void read(FileSplit split, long first, List<Filler> fillers, Consumer<RowBlock> blocks) {

@@ -1,6 +1,5 @@
 package org.accrete.formats;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -14,8 +13,9 @@ import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.FileDirective;
-import org.accrete.formats.common.FileErrors;
+import org.accrete.formats.common.FileOpener;
 import org.accrete.formats.common.FileSplit;
+import org.accrete.formats.common.InputVersions;
 import org.accrete.formats.common.SplitRows;
 
 /** Finds and opens the files of an {@code .input}. Every failure is an {@link InputError}. */
@@ -36,11 +36,30 @@ public final class InputFiles {
   /** Reads exactly these files, and no others. Only their headers are read now. */
   public static RowSource open(
       List<Path> files, RelationSchema schema, Map<String, String> options) {
-    return open(files, schema, options, files.stream().mapToLong(InputFiles::size).sum());
+    return open(files, schema, options, new InputVersions(files, FileOpener.ANY_FILE));
+  }
+
+  /** The same, for files whose versions have been noted. */
+  public static RowSource open(
+      List<Path> files,
+      RelationSchema schema,
+      Map<String, String> options,
+      InputVersions versions) {
+    long inputBytes = files.stream().mapToLong(file -> versions.of(file).size()).sum();
+    return open(files, schema, options, versions, inputBytes);
   }
 
   /** The same, for some files of an input of {@code inputBytes}, which sets the size of blocks. */
   public static RowSource open(
+      List<Path> files,
+      RelationSchema schema,
+      Map<String, String> options,
+      InputVersions versions,
+      long inputBytes) {
+    return versions.guard(versions.call(() -> cut(files, schema, options, inputBytes)));
+  }
+
+  private static RowSource cut(
       List<Path> files, RelationSchema schema, Map<String, String> options, long inputBytes) {
     ComputedColumns computed = new ComputedColumns(new FileDirective(schema, options));
     FileDirective stored = computed.storedColumns();
@@ -69,19 +88,5 @@ public final class InputFiles {
     }
     Stream<Path> usual = USUAL_ENDINGS.stream().map(end -> folder.resolve(schema.relation() + end));
     return usual.filter(Files::exists).limit(1).toList();
-  }
-
-  public static long size(Path file) {
-    if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new InputError(
-          file.toString(),
-          "this is not an ordinary file",
-          "For the files in a folder, write filename=\"folder/*\". Save a pipe's output first.");
-    }
-    try {
-      return Files.size(file);
-    } catch (IOException e) {
-      throw FileErrors.unreadable(file, e);
-    }
   }
 }

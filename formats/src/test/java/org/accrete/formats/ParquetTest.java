@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.RowBlock;
+import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
+import org.accrete.formats.common.ReaderGuard;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,30 @@ class ParquetTest {
     Path theirs = export("FROM '" + ours + "'", "theirs.csv", "FORMAT csv");
     assertEquals(
         TestInputs.print(block), TestInputs.of(theirs, OutputTest.COLUMNS, "format=csv").rows());
+  }
+
+  @Test
+  void aSplitSaysWhatThePagesOfAllItsColumnsNeed() throws SQLException {
+    Path file = parquet("SELECT i a, i b, i c, i d FROM range(100000) t(i)");
+    long one = TestInputs.of(file, "a").source().heapBytes(0);
+    long four = TestInputs.of(file, "a b c d n", "columns=a:b:c:d:@row").source().heapBytes(0);
+    assertTrue(one >= 100_000 * Long.BYTES);
+    assertTrue(four >= one + 3 * 100_000 * Long.BYTES);
+  }
+
+  @Test
+  void aLackOfHeapIsNotCalledDamage() throws SQLException {
+    ReaderGuard guard = new ReaderGuard(parquet("SELECT 1"), "Parquet", "It is damaged.");
+    InputError error =
+        assertThrows(
+            InputError.class,
+            () ->
+                guard.call(
+                    "the file",
+                    () -> {
+                      throw new IOException(new OutOfMemoryError());
+                    }));
+    assertTrue(error.remedy().contains("more --memory"), error::getMessage);
   }
 
   @Test

@@ -21,6 +21,16 @@ public interface RowSource {
    */
   void read(int split, Consumer<RowBlock> blocks);
 
+  /** The heap that reading a split takes, apart from its blocks. This may read a file's headers. */
+  default long heapBytes(int split) {
+    return 0;
+  }
+
+  /** No block of the split has more rows. */
+  default int mostBlockRows(int split) {
+    return blockRows(schema().arity());
+  }
+
   /** Reads every split in order, on the calling thread. */
   default void readAll(Consumer<RowBlock> blocks) {
     for (int split = 0; split < splits(); split++) {

@@ -28,9 +28,14 @@ public final class BlockBuilder {
   private int rows;
 
   public BlockBuilder(List<Type> types, Consumer<RowBlock> blocks) {
+    this(types, RowSource.blockRows(types.size()), blocks);
+  }
+
+  /** For blocks that are smaller than they could be. */
+  public BlockBuilder(List<Type> types, int mostRows, Consumer<RowBlock> blocks) {
     this.types = types;
     this.blocks = blocks;
-    mostRows = RowSource.blockRows(types.size());
+    this.mostRows = mostRows;
     capacity = Math.min(FIRST_CAPACITY, mostRows);
     columns = new long[types.size()][capacity];
   }

@@ -32,6 +32,15 @@ public final class FileErrors {
     };
   }
 
+  /** For a file that may well be sound. */
+  public static InputError tooLargeForHeap(Path file, String place) {
+    return new InputError(
+        file.toString(),
+        "the heap is too small for reading " + place,
+        "Read it with more --memory. If it is not a backup, fewer columns or smaller pages or chunks"
+            + " need less.");
+  }
+
   /** A piece of a file, made short and safe enough to print. */
   public static String excerpt(String text) {
     String start =

@@ -11,6 +11,16 @@ public interface FileSplit {
 
   void read(Consumer<RowBlock> blocks);
 
+  /** The heap that reading takes, apart from the blocks. This may read the file's headers. */
+  default long heapBytes() {
+    return 0;
+  }
+
+  /** No block has more rows. */
+  default int mostBlockRows() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Reads the piece, unless its format says how long it is. */
   default long countRows() {
     AtomicLong rows = new AtomicLong();

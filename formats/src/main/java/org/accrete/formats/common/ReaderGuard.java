@@ -1,7 +1,6 @@
 package org.accrete.formats.common;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,7 +11,8 @@ import org.accrete.core.rows.InputError;
 
 /**
  * Calls a library that reads a binary format. Libraries trust the lengths and links in a file, so a
- * damaged one can make them fail in any way at all; whatever they throw is blamed on the file.
+ * damaged one can make them fail in any way at all; whatever they throw is blamed on the file,
+ * except a lack of heap.
  *
  * @param remedy what to tell the user then
  */
@@ -55,6 +55,9 @@ public record ReaderGuard(Path file, String format, String remedy) {
     } catch (InputError | ReceiverFailed e) {
       throw e;
     } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      if (rootOf(e) instanceof OutOfMemoryError) {
+        throw FileErrors.tooLargeForHeap(file, place);
+      }
       requireReadable();
       throw new InputError(
           file.toString(), "cannot read " + place + " as " + format + ": " + reason(e), remedy);
@@ -79,7 +82,7 @@ public record ReaderGuard(Path file, String format, String remedy) {
   /** A file that cannot be opened at all is not damaged. */
   private void requireReadable() {
     try {
-      Files.newInputStream(file).close();
+      InputVersions.open(file).close();
     } catch (IOException e) {
       throw FileErrors.unreadable(file, e);
     }
@@ -93,11 +96,16 @@ public record ReaderGuard(Path file, String format, String remedy) {
     }
   }
 
-  private static String reason(Throwable failure) {
+  private static Throwable rootOf(Throwable failure) {
     Throwable root = failure;
     while (root.getCause() != null) {
       root = root.getCause();
     }
+    return root;
+  }
+
+  private static String reason(Throwable failure) {
+    Throwable root = rootOf(failure);
     String message = root.getMessage();
     // The runtime's own complaints, about indexes and null pointers, would mean nothing to a user.
     boolean fromRuntime =

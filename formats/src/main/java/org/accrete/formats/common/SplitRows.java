@@ -14,6 +14,16 @@ public record SplitRows(RelationSchema schema, List<FileSplit> pieces) implement
   }
 
   @Override
+  public long heapBytes(int split) {
+    return pieces.get(split).heapBytes();
+  }
+
+  @Override
+  public int mostBlockRows(int split) {
+    return Math.min(pieces.get(split).mostBlockRows(), RowSource.blockRows(schema.arity()));
+  }
+
+  @Override
   public void read(int split, Consumer<RowBlock> blocks) {
     pieces.get(split).read(blocks);
   }

@@ -5,10 +5,10 @@ import io.jhdf.filter.FilterManager;
 import io.jhdf.nio.FileChannelFromSeekableByteChannel;
 import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.FileErrors;
+import org.accrete.formats.common.InputVersions;
 import org.accrete.formats.common.ReaderGuard;
 
 /** An open HDF5 file whose length has been checked. Every failure is an {@link InputError}. */
@@ -40,7 +40,7 @@ public final class Hdf5File implements AutoCloseable {
 
   /** Given a path, jHDF would map each chunk into memory, and run the process out of mappings. */
   private static HdfFile openWhole(Path path) throws IOException {
-    SeekableByteChannel channel = Files.newByteChannel(path);
+    SeekableByteChannel channel = InputVersions.open(path);
     try {
       HdfFile file = new HdfFile(new FileChannelFromSeekableByteChannel(channel));
       long promised = file.getHdfBackingStorage().getSuperblock().getEndOfFileAddress();

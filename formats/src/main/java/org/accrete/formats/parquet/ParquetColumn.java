@@ -1,89 +1,137 @@
 package org.accrete.formats.parquet;
 
+import dev.hardwood.internal.reader.Dictionary;
+import dev.hardwood.internal.reader.Page;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.ColumnConversion;
 import org.accrete.formats.common.DeclaredColumn;
+import org.jspecify.annotations.Nullable;
 
-/** One column of a Parquet file, a batch at a time. */
+/** One column of one row group, read a value at a time. It holds one page, and its dictionary. */
 final class ParquetColumn {
+  /** A column of the file that the relation wants. */
+  record Choice(ColumnSchema schema, ColumnConversion conversion) {
+    static Choice of(Path file, ColumnSchema schema, DeclaredColumn declared) {
+      return new Choice(
+          schema,
+          new ColumnConversion(
+              file, schema.fieldPath().toString(), storedType(file, schema), declared));
+    }
+  }
+
   private final ColumnSchema schema;
   private final ColumnConversion conversion;
+  private final ColumnMetaData chunk;
+  private final FileChannel file;
+  private final long end;
+  private long heldBytes;
+  private long decodingBytes;
+  private long nextPage;
+  private @Nullable Dictionary dictionary;
   private IntToLongFunction numbers = _ -> 0;
   private byte[][] strings = {};
-  private long firstRow;
+  private int pageRows;
+  private int next;
 
-  ParquetColumn(Path file, ColumnSchema schema, DeclaredColumn declared) {
-    this.schema = schema;
-    conversion =
-        new ColumnConversion(
-            file, schema.fieldPath().toString(), storedType(file, schema), declared);
+  ParquetColumn(Choice choice, FileChannel file, RowGroup group) throws IOException {
+    schema = choice.schema();
+    conversion = choice.conversion();
+    ColumnChunk stored = group.columns().get(schema.columnIndex());
+    chunk = stored.metaData();
+    this.file = file;
+    nextPage = stored.chunkStartOffset();
+    end = nextPage + chunk.totalCompressedSize();
+    measurePages(group.numRows());
   }
 
-  int position() {
-    return schema.columnIndex();
+  /** The most heap that these columns take when they are read side by side. */
+  static long heapBytes(List<ParquetColumn> columns) {
+    return columns.stream().mapToLong(column -> column.heldBytes).sum()
+        + columns.stream().mapToLong(column -> column.decodingBytes).max().orElse(0);
   }
 
-  String name() {
-    return conversion.place();
-  }
-
-  /** Takes the reader's current batch, which {@link #copy} then reads. */
-  void load(ColumnReader batch, long start) {
-    firstRow = start;
-    int missing = batch.getLeafValidity().nextNull(0, batch.getValueCount());
-    if (missing >= 0 && missing < batch.getValueCount()) {
-      throw conversion.error(
-          start + missing, "the value is null", "Drop such rows, or fill them in, say with -1.");
+  /** The pages must fill the chunk exactly, and hold one value for each of the group's rows. */
+  private void measurePages(long rows) throws IOException {
+    ParquetFooter.require(
+        nextPage > 0 && nextPage < end && end < file.size(), "a column lies outside the file");
+    long at = nextPage;
+    long values = 0;
+    long largest = 0;
+    while (at < end) {
+      PageExtent page = PageExtent.at(file, at, end);
+      if (page.dictionary()) {
+        heldBytes += page.decodedBytes(schema);
+      } else {
+        largest = Math.max(largest, page.decodedBytes(schema));
+        values += page.values();
+      }
+      decodingBytes = Math.max(decodingBytes, page.decodingBytes());
+      at = page.end();
     }
-    switch (schema.type()) {
-      case BOOLEAN -> {
-        boolean[] values = batch.getBooleans();
-        numbers = row -> values[row] ? 1 : 0;
-      }
-      case INT32 -> {
-        int[] values = batch.getInts();
-        long mask = conversion.stored() == Type.UNSIGNED ? 0xFFFFFFFFL : -1L;
-        numbers = row -> values[row] & mask;
-      }
-      case INT64 -> {
-        long[] values = batch.getLongs();
-        numbers = row -> values[row];
-      }
-      case FLOAT -> {
-        float[] values = batch.getFloats();
-        numbers = row -> Double.doubleToRawLongBits(values[row]);
-      }
-      case DOUBLE -> {
-        double[] values = batch.getDoubles();
-        numbers = row -> Double.doubleToRawLongBits(values[row]);
-      }
-      default -> strings = batch.getBinaries();
-    }
+    heldBytes += largest;
+    ParquetFooter.require(
+        at == end && values == rows && chunk.numValues() == rows,
+        "the pages of " + chunk.pathInSchema() + " disagree with the footer");
   }
 
-  void copy(int row, BlockBuilder rows, int column) {
+  /** Copies the next value, which is that of row {@code position} of the file. */
+  void copy(PageReader reader, long position, BlockBuilder rows, int column) throws IOException {
+    while (next == pageRows) {
+      loadPage(reader, position);
+    }
     if (conversion.stored() == Type.SYMBOL) {
-      rows.setSymbol(column, strings[row]);
+      rows.setSymbol(column, strings[next++]);
     } else {
-      rows.set(column, conversion.apply(numbers.applyAsLong(row), firstRow + row));
+      rows.set(column, conversion.apply(numbers.applyAsLong(next++), position));
+    }
+  }
+
+  private void loadPage(PageReader reader, long position) throws IOException {
+    // The last page can be collected while the next is decoded.
+    numbers = _ -> 0;
+    strings = new byte[0][];
+    PageExtent extent = PageExtent.at(file, nextPage, end);
+    nextPage = extent.end();
+    if (extent.values() == 0) {
+      return;
+    }
+    if (extent.dictionary()) {
+      dictionary = reader.dictionary(extent, schema, chunk);
+      return;
+    }
+    Page page = reader.values(extent, schema, chunk, dictionary);
+    pageRows = extent.values();
+    next = 0;
+    for (int row = 0; schema.maxDefinitionLevel() > 0 && row < pageRows; row++) {
+      if (page.isNull(row)) {
+        throw conversion.error(
+            position + row, "the value is null", "Drop such rows, or fill them in, say with -1.");
+      }
+    }
+    long mask = conversion.stored() == Type.UNSIGNED ? 0xFFFFFFFFL : -1L;
+    switch (page) {
+      case Page.BooleanPage flags -> numbers = row -> flags.get(row) ? 1 : 0;
+      case Page.IntPage ints -> numbers = row -> ints.get(row) & mask;
+      case Page.LongPage longs -> numbers = longs::get;
+      case Page.FloatPage floats -> numbers = row -> Double.doubleToRawLongBits(floats.get(row));
+      case Page.DoublePage doubles -> numbers = row -> Double.doubleToRawLongBits(doubles.get(row));
+      case Page.ByteArrayPage arrays -> strings = arrays.values();
     }
   }
 
   private static Type storedType(Path file, ColumnSchema schema) {
-    if (schema.name().contains(".")) {
-      // The library would take the name for a path into a nested column.
-      throw new InputError(
-          file.toString(),
-          "the column " + schema.name() + " has a dot in its name",
-          "Rename it, or leave it out.");
-    }
     LogicalType meaning = schema.logicalType();
     boolean unsigned = meaning instanceof LogicalType.IntType integer && !integer.isSigned();
     InputError unsupported =

@@ -1,167 +1,169 @@
 package org.accrete.formats.parquet;
 
-import dev.hardwood.HardwoodContext;
-import dev.hardwood.InputFile;
-import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ColumnReaders;
-import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.reader.RowGroupPredicate;
-import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
+import dev.hardwood.schema.FileSchema;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.Type;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.FileSplit;
+import org.accrete.formats.common.InputVersions;
 import org.accrete.formats.common.ReaderGuard;
 
 /** Cuts a Parquet file into runs of row groups. Only the chosen columns are read. */
 public final class ParquetSplits {
+  /** A node reserves what a split needs. This also stops a command, which reserves nothing. */
+  private static final long MOST_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 2;
 
-  /** Splits are read side by side, so one need not spread over more threads. */
-  private static final int DECODING_THREADS = 1;
+  /** Consecutive row groups. */
+  private final class Range implements FileSplit {
+    private final List<RowGroup> groups;
+    private final long firstRow;
+    private final long rows;
 
-  /** Consecutive row groups, which end before an offset. */
-  private record RowGroupRange(
-      List<RowGroup> groups, long toByte, long firstRow, long rows, long blockRows) {}
+    Range(List<RowGroup> groups, long firstRow, long rows) {
+      this.groups = groups;
+      this.firstRow = firstRow;
+      this.rows = rows;
+    }
+
+    @Override
+    public void read(Consumer<RowBlock> blocks) {
+      guard.split(place(), this::copy).read(blocks);
+    }
+
+    @Override
+    public long heapBytes() {
+      return guard.call(place(), this::largestGroupBytes);
+    }
+
+    @Override
+    public int mostBlockRows() {
+      return (int) Math.min(rows, blockRows);
+    }
+
+    private String place() {
+      return "rows " + firstRow + " to " + (firstRow + rows);
+    }
+
+    private long largestGroupBytes() throws IOException {
+      long most = 0;
+      try (FileChannel file = InputVersions.open(guard.file())) {
+        for (RowGroup group : groups) {
+          most = Math.max(most, ParquetColumn.heapBytes(columns(file, group)));
+        }
+      }
+      return most;
+    }
+
+    private void copy(Consumer<RowBlock> blocks) throws IOException {
+      BlockBuilder builder = new BlockBuilder(types, mostBlockRows(), blocks);
+      try (FileChannel file = InputVersions.open(guard.file());
+          PageReader reader = new PageReader(file)) {
+        long position = firstRow;
+        for (RowGroup group : groups) {
+          List<ParquetColumn> columns = columns(file, group);
+          for (long end = position + group.numRows(); position < end; position++) {
+            for (int column = 0; column < columns.size(); column++) {
+              columns.get(column).copy(reader, position, builder, column);
+            }
+            builder.endRow();
+          }
+        }
+      }
+      builder.flush();
+    }
+
+    private List<ParquetColumn> columns(FileChannel file, RowGroup group) throws IOException {
+      List<ParquetColumn> columns = new ArrayList<>();
+      for (ParquetColumn.Choice choice : chosen) {
+        columns.add(new ParquetColumn(choice, file, group));
+      }
+      if (ParquetColumn.heapBytes(columns) > MOST_HEAP_BYTES) {
+        throw FileErrors.tooLargeForHeap(guard.file(), "the pages of " + place());
+      }
+      return columns;
+    }
+  }
 
   private final ReaderGuard guard;
-  private final FileDirective directive;
+  private final List<Type> types;
+  private final List<ParquetColumn.Choice> chosen;
+  private final long blockRows;
 
-  private ParquetSplits(Path file, FileDirective directive) {
-    this.directive = directive;
-    guard =
-        new ReaderGuard(
-            file, "Parquet", "Check that it was written whole. " + FileErrors.COPY_AGAIN);
+  private ParquetSplits(
+      ReaderGuard guard, FileDirective directive, FileMetaData footer, long inputRows) {
+    this.guard = guard;
+    types = directive.schema().types();
+    chosen = choose(guard.file(), FileSchema.fromSchemaElements(footer.schema()), directive);
+    blockRows =
+        RowSource.splitSize(inputRows, FileSplit.FEWEST_ROWS, RowSource.blockRows(types.size()));
   }
 
   /** {@code inputBytes} is the size of all the input's files: a larger input gets larger splits. */
-  public static List<FileSplit> of(Path file, FileDirective directive, long inputBytes) {
-    ParquetSplits parquet = new ParquetSplits(file, directive);
-    return parquet.guard.call("the file", () -> parquet.ranges(inputBytes)).stream()
-        .map(parquet::split)
-        .toList();
+  public static List<FileSplit> of(Path path, FileDirective directive, long inputBytes) {
+    ReaderGuard guard =
+        new ReaderGuard(
+            path, "Parquet", "Check that it was written whole. " + FileErrors.COPY_AGAIN);
+    return guard.call(
+        "the file",
+        () -> {
+          try (FileChannel file = InputVersions.open(path)) {
+            FileMetaData footer = ParquetFooter.read(path, file);
+            double files = (double) inputBytes / (double) file.size();
+            long inputRows = (long) (files * (double) footer.numRows());
+            return new ParquetSplits(guard, directive, footer, inputRows).ranges(footer);
+          }
+        });
   }
 
-  private FileSplit split(RowGroupRange range) {
-    return guard.split(
-        "rows " + range.firstRow + " to " + (range.firstRow + range.rows),
-        blocks -> read(range, blocks));
-  }
-
-  private List<RowGroupRange> ranges(long inputBytes) throws IOException {
-    ParquetLengthCheck.footer(guard.file());
-    try (HardwoodContext context = HardwoodContext.create(DECODING_THREADS);
-        ParquetFileReader file = ParquetFileReader.open(InputFile.of(guard.file()), context)) {
-      double files = (double) inputBytes / Files.size(guard.file());
-      long blockRows =
-          RowSource.splitSize(
-              (long) (files * (double) file.getFileMetaData().numRows()),
-              FileSplit.FEWEST_ROWS,
-              RowSource.blockRows(columns(file).size()));
-      List<RowGroup> groups =
-          file.getFileMetaData().rowGroups().stream()
-              .filter(group -> group.numRows() != 0)
-              .toList();
-      List<RowGroupRange> ranges = new ArrayList<>();
-      int first = 0;
-      long firstRow = 0;
-      long rows = 0;
-      for (int next = 1; next <= groups.size(); next++) {
-        rows += groups.get(next - 1).numRows();
-        if (next == groups.size() || rows + groups.get(next).numRows() > blockRows) {
-          long toByte = next == groups.size() ? Long.MAX_VALUE : start(groups.get(next));
-          ranges.add(
-              new RowGroupRange(groups.subList(first, next), toByte, firstRow, rows, blockRows));
-          first = next;
-          firstRow += rows;
-          rows = 0;
-        }
-      }
-      expectRows(firstRow, file.getFileMetaData().numRows());
-      return ranges;
-    }
-  }
-
-  private void read(RowGroupRange range, Consumer<RowBlock> blocks) throws IOException {
-    try (HardwoodContext context = HardwoodContext.create(DECODING_THREADS);
-        ParquetFileReader file = ParquetFileReader.open(InputFile.of(guard.file()), context)) {
-      List<ParquetColumn> columns = columns(file);
-      for (RowGroup group : range.groups) {
-        for (ParquetColumn column : columns) {
-          ParquetLengthCheck.pages(
-              guard.file(), group.columns().get(column.position()), group.numRows());
-        }
-      }
-      String[] names = columns.stream().map(ParquetColumn::name).distinct().toArray(String[]::new);
-      try (ColumnReaders batch =
-          file.buildColumnReaders(ColumnProjection.columns(names))
-              .filter(RowGroupPredicate.byteRange(start(range.groups.getFirst()), range.toByte))
-              .build()) {
-        expectRows(copy(batch, columns, range, blocks), range.rows);
+  private List<FileSplit> ranges(FileMetaData footer) throws IOException {
+    List<RowGroup> groups =
+        footer.rowGroups().stream().filter(group -> group.numRows() != 0).toList();
+    List<FileSplit> ranges = new ArrayList<>();
+    int first = 0;
+    long firstRow = 0;
+    long rows = 0;
+    for (int next = 1; next <= groups.size(); next++) {
+      ParquetFooter.require(groups.get(next - 1).numRows() > 0, "its footer is damaged");
+      rows += groups.get(next - 1).numRows();
+      if (next == groups.size() || rows + groups.get(next).numRows() > blockRows) {
+        ranges.add(new Range(groups.subList(first, next), firstRow, rows));
+        first = next;
+        firstRow += rows;
+        rows = 0;
       }
     }
+    ParquetFooter.require(
+        firstRow == footer.numRows(),
+        "it has " + firstRow + " rows where its footer says " + footer.numRows());
+    return ranges;
   }
 
-  private long copy(
-      ColumnReaders batch,
-      List<ParquetColumn> columns,
-      RowGroupRange range,
-      Consumer<RowBlock> blocks) {
-    BlockBuilder rows = new BlockBuilder(directive.schema().types(), blocks);
-    long copied = 0;
-    long sinceFlush = 0;
-    while (batch.nextBatch()) {
-      for (ParquetColumn column : columns) {
-        column.load(batch.getColumnReader(column.name()), range.firstRow + copied);
-      }
-      int count = batch.getRecordCount();
-      for (int row = 0; row < count; row++) {
-        for (int column = 0; column < columns.size(); column++) {
-          columns.get(column).copy(row, rows, column);
-        }
-        rows.endRow();
-        if (++sinceFlush == range.blockRows) {
-          rows.flush();
-          sinceFlush = 0;
-        }
-      }
-      copied += count;
-    }
-    rows.flush();
-    return copied;
-  }
-
-  private List<ParquetColumn> columns(ParquetFileReader file) {
-    List<ColumnSchema> stored = file.getFileSchema().getColumns();
+  private static List<ParquetColumn.Choice> choose(
+      Path file, FileSchema schema, FileDirective directive) {
+    List<ColumnSchema> stored = schema.getColumns();
     ColumnNames names =
         new ColumnNames(
-            guard.file(), stored.stream().map(column -> column.fieldPath().toString()).toList());
+            file, stored.stream().map(column -> column.fieldPath().toString()).toList());
     List<String> wanted = directive.wantedColumns();
     ParquetEncoder.requireColumns(directive);
     return IntStream.range(0, wanted.size())
         .mapToObj(i ->
-            new ParquetColumn(
-                guard.file(), stored.get(names.findOrCount(wanted.get(i))), directive.declared(i)))
+            ParquetColumn.Choice.of(
+                file, stored.get(names.findOrCount(wanted.get(i))), directive.declared(i)))
         .toList();
-  }
-
-  private static long start(RowGroup group) {
-    return group.columns().stream().mapToLong(ColumnChunk::chunkStartOffset).min().orElseThrow();
-  }
-
-  private static void expectRows(long found, long promised) throws IOException {
-    ParquetLengthCheck.require(
-        found == promised, "it has " + found + " rows where its footer says " + promised);
   }
 }

@@ -14,7 +14,9 @@ import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.FileOpener;
 import org.accrete.formats.common.FileSplit;
+import org.accrete.formats.common.InputVersions;
 import org.accrete.formats.common.SplitRows;
 
 /**
@@ -27,14 +29,20 @@ public record SnapshotFiles(
     int number, ChunkedFile particles, Optional<ChunkedFile> catalogue, List<Integer> types) {
   /** Joins the snapshots' relations of each name. Only one header of each file is read now. */
   public static List<RowSource> open(List<SnapshotFiles> snapshots) {
+    List<Path> files = snapshots.stream().flatMap(each -> each.paths().stream()).toList();
+    return open(snapshots, new InputVersions(files, FileOpener.ANY_FILE));
+  }
+
+  /** The same, for files whose versions have been noted. */
+  public static List<RowSource> open(List<SnapshotFiles> snapshots, InputVersions versions) {
     Map<RelationSchema, List<FileSplit>> splits = new LinkedHashMap<>();
     for (SnapshotFiles snapshot : snapshots) {
-      for (SplitRows relation : snapshot.relations()) {
+      for (SplitRows relation : versions.call(snapshot::relations)) {
         splits.computeIfAbsent(relation.schema(), _ -> new ArrayList<>()).addAll(relation.pieces());
       }
     }
     return splits.entrySet().stream()
-        .<RowSource>map(relation -> new SplitRows(relation.getKey(), relation.getValue()))
+        .map(relation -> versions.guard(new SplitRows(relation.getKey(), relation.getValue())))
         .toList();
   }
 

@@ -2,12 +2,14 @@ package org.accrete.formats.text;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.FileErrors;
+import org.accrete.formats.common.InputVersions;
 
 /** A file of lines, gzipped or not. Offsets count the bytes of the text, not of the file. */
 record TextFile(Path path, long size, boolean gzipped) {
@@ -20,9 +22,10 @@ record TextFile(Path path, long size, boolean gzipped) {
   }
 
   static TextFile of(Path path) {
-    try (InputStream in = Files.newInputStream(path)) {
+    try (FileChannel file = InputVersions.open(path)) {
+      InputStream in = Channels.newInputStream(file);
       boolean gzipped = Arrays.equals(in.readNBytes(GZIP_MAGIC.length), GZIP_MAGIC);
-      return new TextFile(path, Files.size(path), gzipped);
+      return new TextFile(path, file.size(), gzipped);
     } catch (IOException e) {
       throw FileErrors.unreadable(path, e);
     }
@@ -59,7 +62,7 @@ record TextFile(Path path, long size, boolean gzipped) {
   }
 
   private InputStream open(long offset) throws IOException {
-    InputStream raw = Files.newInputStream(path);
+    InputStream raw = Channels.newInputStream(InputVersions.open(path));
     try {
       InputStream in = gzipped ? new GZIPInputStream(raw, BUFFER_BYTES) : raw;
       in.skipNBytes(offset);

@@ -1,18 +1,32 @@
 package org.accrete.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URLEncoder;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.Json;
@@ -22,59 +36,97 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.OutputFiles;
-import org.accrete.formats.RowWriter;
+import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.RowEncoder;
+import org.accrete.formats.parquet.ParquetEncoder;
+import org.accrete.server.security.AllowedFolders;
+import org.accrete.server.security.FileHandle;
 
 /**
  * A backup while it is written, by any number of nodes.
  *
  * <p>A folder that has a manifest holds a whole backup, and no request changes it. Until then it
- * holds a marker file that names the attempt. A node writes only where it sees that marker, so two
- * attempts never mix their files, and a folder that the machines do not share is noticed.
+ * holds a marker file that names the attempt and its analyst. A node writes only where it sees that
+ * marker, so two attempts never mix their files, and a folder that the machines do not share is
+ * noticed.
+ *
+ * <p>Analysts may be able to make links here. So the folder is held by a {@link FileHandle}, and a
+ * file is only ever created: none is opened for writing, or replaced.
  */
-public final class BackupFolder {
+public final class BackupFolder implements AutoCloseable {
   static final int FORMAT_VERSION = 1;
   static final String MANIFEST = "backup.json";
+  private static final String MARKER_PREFIX = "incomplete-";
 
-  private final Path folder;
+  /** Leaves room for a number and an ending in the 255 bytes of a file's name. */
+  private static final int LONGEST_STEM = 230;
+
+  private interface Contents {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  private final AllowedFolders allowed;
+  private final FileHandle handle;
+  private final Path name;
   private final String requestId;
   private final Path marker;
 
-  public BackupFolder(Path folder, String requestId) {
-    if (!requestId.matches("[\\w-]{1,100}")) {
-      throw Refusal.badRequest("a backup's request_id has 1 to 100 letters, digits or hyphens");
+  private BackupFolder(AllowedFolders allowed, BackupApi.Target target, String analyst) {
+    this.allowed = allowed;
+    name = Path.of(target.folder());
+    requestId = target.requestId();
+    handle = allowed.holdBackupFolder(name);
+    marker = inside(MARKER_PREFIX + requestId + "@" + URLEncoder.encode(analyst, UTF_8));
+  }
+
+  /** Takes a new or empty folder for an attempt. Only its parent needs to exist. */
+  public static void claim(AllowedFolders allowed, BackupApi.Target target, String analyst)
+      throws IOException {
+    Path name = folderOf(target);
+    if (!Files.exists(name, NOFOLLOW_LINKS)) {
+      create(allowed, name);
     }
-    this.folder = folder;
-    this.requestId = requestId;
-    marker = folder.resolve("incomplete-" + requestId);
+    try (BackupFolder folder = new BackupFolder(allowed, target, analyst)) {
+      folder.mark();
+    }
   }
 
-  /** Takes a new or empty folder for this attempt. */
-  public void claim() throws IOException {
-    Files.createDirectories(folder);
-    requireNoOtherFiles();
-    Files.write(marker, new byte[0]);
-    // Of two attempts that both found the folder empty, at least one now sees the other.
-    requireNoOtherFiles();
+  /** The folder of an attempt that has been claimed. */
+  public static BackupFolder open(AllowedFolders allowed, BackupApi.Target target, String analyst) {
+    Path name = folderOf(target);
+    if (!Files.exists(name, NOFOLLOW_LINKS)) {
+      allowed.holdBackupFolder(parentOf(name)).close();
+      throw notUnderWay(name);
+    }
+    return new BackupFolder(allowed, target, analyst);
   }
 
-  /** Writes a relation's file of that number, in place of any that an earlier try left. */
+  /** Writes a relation's file of that number, unless an earlier try has written the same. */
   public BackupApi.DataFile write(RelationSchema schema, int number, Iterator<RowBlock> blocks)
       throws IOException {
-    requireMarker();
-    String name = fileName(schema, number);
-    long rows = 0;
-    long digest = 0;
-    try (RowWriter writer = OutputFiles.create(folder.resolve(name), schema, Map.of())) {
-      while (blocks.hasNext()) {
-        RowBlock block = blocks.next();
-        writer.write(block);
-        rows += block.rows();
-        digest += Digest.of(block);
-      }
-      writer.commitDurably();
-    }
+    requireUnderWay();
+    String file = fileName(schema, number);
+    AtomicLong rows = new AtomicLong();
+    AtomicLong digest = new AtomicLong();
+    long bytes =
+        publish(
+            file,
+            out -> {
+              RowEncoder encoder =
+                  schema.arity() == 0
+                      ? OutputFiles.text(out, schema, Map.of())
+                      : new ParquetEncoder(out, new FileDirective(schema, Map.of()));
+              while (blocks.hasNext()) {
+                RowBlock block = blocks.next();
+                encoder.write(block);
+                rows.addAndGet(block.rows());
+                digest.addAndGet(Digest.of(block));
+              }
+              encoder.finish();
+              requireUnderWay();
+            });
     return new BackupApi.DataFile(
-        schema.relation(), name, rows, Files.size(folder.resolve(name)), Digest.format(digest));
+        schema.relation(), file, rows.get(), bytes, Digest.format(digest.get()));
   }
 
   /** Checks that every row is in a file, and then writes the manifest. */
@@ -82,53 +134,209 @@ public final class BackupFolder {
     BackupApi.Manifest manifest =
         new BackupApi.Manifest(
             FORMAT_VERSION, requestId, commit.dataset(), commit.relations(), commit.files());
-    if (!Files.exists(marker)
-        && Files.exists(folder.resolve(MANIFEST))
-        && BackupReader.manifest(folder).equals(manifest)) {
-      return manifest;
+    byte[] json = Json.encode(manifest);
+    if (!hasManifest(json)) {
+      requireUnderWay();
+      try {
+        BackupReader.requireEveryFile(handle.path(), manifest);
+      } catch (InputError missing) {
+        throw Refusal.failed(
+            "the backup is not complete: "
+                + String.valueOf(missing.getMessage())
+                    .replace(handle.path().toString(), name.toString()));
+      }
+      publish(MANIFEST, out -> out.write(json));
     }
-    requireMarker();
-    try {
-      BackupReader.requireEveryFile(folder, manifest);
-    } catch (InputError missing) {
-      throw Refusal.failed("the backup is not complete: " + missing.getMessage());
-    }
-    Path draft = folder.resolve("." + UUID.randomUUID() + ".draft");
-    Files.write(
-        draft, Json.encode(manifest), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
-    Files.move(draft, folder.resolve(MANIFEST), StandardCopyOption.ATOMIC_MOVE);
+    // A repeated commit does this too: the node that wrote the manifest may not have got so far.
     Files.deleteIfExists(marker);
-    try (FileChannel entries = FileChannel.open(folder)) {
-      entries.force(true);
+    sync(handle.path());
+    for (Path parent : foldersUpToRoot(allowed, parentOf(handle.location()))) {
+      try {
+        sync(parent);
+      } catch (AccessDeniedException _) {
+        // A folder that may be written and not read cannot be synced.
+      }
     }
     return manifest;
   }
 
-  /** Parquet cannot hold a relation without columns, so that one is written as text. */
-  private static String fileName(RelationSchema schema, int number) {
-    return String.format(
-        Locale.ROOT,
-        "%s-%06d.%s",
-        URLEncoder.encode(schema.relation(), UTF_8),
-        number,
-        schema.arity() == 0 ? "facts" : "parquet");
+  @Override
+  public void close() {
+    handle.close();
   }
 
-  private void requireNoOtherFiles() throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      if (!files.allMatch(marker::equals)) {
-        throw Refusal.badRequest(
-            folder + " is not empty. Choose a new folder, or delete that one.");
+  private static void create(AllowedFolders allowed, Path name) throws IOException {
+    try (FileHandle parent = allowed.holdBackupFolder(parentOf(name))) {
+      requireOutsideBackups(allowed, parent.location());
+      Path folder = parent.path().resolve(name.getFileName());
+      try {
+        Files.createDirectory(folder);
+        // Somebody may have claimed the parent meanwhile.
+        requireOutsideBackups(allowed, parent.location());
+      } catch (FileAlreadyExistsException _) {
+        // Another try of this request, or another attempt, was quicker.
+      } catch (Refusal refusal) {
+        Files.delete(folder);
+        throw refusal;
       }
     }
   }
 
-  private void requireMarker() {
-    if (!Files.exists(marker)) {
-      throw Refusal.badRequest(
-          "this node sees no such backup under way in "
-              + folder
-              + ". The folder must be on a file system that all machines share.");
+  private void mark() throws IOException {
+    if (allowed.realBackupFolder().equals(Optional.of(handle.location()))) {
+      throw allowed.notABackupTarget();
     }
+    requireOutsideBackups(allowed, parentOf(handle.location()));
+    requireNoOtherFiles();
+    try {
+      Files.createFile(marker);
+    } catch (FileAlreadyExistsException _) {
+      // The request is being repeated.
+    }
+    // Of two attempts that both found the folder empty, at least one now sees the other.
+    requireNoOtherFiles();
+  }
+
+  /** Gives a file its name once it is whole and synced, and returns its size. */
+  private long publish(String file, Contents contents) throws IOException {
+    Path draft = inside("." + UUID.randomUUID() + ".draft");
+    try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, READ, WRITE)) {
+      contents.writeTo(Channels.newOutputStream(channel));
+      channel.force(true);
+      try {
+        nameWithoutReplacing(draft, inside(file));
+      } catch (FileAlreadyExistsException _) {
+        if (!holds(file, Channels.newInputStream(channel.position(0)))) {
+          throw Refusal.failed(name.resolve(file) + " exists already, with other contents");
+        }
+      }
+      return channel.size();
+    } finally {
+      Files.deleteIfExists(draft);
+      sync(handle.path());
+    }
+  }
+
+  private static void nameWithoutReplacing(Path draft, Path file) throws IOException {
+    try {
+      Files.createLink(file, draft);
+    } catch (FileSystemException _) {
+      // Not every file system has hard links. This too refuses a name that is taken.
+      Files.move(draft, file);
+    }
+  }
+
+  private boolean hasManifest(byte[] json) throws IOException {
+    return Files.exists(inside(MANIFEST)) && holds(MANIFEST, new ByteArrayInputStream(json));
+  }
+
+  private boolean holds(String file, InputStream expected) throws IOException {
+    return allowed.with(
+        inside(file),
+        found -> Files.isRegularFile(found) && hasContents(found, expected));
+  }
+
+  private static boolean hasContents(Path file, InputStream expected) throws IOException {
+    try (InputStream actual = Files.newInputStream(file)) {
+      byte[] piece;
+      do {
+        piece = expected.readNBytes(1 << 16);
+        if (!Arrays.equals(piece, actual.readNBytes(1 << 16))) {
+          return false;
+        }
+      } while (piece.length > 0);
+      return true;
+    }
+  }
+
+  private static void sync(Path folder) throws IOException {
+    // With the dot, a pipe that has taken the folder's place is refused and not waited for.
+    try (FileChannel entries = FileChannel.open(folder.resolve("."))) {
+      entries.force(true);
+    }
+  }
+
+  /** Parquet cannot hold a relation without columns, so that one is written as text. */
+  private static String fileName(RelationSchema schema, int number) {
+    String stem = URLEncoder.encode(schema.relation(), UTF_8);
+    if (stem.length() > LONGEST_STEM) {
+      String hash = UUID.nameUUIDFromBytes(stem.getBytes(UTF_8)).toString();
+      stem = stem.substring(0, LONGEST_STEM - hash.length()) + hash;
+    }
+    return String.format(
+        Locale.ROOT, "%s-%06d.%s", stem, number, schema.arity() == 0 ? "facts" : "parquet");
+  }
+
+  private void requireNoOtherFiles() throws IOException {
+    try (Stream<Path> files = Files.list(handle.path())) {
+      if (!files.allMatch(file -> file.equals(marker) && isMarker(file))) {
+        throw Refusal.badRequest(name + " is not empty. Choose a new folder, or delete that one.");
+      }
+    }
+  }
+
+  private void requireUnderWay() {
+    if (!isMarker(marker) || Files.exists(inside(MANIFEST), NOFOLLOW_LINKS)) {
+      throw notUnderWay(name);
+    }
+  }
+
+  private static void requireOutsideBackups(AllowedFolders allowed, Path parent)
+      throws IOException {
+    List<Path> folders = foldersUpToRoot(allowed, parent);
+    for (Path folder : folders.subList(0, folders.size() - 1)) {
+      // In this order, since a commit writes the manifest and then removes the marker.
+      if (hasMarker(folder) || Files.isRegularFile(folder.resolve(MANIFEST))) {
+        throw Refusal.badRequest(folder + " is a backup. Choose a folder that is not inside one.");
+      }
+    }
+  }
+
+  /** A folder, and each one above it as far as the nodes' {@code --backups}. */
+  private static List<Path> foldersUpToRoot(AllowedFolders allowed, Path folder) {
+    Path root =
+        allowed
+            .realBackupFolder()
+            .filter(folder::startsWith)
+            .orElseThrow(allowed::notABackupTarget);
+    return Stream.iterate(folder, BackupFolder::parentOf)
+        .limit(folder.getNameCount() - root.getNameCount() + 1L)
+        .toList();
+  }
+
+  private static boolean hasMarker(Path folder) throws IOException {
+    try (Stream<Path> files = Files.list(folder.resolve("."))) {
+      return files.anyMatch(BackupFolder::isMarker);
+    } catch (AccessDeniedException _) {
+      // The node could not have claimed a folder that it cannot list.
+      return false;
+    }
+  }
+
+  private static boolean isMarker(Path file) {
+    return String.valueOf(file.getFileName()).startsWith(MARKER_PREFIX)
+        && Files.isRegularFile(file, NOFOLLOW_LINKS);
+  }
+
+  private static Path folderOf(BackupApi.Target target) {
+    if (!target.requestId().matches("[\\w-]{1,100}")) {
+      throw Refusal.badRequest("a backup's request_id has 1 to 100 letters, digits or hyphens");
+    }
+    return Path.of(target.folder());
+  }
+
+  private static Path parentOf(Path path) {
+    return Objects.requireNonNullElse(path.getParent(), path);
+  }
+
+  private Path inside(String file) {
+    return handle.path().resolve(file);
+  }
+
+  private static Refusal notUnderWay(Path folder) {
+    return Refusal.badRequest(
+        "this node sees no such backup under way in "
+            + folder
+            + ". The folder must be on a file system that all machines share.");
   }
 }

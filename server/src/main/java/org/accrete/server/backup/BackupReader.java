@@ -1,12 +1,15 @@
 package org.accrete.server.backup;
 
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.Json;
 import org.accrete.core.columns.Digest;
@@ -15,31 +18,36 @@ import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.InputFiles;
+import org.accrete.formats.common.FileErrors;
+import org.accrete.formats.common.FileOpener;
+import org.accrete.formats.common.InputVersions;
 
 /** One relation of a backup. Each file is a split, whose rows are checked against its digest. */
 public final class BackupReader implements RowSource {
   private static final String REMEDY = "Copy the backup again, or restore another.";
 
+  /** A manifest takes several times its length once it is parsed. */
+  private static final long LARGEST_MANIFEST_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   private final Path folder;
   private final RelationSchema schema;
   private final List<BackupApi.DataFile> files;
-  private final Consumer<Path> requireAllowed;
+  private final FileOpener opener;
 
   private BackupReader(
       Path folder,
       RelationSchema schema,
       List<BackupApi.DataFile> files,
-      Consumer<Path> requireAllowed) {
+      FileOpener opener) {
     this.folder = folder;
     this.schema = schema;
     this.files = files;
-    this.requireAllowed = requireAllowed;
+    this.opener = opener;
   }
 
-  /** Every relation of the backup. {@code requireAllowed} sees each file before it is opened. */
-  public static List<RowSource> open(Path folder, Consumer<Path> requireAllowed) {
-    requireAllowed.accept(manifestFile(folder));
-    BackupApi.Manifest manifest = manifest(folder);
+  /** Every relation of the backup. The manifest is read now, with {@link InputVersions#open}. */
+  public static List<RowSource> open(Path folder, FileOpener opener) {
+    BackupApi.Manifest manifest = manifest(manifestFile(folder));
     requireEveryRow(folder, manifest);
     return manifest.relations().stream()
         .<RowSource>map(relation ->
@@ -47,7 +55,7 @@ public final class BackupReader implements RowSource {
                 folder,
                 relation.schema().toRelationSchema(),
                 filesOf(relation, manifest),
-                requireAllowed))
+                opener))
         .toList();
   }
 
@@ -73,29 +81,54 @@ public final class BackupReader implements RowSource {
   }
 
   @Override
+  public long heapBytes(int split) {
+    RowSource file = open(split);
+    return IntStream.range(0, file.splits()).mapToLong(file::heapBytes).max().orElse(0);
+  }
+
+  @Override
+  public int mostBlockRows(int split) {
+    RowSource file = open(split);
+    return IntStream.range(0, file.splits()).map(file::mostBlockRows).max().orElse(0);
+  }
+
+  @Override
   public void read(int split, Consumer<RowBlock> blocks) {
     BackupApi.DataFile expected = files.get(split);
-    Path file = find(folder, expected);
-    requireAllowed.accept(file);
-    long relationBytes = files.stream().mapToLong(BackupApi.DataFile::bytes).sum();
     AtomicLong rows = new AtomicLong();
     AtomicLong digest = new AtomicLong();
-    InputFiles.open(List.of(file), schema, Map.of(), relationBytes)
+    open(split)
         .readAll(block -> {
           rows.addAndGet(block.rows());
           digest.addAndGet(Digest.of(block));
           blocks.accept(block);
         });
     if (rows.get() != expected.rows() || !Digest.format(digest.get()).equals(expected.digest())) {
-      throw new InputError(file.toString(), "its rows are not those that were backed up", REMEDY);
+      throw new InputError(folder.resolve(expected.name()).toString(), "its rows are not those that were backed up", REMEDY);
     }
   }
 
-  static BackupApi.Manifest manifest(Path folder) {
-    Path file = manifestFile(folder);
+  /** Columns are found by position: a stored name may be one that means more in an input. */
+  private RowSource open(int split) {
+    List<Path> file = List.of(find(folder, files.get(split)));
+    List<String> positions = IntStream.range(0, schema.arity()).mapToObj(String::valueOf).toList();
+    return InputFiles.open(
+        file,
+        new RelationSchema(schema.relation(), positions, schema.types()),
+        Map.of(),
+        new InputVersions(file, opener),
+        files.stream().mapToLong(BackupApi.DataFile::bytes).sum());
+  }
+
+  private static BackupApi.Manifest manifest(Path file) {
     BackupApi.Manifest manifest;
-    try {
-      manifest = Json.decode(BackupApi.Manifest.class, Files.readAllBytes(file));
+    try (FileChannel channel = InputVersions.open(file)) {
+      long size = channel.size();
+      if (size > Math.min(LARGEST_MANIFEST_BYTES, Integer.MAX_VALUE)) {
+        throw FileErrors.tooLargeForHeap(file, "the manifest");
+      }
+      byte[] json = Channels.newInputStream(channel).readNBytes((int) size);
+      manifest = Json.decode(BackupApi.Manifest.class, json);
     } catch (IOException | IllegalArgumentException e) {
       throw new InputError(file.toString(), "this is not a readable manifest", REMEDY);
     }
@@ -138,7 +171,7 @@ public final class BackupReader implements RowSource {
     Path file = folder.resolve(expected.name());
     if (!folder.equals(file.getParent())
         || !Files.isRegularFile(file)
-        || InputFiles.size(file) != expected.bytes()) {
+        || file.toFile().length() != expected.bytes()) {
       throw new InputError(file.toString(), "this file is missing, or has changed size", REMEDY);
     }
     return file;

@@ -3,7 +3,10 @@ package org.accrete.server.routes;
 import static org.accrete.server.routes.Futures.await;
 
 import java.io.IOException;
-import java.nio.file.Path;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -87,12 +90,12 @@ final class BackupRoutes {
         tasks.add(Base64.getEncoder().encodeToString(Codec.encode(FileTask.class, task)));
       }
     }
-    return inFolder(
-        begin.target(),
-        folder -> {
-          folder.claim();
-          return new BackupApi.Plan(relations, tasks);
-        });
+    try {
+      BackupFolder.claim(allowed, begin.target(), request.caller().analyst());
+    } catch (IOException e) {
+      throw cannotWrite(begin.target(), e);
+    }
+    return new BackupApi.Plan(relations, tasks);
   }
 
   private BackupApi.DataFile runTask(RouteRequest request) {
@@ -105,7 +108,7 @@ final class BackupRoutes {
     }
     try {
       return inFolder(
-          given.target(), folder -> folder.write(task.schema(), task.number(), rowGroups(task)));
+          request, given.target(), folder -> folder.write(task.schema(), task.number(), rowGroups(task)));
     } catch (Refusal refusal) {
       throw refusal.kind() == Refusal.Kind.NOT_FOUND
           ? Refusal.failed(task.schema().relation() + " was dropped or replaced during the backup")
@@ -114,8 +117,8 @@ final class BackupRoutes {
   }
 
   private BackupApi.Manifest commit(RouteRequest request) {
-    BackupApi.Commit commit = request.json(BackupApi.Commit.class);
-    return inFolder(commit.target(), folder -> folder.commit(commit));
+    BackupApi.Commit commit = request.longJson(BackupApi.Commit.class);
+    return inFolder(request, commit.target(), folder -> folder.commit(commit));
   }
 
   /** Table ids are never used again, so two equal readings show that nothing changed between. */
@@ -188,12 +191,24 @@ final class BackupRoutes {
     };
   }
 
-  private <T> T inFolder(BackupApi.Target target, FolderAction<T> action) {
-    Path folder = allowed.checkBackupTarget(Path.of(target.folder()));
-    try {
-      return action.apply(new BackupFolder(folder, target.requestId()));
+  private <T> T inFolder(RouteRequest request, BackupApi.Target target, FolderAction<T> action) {
+    try (BackupFolder folder = BackupFolder.open(allowed, target, request.caller().analyst())) {
+      return action.apply(folder);
     } catch (IOException e) {
-      throw Refusal.failed("cannot write the backup in " + folder + ": " + e.getMessage());
+      throw cannotWrite(target, e);
     }
+  }
+
+  /** The path in a file system's complaint is that of a handle, which would mean nothing. */
+  private static Refusal cannotWrite(BackupApi.Target target, IOException failure) {
+    String reason =
+        switch (failure) {
+          case AccessDeniedException _ -> "permission denied";
+          case NoSuchFileException _ -> "it has been removed";
+          case NotDirectoryException _ -> "it is not a folder";
+          case FileSystemException other -> other.getReason();
+          default -> failure.getMessage();
+        };
+    return Refusal.failed("cannot write the backup in " + target.folder() + ": " + reason);
   }
 }

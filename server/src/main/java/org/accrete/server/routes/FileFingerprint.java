@@ -1,51 +1,59 @@
 package org.accrete.server.routes;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.Hashing;
-import org.accrete.formats.InputFiles;
 import org.accrete.formats.common.FileErrors;
+import org.accrete.formats.common.FileVersion;
+import org.accrete.formats.common.InputVersions;
 
 /**
  * Tells whether two nodes see the same files. Each node loads some pieces of them, so copies that
  * differ would give a mixture that never existed.
  *
  * <p>Reading all of a large input on every node would undo parallel loading. So at first only
- * samples are read, and they are trusted if the times of last change agree too, as they do on a
+ * samples are read, and they are trusted only if both nodes see the very same files, as on a
  * shared file system.
  *
- * @param sizes a hash of each file's size, in order
+ * @param sizes a hash of each file's name and size, in order
  * @param samples a checksum of evenly spaced stretches of the files, laid end to end
- * @param times a hash of when each was last changed; 0 if the samples leave no gaps
+ * @param versions a hash of each file's {@link FileVersion}; 0 if the samples leave no gaps
  */
-record FileFingerprint(long sizes, long samples, long times) {
-  static final FileFingerprint OF_NO_FILES = of(List.of(), 1, false);
+record FileFingerprint(long sizes, long samples, long versions) {
+  static final FileFingerprint OF_NO_FILES = new FileFingerprint(0, 0, 0);
 
   private static final int SAMPLE_BYTES = 256 << 10;
 
-  static FileFingerprint of(List<Path> files, int sampleCount, boolean everyByte) {
-    long bytes = files.stream().mapToLong(InputFiles::size).sum();
+  static FileFingerprint of(
+      List<Path> files, InputVersions input, int sampleCount, boolean everyByte) {
+    return input.call(() -> sample(files, input, sampleCount, everyByte));
+  }
+
+  private static FileFingerprint sample(
+      List<Path> files, InputVersions input, int sampleCount, boolean everyByte) {
+    long bytes = files.stream().mapToLong(file -> input.of(file).size()).sum();
     long stride =
         everyByte ? SAMPLE_BYTES : Math.max(SAMPLE_BYTES, Math.ceilDiv(bytes, sampleCount));
     long sizes = Hashing.SEED;
-    long times = Hashing.SEED;
+    long versions = Hashing.SEED;
     CRC32C samples = new CRC32C();
     ByteBuffer buffer = ByteBuffer.allocate(SAMPLE_BYTES);
     long start = 0;
     for (Path file : files) {
-      try (FileChannel channel = FileChannel.open(file)) {
-        long size = channel.size();
+      try (FileChannel channel = InputVersions.open(file)) {
+        FileVersion version = input.of(file);
+        long size = version.size();
+        sizes = Hashing.extend(sizes, String.valueOf(file.getFileName()).hashCode());
         sizes = Hashing.extend(sizes, size);
-        times = Hashing.extend(times, Files.getLastModifiedTime(file).to(NANOSECONDS));
+        versions = Hashing.extend(versions, version.inode());
+        versions = Hashing.extend(versions, version.modifiedNanos());
+        versions = Hashing.extend(versions, version.changedNanos());
         for (long at = -(start % stride); at < size; at += stride) {
           samples.update(read(channel, Math.max(0, at), Math.min(size, at + SAMPLE_BYTES), buffer));
         }
@@ -54,7 +62,7 @@ record FileFingerprint(long sizes, long samples, long times) {
         throw FileErrors.unreadable(file, e);
       }
     }
-    return new FileFingerprint(sizes, samples.getValue(), stride > SAMPLE_BYTES ? times : 0);
+    return new FileFingerprint(sizes, samples.getValue(), stride > SAMPLE_BYTES ? versions : 0);
   }
 
   private static ByteBuffer read(FileChannel file, long from, long to, ByteBuffer into)
@@ -78,14 +86,14 @@ record FileFingerprint(long sizes, long samples, long times) {
       throw Refusal.failed(
           which
               + " differ in "
-              + (sizes == other.sizes ? "content" : "number or size")
+              + (sizes == other.sizes ? "content" : "number or size, or in name")
               + ", so nothing was loaded. Copy them again, or use a folder that all machines"
               + " share.");
-    } else if (times != other.times) {
+    } else if (versions != other.versions) {
       throw new Refusal(
           Refusal.Kind.CONFLICT,
           which
-              + " were last changed at different times. Load them again with compare_every_byte.");
+              + " are copies, or have been changed. Load them again with compare_every_byte.");
     }
   }
 }

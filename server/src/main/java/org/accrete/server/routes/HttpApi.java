@@ -24,7 +24,7 @@ public final class HttpApi implements RequestHandler {
   private static final Logger LOG = Logger.getLogger(HttpApi.class.getName());
 
   /**
-   * For a program and its facts. Only blocks of rows may be larger: JSON swells as it is parsed.
+   * For a program and its facts. Only blocks and backups may be larger: JSON swells as it is parsed.
    */
   private static final int MOST_QUERY_BYTES = 12 << 20;
 
@@ -37,6 +37,10 @@ public final class HttpApi implements RequestHandler {
 
   private static final Pattern BLOCK =
       Pattern.compile("/api/v1/loads/[^/?]+/relations/[^/?]+/blocks/.*");
+
+  /** These list a data set's parts or files, so only the heap bounds them. */
+  private static final Pattern BACKUP_STEP = Pattern.compile("/api/v1/backups/(tasks|commit)");
+
   private static final Pattern PROGRAM = Pattern.compile("/api/v1/(queries|explain|check)");
   private static final Pattern STATUS_OR_CANCEL =
       Pattern.compile("/api/v1/queries/[^/?]+(/cancel)?(\\?.*)?");
@@ -160,7 +164,7 @@ public final class HttpApi implements RequestHandler {
   }
 
   private static int mostBodyBytes(String target) {
-    if (BLOCK.matcher(target).matches()) {
+    if (BLOCK.matcher(target).matches() || BACKUP_STEP.matcher(target).matches()) {
       return Integer.MAX_VALUE;
     }
     return isProgram(target) ? MOST_QUERY_BYTES : MOST_OTHER_BYTES;

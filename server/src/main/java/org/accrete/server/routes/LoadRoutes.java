@@ -36,11 +36,15 @@ final class LoadRoutes {
   private final LoadTaskPlanner tasks;
   private final ConcurrencyLimit limit;
 
+  /** To learn what a task needs, a file's footer may be read, before any heap is reserved. */
+  private final ConcurrencyLimit measuring;
+
   LoadRoutes(ClusterService service, ClusterRoutes cluster, LocalNode localNode) {
     this.service = service;
     this.cluster = cluster;
     tasks = new LoadTaskPlanner(localNode.self(), localNode.allowedFolders());
     limit = new ConcurrencyLimit(2 * localNode.threads());
+    measuring = new ConcurrencyLimit(localNode.threads());
   }
 
   void addTo(RouteTable routeTable) {
@@ -100,7 +104,7 @@ final class LoadRoutes {
 
   private LoadApi.Receipt runTask(RouteRequest request) {
     LoadTaskPlanner.Split split = tasks.open(request.json(LoadApi.Task.class));
-    request.room().await(split.heapBytes());
+    request.room().await(measuring.run(request.caller(), split::heapBytes));
     return limit.runInBackground(request.caller(), () -> read(request, split));
   }
 

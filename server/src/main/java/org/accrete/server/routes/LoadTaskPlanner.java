@@ -27,6 +27,7 @@ import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.MalformedMessage;
 import org.accrete.formats.InputFiles;
 import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.InputVersions;
 import org.accrete.formats.simulation.SimulationFolder;
 import org.accrete.formats.simulation.SnapshotFiles;
 import org.accrete.formats.simulation.SnapshotSelection;
@@ -90,12 +91,13 @@ final class LoadTaskPlanner {
       return source.schema().relation();
     }
 
-    /** One block, with half as much again for growing and writing it, and its symbols. */
+    /** One block, with half as much again for growing and writing it, its symbols, and its reader. */
     long heapBytes() {
       List<Type> types = source.schema().types();
-      long values = (long) RowSource.blockRows(types.size()) * types.size();
+      long values = (long) source.mostBlockRows(index) * types.size();
       return values * Long.BYTES * 3 / 2
-          + (types.contains(Type.SYMBOL) ? 2 * BlockBuilder.MOST_SYMBOL_BYTES : 0);
+          + (types.contains(Type.SYMBOL) ? 2 * BlockBuilder.MOST_SYMBOL_BYTES : 0)
+          + source.heapBytes(index);
     }
 
     void read(Consumer<RowBlock> blocks) {
@@ -105,7 +107,7 @@ final class LoadTaskPlanner {
 
   /** {@code name} says which files these are, for an error. */
   private record Opened(
-      List<RowSource> sources, String name, List<Path> files, FileFingerprint fingerprint) {}
+      List<RowSource> sources, String name, FileFingerprint fingerprint) {}
 
   /** Opens an origin once, however many tasks ask at the same time: it may read every file. */
   private final class LazySource {
@@ -116,7 +118,7 @@ final class LoadTaskPlanner {
         opened =
             switch (origin) {
               case Generator(GeneratorSpec spec) ->
-                  new Opened(spec.sources(), spec.kind(), List.of(), FileFingerprint.OF_NO_FILES);
+                  new Opened(spec.sources(), spec.kind(), FileFingerprint.OF_NO_FILES);
               case Input input -> openFiles(input);
               case SimulationOutput snapshot -> openSnapshot(snapshot);
               case Backup backup -> openBackup(backup);
@@ -229,10 +231,7 @@ final class LoadTaskPlanner {
   }
 
   private Opened open(Origin origin) {
-    Opened found = lazySource(origin).of(origin);
-    // A file may have been swapped for a link since it was listed.
-    found.files().forEach(allowed::check);
-    return found;
+    return lazySource(origin).of(origin);
   }
 
   private synchronized LazySource lazySource(Origin origin) {
@@ -241,37 +240,42 @@ final class LoadTaskPlanner {
 
   private Opened openFiles(Input input) {
     Path folder = allowed.check(Path.of(input.folder()));
-    allowed.checkPattern(folder.resolve(input.options().getOrDefault("filename", "")));
-    List<Path> files =
-        InputFiles.files(folder, input.schema(), input.options()).stream()
-            .map(allowed::check)
-            .toList();
+    Path pattern = folder.resolve(input.options().getOrDefault("filename", ""));
+    allowed.checkPattern(pattern);
+    List<Path> files = InputFiles.files(folder, input.schema(), input.options());
+    InputVersions versions;
+    try {
+      versions = new InputVersions(files, allowed);
+    } catch (Refusal refusal) {
+      // A pattern can lead through a link, and what it matches there must not be named.
+      throw input.options().containsKey("filename") ? allowed.outside(pattern) : refusal;
+    }
     return new Opened(
         files.isEmpty()
             ? List.of()
-            : List.of(InputFiles.open(files, input.schema(), input.options())),
+            : List.of(InputFiles.open(files, input.schema(), input.options(), versions)),
         input.schema().relation() + " in " + input.folder(),
-        files,
-        FileFingerprint.of(files, SAMPLES_PER_INPUT, input.compareEveryByte()));
+        FileFingerprint.of(files, versions, SAMPLES_PER_INPUT, input.compareEveryByte()));
   }
 
   private Opened openSnapshot(SimulationOutput snapshot) {
     List<Path> files = snapshot.files().paths();
-    files.forEach(allowed::check);
+    InputVersions versions = new InputVersions(files, allowed);
     return new Opened(
-        SnapshotFiles.open(List.of(snapshot.files())),
+        SnapshotFiles.open(List.of(snapshot.files()), versions),
         "snapshot " + snapshot.files().number(),
-        files,
-        FileFingerprint.of(files, SAMPLES_PER_SNAPSHOT, snapshot.compareEveryByte()));
+        FileFingerprint.of(files, versions, SAMPLES_PER_SNAPSHOT, snapshot.compareEveryByte()));
   }
 
   /** The manifest holds a digest of every other file, so nodes need only compare manifests. */
   private Opened openBackup(Backup backup) {
     Path folder = allowed.check(Path.of(backup.folder()));
-    List<RowSource> relations = BackupReader.open(folder, allowed::check);
     List<Path> manifest = List.of(BackupReader.manifestFile(folder));
+    InputVersions versions = new InputVersions(manifest, allowed);
     return new Opened(
-        relations, "the backup in " + folder, manifest, FileFingerprint.of(manifest, 1, true));
+        versions.call(() -> BackupReader.open(folder, allowed)),
+        "the backup in " + folder,
+        FileFingerprint.of(manifest, versions, 1, true));
   }
 
   private static LoadApi.Task task(TaskDescriptor descriptor) {

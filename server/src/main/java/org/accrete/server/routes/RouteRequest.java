@@ -2,6 +2,7 @@ package org.accrete.server.routes;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.accrete.client.api.Json;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
@@ -43,8 +44,17 @@ record RouteRequest(
   }
 
   <T> T json(Class<T> shape) {
+    return parsed(() -> Json.decodeRequest(shape, body));
+  }
+
+  /** As {@link #json}, for a body that may hold any number of values. */
+  <T> T longJson(Class<T> shape) {
+    return parsed(() -> Json.decode(shape, body));
+  }
+
+  private static <T> T parsed(Supplier<T> parser) {
     try {
-      return Json.decodeRequest(shape, body);
+      return parser.get();
     } catch (IllegalArgumentException e) {
       throw Refusal.badRequest("the request's body is not as expected: " + e.getMessage());
     }

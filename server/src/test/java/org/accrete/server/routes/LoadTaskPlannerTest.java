@@ -1,8 +1,11 @@
 package org.accrete.server.routes;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +19,7 @@ import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.ProgramText;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.rows.InputError;
 import org.accrete.server.security.AllowedFolders;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,11 +57,13 @@ class LoadTaskPlannerTest {
   }
 
   @Test
-  void samplesOfALargeInputAreTrustedOnlyIfItsTimesAgree() throws IOException {
+  void samplesOfALargeInputAreTrustedOnlyIfBothNodesSeeTheSameFile() throws IOException {
     write("a", ROW.repeat(LARGE), 0);
     List<LoadApi.Task> tasks = cut();
-    write("a", ROW.repeat(LARGE), 0);
     assertEquals(LARGE, run(tasks));
+    write("copy", ROW.repeat(LARGE - 1) + OTHER_ROW, 0);
+    Files.move(folder.resolve("copy.facts"), folder.resolve("a.facts"), REPLACE_EXISTING);
+    assertEquals(Refusal.Kind.CONFLICT, assertThrows(Refusal.class, () -> run(tasks)).kind());
     write("a", ROW.repeat(LARGE), 1);
     assertEquals(Refusal.Kind.CONFLICT, assertThrows(Refusal.class, () -> run(tasks)).kind());
   }
@@ -90,6 +96,55 @@ class LoadTaskPlannerTest {
     List<LoadApi.Task> tasks = cut();
     Files.delete(folder.resolve("a.facts"));
     assertRefused(tasks, "differ in number or size");
+  }
+
+  @Test
+  void aFileThatIsRewrittenAfterItWasComparedIsRefused() throws IOException {
+    write("a", ROW, 0);
+    LoadTaskPlanner.Split split = node("second:1").open(cut().getFirst());
+    write("a", OTHER_ROW, 1);
+    InputError error = assertThrows(InputError.class, () -> split.read(_ -> {}));
+    assertTrue(error.toString().contains("changed or replaced"), error::toString);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"inner", "inner/a.facts"})
+  void aLinkThatIsSwappedInAfterTheCheckIsNotFollowed(String swapped, @TempDir Path outside)
+      throws IOException {
+    for (Path root : List.of(folder, outside)) {
+      Files.createDirectory(root.resolve("inner"));
+      Files.writeString(root.resolve("inner/a.facts"), ROW);
+    }
+    LoadTaskPlanner.Split split = open("filename=\"inner/a.facts\"", "x: number");
+    Files.move(folder.resolve(swapped), folder.resolve("aside"));
+    Files.createSymbolicLink(folder.resolve(swapped), outside.resolve(swapped));
+    Refusal refusal = assertThrows(Refusal.class, () -> split.read(_ -> fail("rows were read")));
+    assertEquals(Refusal.Kind.FORBIDDEN, refusal.kind());
+  }
+
+  @Test
+  void aRefusalDoesNotNameFilesBeyondALink(@TempDir Path outside) throws IOException {
+    Files.writeString(outside.resolve("private-name"), ROW);
+    Files.createSymbolicLink(folder.resolve("link"), outside);
+    Refusal refusal = assertThrows(Refusal.class, () -> open("filename=\"link/*\"", "x: number"));
+    assertFalse(refusal.toString().contains("private-name"), refusal::toString);
+  }
+
+  @Test
+  void aLinkGivesItsOwnName() throws IOException {
+    write("halo_000", ROW, 0);
+    Files.createSymbolicLink(folder.resolve("halo_099.txt"), folder.resolve("halo_000.facts"));
+    AtomicLong snapshot = new AtomicLong();
+    open("filename=\"*.txt\", columns=\"@name[0]:0\"", "snapshot: number, x: number")
+        .read(block -> snapshot.set(block.columns()[0][0]));
+    assertEquals(99, snapshot.get());
+  }
+
+  private LoadTaskPlanner.Split open(String options, String columns) throws IOException {
+    ProgramText schema = new ProgramText("r.dl", ".decl r(%s) .input r(%s)".formatted(columns, options));
+    LoadTaskPlanner node = node("first:1");
+    return node.open(
+        node.plan(new LoadApi.ServerFiles(schema, folder.toString(), false)).tasks().getFirst());
   }
 
   private void write(String name, String text, long second) throws IOException {

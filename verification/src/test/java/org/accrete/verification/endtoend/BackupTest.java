@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +96,22 @@ class BackupTest {
     Files.delete(first.path("backups/a/backup.json"));
     first.run("restore bad backups/a").expect(2, "not a complete backup");
     assertFalse(first.json("datasets").findValuesAsText("name").contains("bad"));
+  }
+
+  @Test
+  void manyColumnsAndLongSymbolsAreRestoredOnASmallNode() throws Exception {
+    first.json("cluster start --dir cluster --nodes 1" + OPTIONS);
+    List<String> numbers = IntStream.range(0, 1000).mapToObj(String::valueOf).toList();
+    first.write(
+        "large.dl",
+        ".decl wide(c%s: number) .decl note(text: symbol) .input wide, note"
+            .formatted(String.join(": number, c", numbers)));
+    first.write("in/wide.facts", String.join("\t", numbers) + "\n");
+    first.write("in/note.facts", ("x".repeat(20_000) + "\n").repeat(4000));
+    first.json("load large --schema large.dl -F in");
+    first.json("backup large backups/large");
+    // A restore checks each file's rows against their digest.
+    first.json("restore copy backups/large");
   }
 
   private long parquetFiles(String folder) throws IOException {

@@ -1,0 +1,88 @@
+package org.accrete.formats.parquet;
+
+import static org.accrete.formats.parquet.ParquetFooter.require;
+
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.schema.ColumnSchema;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Util;
+
+/**
+ * Where one page is, and how large it becomes.
+ *
+ * @param bytes in the file, with its header
+ * @param plainBytes once it is decompressed
+ */
+record PageExtent(long offset, int bytes, int plainBytes, int values, boolean dictionary) {
+  private static final int USUAL_HEADER_BYTES = 1 << 10;
+  private static final int LONGEST_HEADER_BYTES = 64 << 10;
+
+  /** An array's header and padding, and the reference to it. */
+  private static final int BYTES_PER_STRING = 28;
+
+  /** The page at an offset, in a chunk that ends at another. */
+  static PageExtent at(FileChannel file, long offset, long end) throws IOException {
+    try {
+      return parse(file, offset, (int) Math.min(end - offset, USUAL_HEADER_BYTES));
+    } catch (IOException _) {
+      // A header is longer if its statistics hold long strings.
+      return parse(file, offset, (int) Math.min(end - offset, LONGEST_HEADER_BYTES));
+    }
+  }
+
+  private static PageExtent parse(FileChannel file, long offset, int window) throws IOException {
+    InputStream in =
+        new ByteArrayInputStream(
+            ParquetFooter.fill(ByteBuffer.allocate(window), file, offset).array());
+    PageHeader header = Util.readPageHeader(in);
+    long bytes = (long) window - in.available() + header.getCompressed_page_size();
+    PageExtent page =
+        new PageExtent(
+            offset,
+            (int) bytes,
+            header.getUncompressed_page_size(),
+            values(header),
+            header.getType() == PageType.DICTIONARY_PAGE);
+    require(
+        header.getCompressed_page_size() >= 0 && page.bytes == bytes && page.isSensible(),
+        "the page at byte " + offset + " is damaged");
+    return page;
+  }
+
+  long end() {
+    return offset + bytes;
+  }
+
+  /** The heap that its values take once they are decoded. */
+  long decodedBytes(ColumnSchema column) {
+    long levels = column.maxDefinitionLevel() > 0 ? (long) values * Integer.BYTES : 0;
+    return levels
+        + (column.type() == PhysicalType.BYTE_ARRAY
+            ? (long) values * BYTES_PER_STRING + plainBytes
+            : (long) values * Long.BYTES);
+  }
+
+  /** What it takes besides, only while it is decoded: its bytes, and indexes into a dictionary. */
+  long decodingBytes() {
+    return (long) bytes + plainBytes + (long) values * Integer.BYTES;
+  }
+
+  private boolean isSensible() {
+    return plainBytes >= 0 && values >= 0 && (!dictionary || values <= plainBytes);
+  }
+
+  private static int values(PageHeader page) {
+    return switch (page.getType()) {
+      case DATA_PAGE -> page.getData_page_header().getNum_values();
+      case DATA_PAGE_V2 -> page.getData_page_header_v2().getNum_values();
+      case DICTIONARY_PAGE -> page.getDictionary_page_header().getNum_values();
+      case INDEX_PAGE -> 0;
+    };
+  }
+}

@@ -1,0 +1,67 @@
+package org.accrete.formats;
+
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RowSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A load reads one version of each file, or fails. */
+class ChangedFilesTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"r.facts", "r.facts.gz", "r.parquet"})
+  void aFileThatIsReplacedBetweenSplitsIsRefused(String name) throws IOException {
+    Path file =
+        OutputTest.write(
+            folder.resolve(name),
+            TestInputs.schema(OutputTest.COLUMNS),
+            Map.of(),
+            OutputTest.varied(1));
+    replaceAndRead(file, TestInputs.of(file, OutputTest.COLUMNS).source());
+  }
+
+  @Test
+  void soIsAnHdf5File() throws Exception {
+    Path file = Files.copy(TestInputs.sample("tree.0.hdf5"), folder.resolve("tree.0.hdf5"));
+    replaceAndRead(file, TestInputs.of(file, "halo mass:float", "format=sublink").source());
+  }
+
+  @Test
+  void aFileThatGrowsWhileItsLastSplitIsReadIsRefused() throws IOException {
+    Path file = Files.writeString(folder.resolve("r.facts"), "1\n");
+    RowSource source = TestInputs.of(file, "x").source();
+    assertChanged(() ->
+        source.readAll(_ -> {
+          try {
+            Files.writeString(file, "2\n", StandardOpenOption.APPEND);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        }));
+  }
+
+  private void replaceAndRead(Path file, RowSource source) throws IOException {
+    Files.move(Files.copy(file, folder.resolve("next"), COPY_ATTRIBUTES), file, REPLACE_EXISTING);
+    assertChanged(() -> source.readAll(_ -> {}));
+  }
+
+  private static void assertChanged(Executable reading) {
+    InputError error = assertThrows(InputError.class, reading);
+    assertTrue(error.toString().contains("changed or replaced"), error::toString);
+  }
+}

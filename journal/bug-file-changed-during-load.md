@@ -1,0 +1,12 @@
+# A file that changed during its load gave a mixture
+
+**How it showed.** A file was replaced by a rename while it was loaded, and the relation had rows of both versions. The same could
+happen on the nodes after they had compared their files, and when a clustered load read a lost node's share again.
+
+**Cause.** Each split opens its file again, by name.
+
+**Fix.** `InputVersions` notes each file's inode, size and both times at the start, and compares them whenever the file is opened
+and after each split. The cost is that a `chmod` or a new hard link during a load fails it too. A network file system that caches
+attributes can hide a change for as long as it caches them.
+
+**Test.** `ChangedFilesTest`, and `LoadTaskPlannerTest.aFileThatIsRewrittenAfterItWasComparedIsRefused`.
