@@ -92,6 +92,15 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | **The coordinators' log and drains** | |
 | **Parts, disks and the cluster's history** | |
 | **Requests, tokens and connections** | |
+| [a stranger ended nodes with pipelined headers](bug-stranger-fills-the-heap.md) | fixed |
+| [one analyst took every place for loads](bug-one-analyst-takes-every-load-slot.md) | fixed |
+| [one analyst's long polls filled the leader](bug-long-polls-fill-the-leader.md) | fixed |
+| [one analyst's receipts shut everybody out](bug-receipts-shut-everyone-out.md) | fixed |
+| [a revoked token worked at a node that had been away](bug-revoked-token-at-a-stale-node.md) | fixed |
+| [a failed load forgot why](bug-failed-load-forgets-why.md) | fixed |
+| [late copies of `limits`, `revoke` and `drain` acted again](bug-late-limits-and-drains.md) | fixed |
+| [a drop acted again after a pause of half an hour](bug-request-outlives-its-receipt.md) | fixed |
+| [a refused drop deleted a later load](bug-refused-drop-acts-later.md) | fixed |
 | **The replicated state and fair shares** | |
 | **The compiler and the planner** | |
 | **Stores, spills and memory** | |

@@ -8,6 +8,7 @@ import socket
 import ssl
 import threading
 import time
+import uuid
 from urllib.parse import quote, urlencode
 
 from .errors import InputError, Unavailable, from_problem
@@ -26,6 +27,11 @@ def path(*segments, **parameters):
     """A target under /api/v1/, with every name escaped."""
     escaped = "/".join(quote(str(segment), safe="") for segment in segments)
     return f"{escaped}?{urlencode(parameters)}" if parameters else escaped
+
+
+def change(*segments):
+    """The target of a change, with an id by which the cluster knows its copies."""
+    return path(*segments, request_id=uuid.uuid4())
 
 
 class Connection:

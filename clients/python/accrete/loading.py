@@ -4,7 +4,7 @@ import contextlib
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
-from .connection import path
+from .connection import change, path
 from .errors import AccreteError, Conflict
 
 _THREADS = 8
@@ -66,9 +66,9 @@ class Loader:
         except BaseException:
             # A courtesy: the cluster would also let the load expire.
             with contextlib.suppress(AccreteError):
-                self._connection.call("DELETE", path("loads", load))
+                self._connection.call("DELETE", change("loads", load))
             raise
-        return self._post(path("loads", load, "commit"), {"blocks": blocks})
+        return self._post(change("loads", load, "commit"), {"blocks": blocks})
 
     def _post(self, target, body, turn=0):
         return self._connection.json("POST", target, body, turn=turn, costly=True)

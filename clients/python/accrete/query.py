@@ -5,7 +5,7 @@ import sys
 import time
 import warnings
 
-from .connection import path
+from .connection import change, path
 from .errors import QueryCancelled, QueryFailed
 from .programs import ProgramWarning
 from .progress import Bar
@@ -53,11 +53,11 @@ class Query:
 
     def cancel(self):
         """Stops the query, unless it has ended, and returns its status."""
-        return self._connection.json("POST", path("queries", self.id, "cancel"))
+        return self._connection.json("POST", change("queries", self.id, "cancel"))
 
     def drop(self):
         """Deletes an ended query and its answer from the cluster."""
-        self._connection.call("DELETE", path("queries", self.id))
+        self._connection.call("DELETE", change("queries", self.id))
 
     def _follow(self, deadline, bar):
         target = path("queries", self.id, wait=_POLL_SECONDS)

@@ -33,6 +33,9 @@ export const getRows = (path) => call("GET", path, undefined, COSTLY_SILENCE_MIL
 
 export const post = (path, body) => call("POST", path, JSON.stringify(body), COSTLY_SILENCE_MILLIS);
 
+/** Lets the cluster tell the copies of a change from a new request. */
+export const newRequestId = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
 export async function survey() {
   const cluster = await get("cluster");
   for (const node of cluster.nodes) origins.add(`${location.protocol}//${node.id}`);

@@ -1,6 +1,6 @@
 // Writing a query: the library, the rules, their errors, and what to run them on.
 
-import { get, post } from "../api.js";
+import { get, newRequestId, post } from "../api.js";
 import { button, card, h, patch } from "../dom.js";
 import { codeArea } from "./code.js";
 
@@ -96,8 +96,7 @@ export function editorPage() {
   }
 
   const run = button("button.primary", "Run", outlet, async () => {
-    const requestId = crypto.getRandomValues(new Uint32Array(4)).join("-");
-    const query = await post("queries", { ...submission(), request_id: requestId });
+    const query = await post("queries", { ...submission(), request_id: newRequestId() });
     location.hash = `#/queries/${query.id}`;
   });
   const explain = button("button", "Explain", outlet, async () => {

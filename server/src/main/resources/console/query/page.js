@@ -1,6 +1,6 @@
 // One query, live.
 
-import { get, post } from "../api.js";
+import { get, newRequestId, post } from "../api.js";
 import { badge, button, card, h, patch } from "../dom.js";
 import { draft } from "../editor/page.js";
 import { bytes, count, hasEnded, seconds } from "../units.js";
@@ -20,7 +20,9 @@ export function queryPage(id) {
     location.hash = "#/editor";
   });
   const cancel = button("button", "Cancel", errors, async () => {
-    if (confirm(`Cancel query ${id}?`)) await post(`queries/${id}/cancel`);
+    if (confirm(`Cancel query ${id}?`)) {
+      await post(`queries/${id}/cancel?request_id=${newRequestId()}`);
+    }
   });
 
   async function refresh(cluster) {

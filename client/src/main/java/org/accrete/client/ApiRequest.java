@@ -1,6 +1,8 @@
 package org.accrete.client;
 
 import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
 import org.accrete.client.api.Json;
 
 /**
@@ -11,6 +13,7 @@ import org.accrete.client.api.Json;
  * @param expected how long a healthy node should take; after that another is asked as well
  * @param costly whether a second copy would waste real work, so that one is sent only if the first
  *     node has also stopped answering cheap requests
+ * @param requestId for a change that has none in its target or its body
  */
 public record ApiRequest(
     String method,
@@ -18,7 +21,8 @@ public record ApiRequest(
     String contentType,
     byte[] body,
     Duration expected,
-    boolean costly) {
+    boolean costly,
+    Optional<String> requestId) {
 
   private static final String ROOT = "/api/v1/";
   private static final String JSON = "application/json";
@@ -26,6 +30,17 @@ public record ApiRequest(
 
   static final ApiRequest HEALTH =
       new ApiRequest("GET", "/health", JSON, new byte[0], BRIEF, false);
+
+  /** A request with no id of its own. */
+  public ApiRequest(
+      String method,
+      String target,
+      String contentType,
+      byte[] body,
+      Duration expected,
+      boolean costly) {
+    this(method, target, contentType, body, expected, costly, Optional.empty());
+  }
 
   static ApiRequest get(String path) {
     return of("GET", path, JSON, new byte[0]);
@@ -49,11 +64,29 @@ public record ApiRequest(
 
   /** For a request that the node holds back on purpose. It is late by twice that time. */
   ApiRequest heldFor(Duration time) {
-    return new ApiRequest(method, target, contentType, body, time.multipliedBy(2), costly);
+    return new ApiRequest(
+        method, target, contentType, body, time.multipliedBy(2), costly, requestId);
   }
 
   ApiRequest asCostly() {
-    return new ApiRequest(method, target, contentType, body, expected, true);
+    return new ApiRequest(method, target, contentType, body, expected, true, requestId);
+  }
+
+  /** For a change, so that the cluster can tell its copies from a new request. */
+  ApiRequest withNewId() {
+    return new ApiRequest(
+        method,
+        target,
+        contentType,
+        body,
+        expected,
+        costly,
+        Optional.of(UUID.randomUUID().toString()));
+  }
+
+  String targetWithId() {
+    return target
+        + requestId.map(id -> (target.contains("?") ? "&" : "?") + "request_id=" + id).orElse("");
   }
 
   private static ApiRequest of(String method, String path, String contentType, byte[] body) {

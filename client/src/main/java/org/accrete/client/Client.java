@@ -59,7 +59,7 @@ public final class Client {
 
   /** Starts to move a node's partitions to the others. */
   public void drain(String node) {
-    connection.call(ApiRequest.post("nodes/" + escape(node) + "/drain"), 0);
+    connection.call(ApiRequest.post("nodes/" + escape(node) + "/drain").withNewId(), 0);
   }
 
   public AccessToken token(String analyst, @Nullable Integer days) {
@@ -68,7 +68,7 @@ public final class Client {
   }
 
   public void revoke(AccessToken.Revoke which) {
-    connection.call(ApiRequest.post("tokens/revoke", which), 0);
+    connection.call(ApiRequest.post("tokens/revoke", which).withNewId(), 0);
   }
 
   public QueryLimits limits() {
@@ -76,7 +76,7 @@ public final class Client {
   }
 
   public QueryLimits setLimits(QueryLimits limits) {
-    return connection.call(ApiRequest.post("limits", limits), QueryLimits.class);
+    return connection.call(ApiRequest.post("limits", limits).withNewId(), QueryLimits.class);
   }
 
   /** A link that signs one browser in to the console, with this client's token. */
@@ -186,7 +186,7 @@ public final class Client {
 
   /** A query that has already ended stays as it is. */
   public QueryStatus cancel(String query) {
-    return connection.call(ApiRequest.post(path(query) + "/cancel"), QueryStatus.class);
+    return connection.call(ApiRequest.post(path(query) + "/cancel").withNewId(), QueryStatus.class);
   }
 
   public QueryProfile profile(String query) {
@@ -195,7 +195,7 @@ public final class Client {
 
   /** Deletes an ended query, with its answer. */
   public void forget(String query) {
-    connection.call(ApiRequest.delete(path(query)), 0);
+    connection.call(ApiRequest.delete(path(query)).withNewId(), 0);
   }
 
   public SnapshotInfo snapshot(String query) {

@@ -67,7 +67,7 @@ public final class HttpTransport implements ClientTransport {
 
   private HttpReply send(String node, String bearer, ApiRequest request, RequestAttempt attempt)
       throws IOException {
-    HttpURLConnection connection = open(node, request.target());
+    HttpURLConnection connection = open(node, request.targetWithId());
     connection.setRequestMethod(request.method());
     connection.setRequestProperty("Authorization", "Bearer " + bearer);
     connection.setInstanceFollowRedirects(false);

@@ -166,7 +166,8 @@ public final class Loader {
       throw failure;
     }
     LoadApi.Commit commit = new LoadApi.Commit(blocks.get());
-    return connection.call(ApiRequest.post(load + "/commit", commit).asCostly(), DatasetInfo.class);
+    return connection.call(
+        ApiRequest.post(load + "/commit", commit).withNewId().asCostly(), DatasetInfo.class);
   }
 
   /** A node that is lost meanwhile takes its blocks with it, so their tasks are run again. */
@@ -211,7 +212,7 @@ public final class Loader {
       return;
     }
     try {
-      connection.call(ApiRequest.delete(load), 0);
+      connection.call(ApiRequest.delete(load).withNewId(), 0);
     } catch (ClusterError alsoFailed) {
       cause.addSuppressed(alsoFailed);
     }

@@ -21,12 +21,20 @@ public record ClusterPolicy(
   public record Revocation(
       @Tag(1) String analyst, @Tag(2) long firstSerial, @Tag(3) long lastSerial) {}
 
-  public boolean revokes(String analyst, long serial) {
+  private boolean revokes(String analyst, long serial) {
     return revoked.stream()
         .anyMatch(each ->
             each.analyst.equals(analyst)
                 && each.firstSerial <= serial
                 && serial <= each.lastSerial);
+  }
+
+  /** Refuses a token that has been revoked. */
+  public void checkToken(Caller caller, long serial) {
+    if (!caller.operator() && revokes(caller.analyst(), serial)) {
+      throw new Refusal(
+          Refusal.Kind.UNAUTHENTICATED, "the token was revoked; ask the operator for another");
+    }
   }
 
   public ClusterPolicy with(PolicyChange change) {

@@ -17,6 +17,12 @@ import org.accrete.storage.download.PartLease;
  * elsewhere. Every call may be repeated, on any node, and takes effect once.
  */
 public interface ClusterService {
+  /** This service, for the calls that one request of a client leads to. */
+  ClusterService from(Origin origin);
+
+  /** Has the leader check the {@link Origin}'s token, and tell its time. */
+  CompletableFuture<Ticket> admit();
+
   CompletableFuture<ClusterReport> cluster();
 
   /** Moves a node's partitions to the others, or stops doing so. For the operator. */
@@ -77,6 +83,12 @@ public interface ClusterService {
   CompletableFuture<QueryResult.Relation> storedRelation(String dataset, String relation);
 
   CompletableFuture<QueryReport> submit(Caller caller, QueryRequest request);
+
+  /**
+   * Makes this node's refusal of a submission hold for all its copies, and fails with it. If a copy
+   * has been accepted already, gives that query instead.
+   */
+  CompletableFuture<QueryReport> refuseSubmission(Caller caller, String requestId, Refusal why);
 
   /** The plan as text, given the data set's statistics and the indexes kept so far. */
   CompletableFuture<String> explain(Caller caller, QueryRequest request);

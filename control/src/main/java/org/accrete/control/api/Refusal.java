@@ -3,6 +3,7 @@ package org.accrete.control.api;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.core.wire.Tag;
 
 /** Why a request was not done. The message is for the user. */
 public final class Refusal extends RuntimeException {
@@ -11,20 +12,28 @@ public final class Refusal extends RuntimeException {
   /** What the client should do about it. */
   public enum Kind {
     /** The usage, the program or the input is wrong. */
+    @Tag(1)
     BAD_REQUEST,
     /** No such data set, query, load or node. */
+    @Tag(2)
     NOT_FOUND,
     /** The token is missing or no good. */
+    @Tag(3)
     UNAUTHENTICATED,
     /** It belongs to another analyst. */
+    @Tag(4)
     FORBIDDEN,
     /** The nodes' copies of an input may differ: load it again, comparing every byte. */
+    @Tag(5)
     CONFLICT,
     /** The operation failed, and repeating it as it is will not help. */
+    @Tag(6)
     FAILED,
     /** No answer now. The request may or may not have taken effect: repeat it. */
+    @Tag(7)
     UNAVAILABLE,
     /** As {@code UNAVAILABLE}, about a query that was running when this node last heard. */
+    @Tag(8)
     STALLED;
 
     public boolean isWorthRepeating() {

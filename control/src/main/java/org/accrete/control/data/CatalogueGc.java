@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.accrete.control.leadership.WorkingState;
@@ -60,7 +61,9 @@ public final class CatalogueGc {
     sweptEditCount = workingState.editCount();
     expireResults(now);
     removeIf(PublishedSnapshot.class, published -> now - published.atMillis() > SNAPSHOT_MILLIS);
-    removeIf(RequestReceipt.class, receipt -> now - receipt.atMillis() > RECEIPT_MILLIS);
+    removeIf(
+        RequestReceipt.class,
+        receipt -> now - receipt.atMillis() > RECEIPT_MILLIS && !isOfKeptQuery(receipt));
     Set<Long> wanted = referencedTables();
     removeIf(
         CachedIndex.class,
@@ -122,6 +125,13 @@ public final class CatalogueGc {
         surplus--;
       }
     }
+  }
+
+  private boolean isOfKeptQuery(RequestReceipt receipt) {
+    return state
+        .find(SubmissionEntry.class, receipt.id())
+        .map(query -> RequestReceipt.name("submit", query.caller(), query.request().requestId()))
+        .equals(Optional.of(receipt.request()));
   }
 
   private Set<Long> referencedTables() {

@@ -23,7 +23,6 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
-import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.TableDescription;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
@@ -175,44 +174,36 @@ public final class DatasetManager {
   }
 
   /** Drops one relation, or else all. A data set goes with its last one. */
-  public void drop(Caller caller, String requestId, String name, Optional<String> relation) {
-    String request = RequestReceipt.name("drop", caller, requestId);
-    if (state.find(RequestReceipt.class, request).isEmpty()) {
-      DatasetEntry dataset = named(name);
-      caller.mustOwn(dataset.owner(), "data set " + name);
-      relation.ifPresent(wanted -> stored(dataset, wanted));
-      workingState.logAfterCommit(
-          caller.analyst()
-              + " dropped "
-              + relation.map(each -> each + " from ").orElse("")
-              + "data set "
-              + name);
-      if (relation.isPresent() && dataset.relations().size() > 1) {
-        workingState.put(without(dataset, List.of(relation.get())));
-      } else {
-        workingState.remove(dataset);
-      }
-      budget.recountSoon();
-      workingState.put(new RequestReceipt(request, 0, workingState.millis()));
+  public void drop(Caller caller, String name, Optional<String> relation) {
+    DatasetEntry dataset = named(name);
+    caller.mustOwn(dataset.owner(), "data set " + name);
+    relation.ifPresent(wanted -> stored(dataset, wanted));
+    workingState.logAfterCommit(
+        caller.analyst()
+            + " dropped "
+            + relation.map(each -> each + " from ").orElse("")
+            + "data set "
+            + name);
+    if (relation.isPresent() && dataset.relations().size() > 1) {
+      workingState.put(without(dataset, List.of(relation.get())));
+    } else {
+      workingState.remove(dataset);
     }
+    budget.recountSoon();
   }
 
   /** Drops one cached table, or else all. A stage that is reading one goes on. */
-  public void dropViews(Caller caller, String requestId, String name, Optional<Long> id) {
-    String request = RequestReceipt.name("drop views", caller, requestId);
-    if (state.find(RequestReceipt.class, request).isEmpty()) {
-      DatasetEntry dataset = named(name);
-      caller.mustOwn(dataset.owner(), "data set " + name);
-      List<CachedIndex> chosen =
-          keptFrom(dataset.tables()).stream()
-              .filter(cached -> id.isEmpty() || id.get() == cached.table())
-              .toList();
-      if (id.isPresent() && chosen.isEmpty()) {
-        throw Refusal.notFound("data set " + name + " has no view " + id.get());
-      }
-      chosen.forEach(workingState::remove);
-      workingState.put(new RequestReceipt(request, 0, workingState.millis()));
+  public void dropViews(Caller caller, String name, Optional<Long> id) {
+    DatasetEntry dataset = named(name);
+    caller.mustOwn(dataset.owner(), "data set " + name);
+    List<CachedIndex> chosen =
+        keptFrom(dataset.tables()).stream()
+            .filter(cached -> id.isEmpty() || id.get() == cached.table())
+            .toList();
+    if (id.isPresent() && chosen.isEmpty()) {
+      throw Refusal.notFound("data set " + name + " has no view " + id.get());
     }
+    chosen.forEach(workingState::remove);
   }
 
   /** Where a relation's rows are. It has no digest, since loaded rows may repeat. */

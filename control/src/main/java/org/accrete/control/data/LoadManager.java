@@ -86,10 +86,7 @@ public final class LoadManager {
 
   private LeaderReply open(Caller caller, LoadRequest request) {
     String name = RequestReceipt.name("load", caller, request.requestId());
-    Optional<RequestReceipt> earlier = state.find(RequestReceipt.class, name);
-    if (earlier.isPresent()) {
-      return new LeaderReply.Begun(earlier.get().id());
-    }
+
     datasets.checkAddition(caller, request.dataset(), request.relations(), request.append());
     datasets.budget().checkRoomToLoad(caller.analyst());
     List<LoadEntry> open =
@@ -169,7 +166,7 @@ public final class LoadManager {
   public DeferredReply commit(Caller caller, long id, long blocks) {
     owned(caller, id);
     DeferredReply safe =
-        () -> isClosed(find(id), blocks) ? acknowledge(find(id)) : Optional.empty();
+        () -> isClosed(owned(caller, id), blocks) ? acknowledge(find(id)) : Optional.empty();
     return safe.within(workingState, TIMEOUT_MILLIS, () -> whyUnsafe(find(id)));
   }
 
@@ -178,7 +175,7 @@ public final class LoadManager {
     owned(caller, id);
     DeferredReply ended =
         () ->
-            !isClosed(find(id), blocks) || clustering.isRunning(find(id))
+            !isClosed(owned(caller, id), blocks) || clustering.isRunning(find(id))
                 ? Optional.empty()
                 : Optional.of(clustering.status(find(id)));
     return ended.within(workingState, POLL_MILLIS, () -> clustering.status(find(id)));
@@ -298,7 +295,16 @@ public final class LoadManager {
 
   private LeaderReply fail(LoadEntry load, String reason) {
     discard(load);
-    return new LeaderReply.Refused(Refusal.Kind.FAILED, reason + "; nothing was loaded");
+    Refusal failure = Refusal.failed(reason + "; nothing was loaded");
+    workingState.put(
+        RequestReceipt.refused(
+            failureOf(load.caller(), load.id()), failure, workingState.millis()));
+    return new LeaderReply.Refused(failure.kind(), failure.getMessage());
+  }
+
+  /** Names the receipt that says why a load failed, for a client that did not hear it at once. */
+  private static String failureOf(Caller owner, long load) {
+    return RequestReceipt.name("failed-load", owner, Long.toString(load));
   }
 
   private Optional<Part> closedPart(long table, int block) {
@@ -342,6 +348,11 @@ public final class LoadManager {
   }
 
   private LoadEntry owned(Caller caller, long id) {
+    Optional<RequestReceipt.Reason> failure =
+        state.find(RequestReceipt.class, failureOf(caller, id)).flatMap(RequestReceipt::refusal);
+    if (failure.isPresent()) {
+      throw failure.get().toRefusal();
+    }
     LoadEntry load = find(id);
     caller.mustOwn(load.caller().analyst(), "load " + id);
     return load;

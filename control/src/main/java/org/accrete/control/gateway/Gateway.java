@@ -17,15 +17,18 @@ import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Ticket;
 import org.accrete.control.api.Timeline;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.RequestReceipt;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.Replicas;
@@ -45,6 +48,7 @@ public final class Gateway implements ClusterService {
   private final Supplier<Manifest> manifest;
   private final Supplier<Optional<ClusterPolicy>> policy;
   private final LongPredicate wasRunning;
+  private final Optional<Origin> origin;
 
   /** Makes a gateway. The manifest, and whether a query was running, are asked on any thread. */
   public Gateway(
@@ -62,6 +66,28 @@ public final class Gateway implements ClusterService {
     this.storage = storage;
     this.manifest = manifest;
     this.policy = policy;
+    origin = Optional.empty();
+  }
+
+  private Gateway(Gateway shared, Origin origin) {
+    wasRunning = shared.wasRunning;
+    leaderClient = shared.leaderClient;
+    uploader = shared.uploader;
+    rowCounter = shared.rowCounter;
+    storage = shared.storage;
+    manifest = shared.manifest;
+    policy = shared.policy;
+    this.origin = Optional.of(origin);
+  }
+
+  @Override
+  public ClusterService from(Origin given) {
+    return new Gateway(this, given);
+  }
+
+  @Override
+  public CompletableFuture<Ticket> admit() {
+    return ask(new LeaderRequest.Admit(), LeaderReply.Admitted.class, LeaderReply.Admitted::ticket);
   }
 
   @Override
@@ -170,6 +196,13 @@ public final class Gateway implements ClusterService {
   @Override
   public CompletableFuture<QueryReport> submit(Caller caller, QueryRequest request) {
     return askStatus(new LeaderRequest.Submit(caller, request));
+  }
+
+  @Override
+  public CompletableFuture<QueryReport> refuseSubmission(
+      Caller caller, String requestId, Refusal why) {
+    return askStatus(
+        new LeaderRequest.RefuseSubmission(caller, requestId, RequestReceipt.Reason.of(why)));
   }
 
   @Override
@@ -286,7 +319,7 @@ public final class Gateway implements ClusterService {
   }
 
   private CompletableFuture<Void> order(LeaderRequest request) {
-    return leaderClient.ask(request).thenAccept(_ -> {});
+    return leaderClient.ask(request, origin).thenAccept(_ -> {});
   }
 
   private CompletableFuture<QueryReport> askStatus(LeaderRequest request) {
@@ -299,6 +332,6 @@ public final class Gateway implements ClusterService {
 
   private <R extends LeaderReply, T> CompletableFuture<T> ask(
       LeaderRequest request, Class<R> type, Function<R, T> content) {
-    return leaderClient.ask(request).thenApply(reply -> content.apply(type.cast(reply)));
+    return leaderClient.ask(request, origin).thenApply(reply -> content.apply(type.cast(reply)));
   }
 }

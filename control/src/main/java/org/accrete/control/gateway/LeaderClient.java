@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.accrete.control.api.NameLimit;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.LeaderReply;
@@ -79,10 +81,16 @@ public final class LeaderClient {
 
   /** Safe for any thread. */
   CompletableFuture<LeaderReply> ask(LeaderRequest request) {
+    return ask(request, Optional.empty());
+  }
+
+  CompletableFuture<LeaderReply> ask(LeaderRequest request, Optional<Origin> origin) {
     long id = nextId.getAndIncrement();
     byte[] frame =
-        Codec.encode(ControlMessage.class, new ControlMessage.Call(id, position.get(), request));
+        Codec.encode(
+            ControlMessage.class, new ControlMessage.Call(id, position.get(), request, origin));
     try {
+      origin.flatMap(Origin::requestId).ifPresent(each -> NameLimit.check("a request id", each));
       RequestLimits.check(request, frame.length);
     } catch (Refusal tooLarge) {
       return CompletableFuture.failedFuture(tooLarge);

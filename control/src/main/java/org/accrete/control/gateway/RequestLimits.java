@@ -22,6 +22,7 @@ final class RequestLimits {
           case LeaderRequest.RecordBlock _ -> encodedBytes;
           case LeaderRequest.BeginLoad begin -> checkId(begin.load().requestId());
           case LeaderRequest.Drop drop -> checkId(drop.requestId());
+          case LeaderRequest.DropViews drop -> checkId(drop.requestId());
           default -> 0;
         };
     if (encodedBytes - payloadBytes > MOST_OTHER_BYTES) {

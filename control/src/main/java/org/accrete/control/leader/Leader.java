@@ -25,7 +25,6 @@ import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
-import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.query.QueryManager;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
@@ -54,6 +53,7 @@ public final class Leader {
   private final CatalogueGc catalogueGc;
   private final StageDecisions decisions;
   private final PendingRequests requests;
+  private final RequestLedger ledger;
   private long flushBy = Long.MAX_VALUE;
 
   /**
@@ -88,6 +88,7 @@ public final class Leader {
             predecessorSilentNanos);
     decisions = queries.decisions(membership);
     requests = new PendingRequests(workingState, context.sender());
+    ledger = new RequestLedger(workingState, context.scheduler(), author);
   }
 
   public boolean isDeposed() {
@@ -116,7 +117,7 @@ public final class Leader {
           .send(from, new ControlMessage.CallReply(call.id(), new LeaderReply.Working()));
 
     } else {
-      requests.accept(from, call, () -> begin(from, call.position(), call.request()));
+      requests.accept(from, call, () -> admit(from, call));
     }
   }
 
@@ -140,13 +141,36 @@ public final class Leader {
     }
   }
 
-  private DeferredReply begin(NodeId from, HistoryPosition position, LeaderRequest request) {
+  private DeferredReply admit(NodeId from, ControlMessage.Call call) {
     // The node's clients would be told that their data is gone, and their loads would go astray.
-    Optional<String> refusal = workingState.state().history().reasonNotToLead(from, position);
+    Optional<String> refusal =
+        workingState.state().history().reasonNotToLead(from, call.position());
     if (refusal.isPresent()) {
       throw Refusal.unavailable(refusal.get());
     }
+    call.origin()
+        .ifPresent(origin ->
+            workingState.state().policy().checkToken(origin.caller(), origin.tokenSerial()));
+    LeaderRequest request = call.request();
+    return Change.of(request, call.origin())
+        .map(change -> ledger.once(change, () -> begin(from, request), id -> repeat(request, id)))
+        .orElseGet(() -> begin(from, request));
+  }
+
+  /** The reply to a copy of a request that has a receipt, with this number. */
+  private LeaderReply repeat(LeaderRequest request, long id) {
     return switch (request) {
+      case LeaderRequest.Submit _, LeaderRequest.RefuseSubmission _ -> queries.status(id);
+      case LeaderRequest.BeginLoad _ -> new LeaderReply.Begun(id);
+      case LeaderRequest.ChangePolicy _ -> new LeaderReply.Policy(workingState.state().policy());
+      default -> new LeaderReply.Done();
+    };
+  }
+
+  private DeferredReply begin(NodeId from, LeaderRequest request) {
+    return switch (request) {
+      case LeaderRequest.Admit _ ->
+          DeferredReply.of(new LeaderReply.Admitted(ledger.issueTicket()));
       case LeaderRequest.DescribeCluster _ -> DeferredReply.of(new LeaderReply.Cluster(describe()));
       case LeaderRequest.Drain r ->
           done(() -> rebalancer.drain(r.caller(), r.node(), r.draining()));
@@ -161,14 +185,14 @@ public final class Leader {
       case LeaderRequest.AbortLoad r -> done(() -> loads.abort(r.caller(), r.load()));
       case LeaderRequest.ListDatasets _ ->
           DeferredReply.of(new LeaderReply.Datasets(datasets.statuses()));
-      case LeaderRequest.Drop r ->
-          done(() -> datasets.drop(r.caller(), r.requestId(), r.dataset(), r.relation()));
+      case LeaderRequest.Drop r -> done(() -> datasets.drop(r.caller(), r.dataset(), r.relation()));
       case LeaderRequest.DropViews r ->
-          done(() -> datasets.dropViews(r.caller(), r.requestId(), r.dataset(), r.id()));
+          done(() -> datasets.dropViews(r.caller(), r.dataset(), r.id()));
       case LeaderRequest.LocateRelation r ->
           DeferredReply.of(
               new LeaderReply.StoredRelation(datasets.locate(r.dataset(), r.relation())));
       case LeaderRequest.Submit r -> queries.submit(r.caller(), r.query());
+      case LeaderRequest.RefuseSubmission r -> throw r.reason().toRefusal();
       case LeaderRequest.Explain r -> queries.explain(r.caller(), r.query());
       case LeaderRequest.Await r -> queries.await(r.query(), r.timeoutNanos());
       case LeaderRequest.FindProgram r -> DeferredReply.of(queries.program(r.query()));

@@ -1,5 +1,6 @@
 package org.accrete.control.leader;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.accrete.control.message.ControlSender;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.query.FairShare;
 
 /**
  * Requests that the leader has not answered yet.
@@ -26,18 +28,22 @@ import org.accrete.core.env.NodeId;
  * again, but each snapshot pushes an older one out, so those replies are remembered.
  */
 final class PendingRequests {
-  /** More are refused as unavailable. */
+  /** Of which each analyst may have a {@link FairShare}. More are refused as unavailable. */
   private static final int MOST_REQUESTS = 10_000;
 
   /** The oldest are forgotten. */
   private static final int MOST_REMEMBERED = 256;
 
-  private record RequestKey(NodeId gateway, long id, boolean takesSnapshot) {}
+  /** Whom the calls count towards that name nobody. They are answered at once. */
+  private static final String NOBODY = "";
+
+  private record RequestKey(NodeId gateway, long id, String analyst, boolean takesSnapshot) {}
 
   private final WorkingState workingState;
   private final ControlSender sender;
   private final Map<RequestKey, DeferredReply> waiting = new LinkedHashMap<>();
   private final Set<RequestKey> unanswered = new HashSet<>();
+  private final Map<String, Integer> unansweredByAnalyst = new HashMap<>();
   private final SequencedMap<RequestKey, LeaderReply> snapshots = new LinkedHashMap<>();
 
   PendingRequests(WorkingState workingState, ControlSender sender) {
@@ -46,17 +52,21 @@ final class PendingRequests {
   }
 
   void accept(NodeId gateway, ControlMessage.Call call, Supplier<DeferredReply> begin) {
+    String analyst = call.origin().map(origin -> origin.caller().analyst()).orElse(NOBODY);
     RequestKey key =
-        new RequestKey(gateway, call.id(), call.request() instanceof LeaderRequest.TakeSnapshot);
+        new RequestKey(
+            gateway, call.id(), analyst, call.request() instanceof LeaderRequest.TakeSnapshot);
     LeaderReply given = snapshots.get(key);
     if (given != null) {
       tell(key, given);
     } else if (unanswered.contains(key)) {
       tell(key, new LeaderReply.Working());
-    } else if (unanswered.size() >= MOST_REQUESTS) {
+    } else if (!FairShare.allows(
+        unansweredByAnalyst.getOrDefault(analyst, 0), unanswered.size(), MOST_REQUESTS)) {
       tell(key, refused(Refusal.unavailable("the leader is overloaded; try again")));
     } else {
       unanswered.add(key);
+      unansweredByAnalyst.merge(analyst, 1, Integer::sum);
       try {
         waiting.put(key, begin.get());
       } catch (Refusal refusal) {
@@ -86,6 +96,7 @@ final class PendingRequests {
   private void answer(RequestKey key, LeaderReply reply) {
     workingState.afterCommit(() -> {
       unanswered.remove(key);
+      unansweredByAnalyst.merge(key.analyst, -1, Integer::sum);
       if (key.takesSnapshot) {
         snapshots.putLast(key, reply);
         if (snapshots.size() > MOST_REMEMBERED) {

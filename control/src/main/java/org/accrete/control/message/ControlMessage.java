@@ -1,6 +1,8 @@
 package org.accrete.control.message;
 
 import java.util.List;
+import java.util.Optional;
+import org.accrete.control.api.Origin;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.CatalogueEdits;
 import org.accrete.control.state.NodeIdentity;
@@ -80,8 +82,14 @@ public sealed interface ControlMessage {
    * A client's request, on its way to the leader. Repeated until it is answered.
    *
    * @param position the latest state that the asking node has acted on
+   * @param origin absent if the node has had the client's token checked, and asks only to read
    */
-  record Call(long id, HistoryPosition position, LeaderRequest request) implements ControlMessage {}
+  record Call(long id, HistoryPosition position, LeaderRequest request, Optional<Origin> origin)
+      implements ControlMessage {
+    public Call(long id, HistoryPosition position, LeaderRequest request) {
+      this(id, position, request, Optional.empty());
+    }
+  }
 
   /** The leader's answer to an {@link Call}. */
   record CallReply(long id, LeaderReply reply) implements ControlMessage {}

@@ -9,6 +9,7 @@ import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Ticket;
 import org.accrete.control.api.Timeline;
 
 /** The leader's answer to a {@link LeaderRequest}. */
@@ -19,6 +20,8 @@ public sealed interface LeaderReply {
   record Refused(Refusal.Kind kind, String message) implements LeaderReply {}
 
   record Done() implements LeaderReply {}
+
+  record Admitted(Ticket ticket) implements LeaderReply {}
 
   record Cluster(ClusterReport status) implements LeaderReply {}
 

@@ -9,6 +9,7 @@ import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.state.LoadedBlock;
+import org.accrete.control.state.RequestReceipt;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 
@@ -16,6 +17,8 @@ import org.accrete.core.env.NodeId;
  * What only the leader can answer. Each may be repeated; see {@link ClusterService} for meanings.
  */
 public sealed interface LeaderRequest {
+  record Admit() implements LeaderRequest {}
+
   record DescribeCluster() implements LeaderRequest {}
 
   record Drain(Caller caller, NodeId node, boolean draining) implements LeaderRequest {}
@@ -55,6 +58,9 @@ public sealed interface LeaderRequest {
       implements LeaderRequest {}
 
   record Submit(Caller caller, QueryRequest query) implements LeaderRequest {}
+
+  record RefuseSubmission(Caller caller, String requestId, RequestReceipt.Reason reason)
+      implements LeaderRequest {}
 
   record Explain(Caller caller, QueryRequest query) implements LeaderRequest {}
 

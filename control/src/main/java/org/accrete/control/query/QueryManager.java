@@ -120,19 +120,13 @@ public final class QueryManager implements ClusteringQueries {
   public DeferredReply submit(Caller caller, QueryRequest request) {
     long atMillis = workingState.millis();
     String name = RequestReceipt.name("submit", caller, request.requestId());
-    Optional<RequestReceipt> earlier = state.find(RequestReceipt.class, name);
-    if (earlier.isPresent()) {
-      return DeferredReply.of(status(earlier.get().id()));
-    }
     return intake.submit(
         caller,
         request,
         compiled -> {
-          if (state.find(RequestReceipt.class, name).isEmpty()) {
-            workingState.put(
-                new RequestReceipt(name, accept(caller, request, compiled, atMillis), atMillis));
-          }
-          return status(state.find(RequestReceipt.class, name).orElseThrow().id());
+          long query = accept(caller, request, compiled, atMillis);
+          workingState.put(new RequestReceipt(name, query, atMillis));
+          return status(query);
         });
   }
 
@@ -270,7 +264,7 @@ public final class QueryManager implements ClusteringQueries {
     return new CompiledQuery(compiled.program(), given).bind(dataset, datasets::named);
   }
 
-  private LeaderReply status(long query) {
+  public LeaderReply status(long query) {
     return new LeaderReply.Queries(List.of(statusReporter.of(submission(query), true)));
   }
 

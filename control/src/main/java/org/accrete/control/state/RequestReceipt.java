@@ -1,17 +1,53 @@
 package org.accrete.control.state;
 
+import java.util.Optional;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.Refusal;
 import org.accrete.core.wire.Tag;
 
 /**
- * Proof that a request took effect, so that repeating it does nothing.
+ * How a request ended, so that repeating it does nothing.
  *
  * @param id the query or load that it began, if any
  */
 @Tag(18)
-public record RequestReceipt(@Tag(1) String request, @Tag(2) long id, @Tag(3) long atMillis)
+public record RequestReceipt(
+    @Tag(1) String request,
+    @Tag(2) long id,
+    @Tag(3) long atMillis,
+    @Tag(4) Optional<Reason> refusal)
     implements CatalogueEntry {
-  /** Request ids are the clients' own, so those of different analysts must not meet. */
+  private static final int MOST_MESSAGE_CHARACTERS = 2_000;
+
+  /** Why a request was refused. */
+  public record Reason(@Tag(1) Refusal.Kind kind, @Tag(2) String message) {
+    public static Reason of(Refusal refusal) {
+      String message = refusal.getMessage();
+      return new Reason(
+          refusal.kind(),
+          message.length() > MOST_MESSAGE_CHARACTERS
+              ? message.substring(0, MOST_MESSAGE_CHARACTERS) + "..."
+              : message);
+    }
+
+    public Refusal toRefusal() {
+      return new Refusal(kind, message);
+    }
+  }
+
+  /** The receipt of a request that took effect. */
+  public RequestReceipt(String request, long id, long atMillis) {
+    this(request, id, atMillis, Optional.empty());
+  }
+
+  public static RequestReceipt refused(String request, Refusal refusal, long atMillis) {
+    return new RequestReceipt(request, 0, atMillis, Optional.of(Reason.of(refusal)));
+  }
+
+  /**
+   * Request ids are the clients' own, so those of different analysts must not meet. A verb is one
+   * word.
+   */
   public static String name(String verb, Caller caller, String requestId) {
     return verb + " " + caller.analyst() + " " + requestId;
   }
@@ -22,7 +58,7 @@ public record RequestReceipt(@Tag(1) String request, @Tag(2) long id, @Tag(3) lo
 
   @Override
   public long heapBytes() {
-    return 150L + request.length();
+    return 150L + 2L * (request.length() + refusal.map(why -> why.message.length()).orElse(0));
   }
 
   @Override

@@ -22,6 +22,7 @@ import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ManualClock;
@@ -174,9 +175,15 @@ final class LeaderFixture implements Consensus {
 
   /** Sends a request, and returns where its reply will be. */
   Supplier<Optional<LeaderReply>> send(LeaderRequest request) {
-    long id = ++serial;
-    leader.ask(Members.id(0), new ControlMessage.Call(id, HistoryPosition.NONE, request));
+    var reply = deliver(request, Optional.empty());
     pass(50);
+    return reply;
+  }
+
+  /** Hands the leader a request, and lets no time pass. */
+  Supplier<Optional<LeaderReply>> deliver(LeaderRequest request, Optional<Origin> origin) {
+    long id = ++serial;
+    leader.ask(Members.id(0), new ControlMessage.Call(id, HistoryPosition.NONE, request, origin));
     return () -> Optional.ofNullable(replies.get(id));
   }
 

@@ -3,6 +3,7 @@ package org.accrete.server.http;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
@@ -12,20 +13,28 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.accrete.server.transport.ReadLimit;
 
 /**
  * Lets a thread read a connection as if it blocked. The socket is read only when the queue is
- * empty, so the queue never holds more than one read brought.
+ * empty, so the queue never holds more than one read brought. A read is small, unless it is of a
+ * body for which there is room.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 final class BlockingRequestReader extends SimpleChannelInboundHandler<HttpObject> {
   private static final long SILENCE_SECONDS = 60;
 
+  /** A client that sends more requests ahead of their replies loses its connection. */
+  private static final int MOST_PIPELINED = 64;
+
   private sealed interface Piece {}
 
-  private record Start(HttpRequest request) implements Piece {}
+  private record Start(RequestHeaders request) implements Piece {}
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Bytes(byte[] bytes, boolean last) implements Piece {}
@@ -34,15 +43,54 @@ final class BlockingRequestReader extends SimpleChannelInboundHandler<HttpObject
 
   private final BlockingDeque<Piece> pieces = new LinkedBlockingDeque<>();
   private final Channel channel;
+  private final AtomicInteger unreadRequests = new AtomicInteger();
+  private boolean sawChunked;
+  private long emptyAtNanos;
 
-  BlockingRequestReader(Channel channel) {
+  /** The connection was made no earlier than {@code openedNanos}. */
+  BlockingRequestReader(Channel channel, long openedNanos) {
     this.channel = channel;
+    emptyAtNanos = openedNanos;
     channel.config().setAutoRead(false);
-    channel.closeFuture().addListener(_ -> pieces.add(new Closed()));
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          pieces.clear();
+          pieces.add(new Closed());
+        });
   }
 
-  HttpRequest request() throws IOException, InterruptedException {
-    if (next() instanceof Start(HttpRequest request)) {
+  /** To be called as a reply is about to be sent, which a client awaits before it asks again. */
+  void replying() {
+    if (pieces.isEmpty()) {
+      emptyAtNanos = System.nanoTime();
+    }
+  }
+
+  /** The request that is being answered was sent no earlier. */
+  long earliestSendNanos() {
+    return emptyAtNanos;
+  }
+
+  /** Whether the connection is open, once the event loop has looked at the socket again. */
+  boolean isConnected() throws InterruptedException {
+    CountDownLatch looked = new CountDownLatch(1);
+    try {
+      if (pieces.isEmpty()) {
+        channel.read();
+      }
+      // A task that the loop schedules itself runs after its next poll.
+      EventLoop loop = channel.eventLoop();
+      loop.execute(() -> loop.schedule(looked::countDown, 0, TimeUnit.NANOSECONDS));
+    } catch (RejectedExecutionException stopping) {
+      return false;
+    }
+    return looked.await(SILENCE_SECONDS, TimeUnit.SECONDS) && channel.isActive();
+  }
+
+  RequestHeaders request() throws IOException, InterruptedException {
+    if (next() instanceof Start(RequestHeaders request)) {
+      unreadRequests.decrementAndGet();
       return request;
     }
     throw new IOException("no more requests");
@@ -65,11 +113,13 @@ final class BlockingRequestReader extends SimpleChannelInboundHandler<HttpObject
   /** Reads a body to its end, and keeps as much of its start as {@code body} holds. */
   void body(byte[] body) throws IOException, InterruptedException {
     long read = 0;
+    ReadLimit.allow(channel, body.length);
     while (next() instanceof Bytes(byte[] bytes, boolean last)) {
       if (read + bytes.length <= body.length) {
         System.arraycopy(bytes, 0, body, (int) read, bytes.length);
       }
       read += bytes.length;
+      ReadLimit.allow(channel, body.length - read);
       if (last) {
         return;
       }
@@ -79,10 +129,16 @@ final class BlockingRequestReader extends SimpleChannelInboundHandler<HttpObject
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject object) {
-    if (object.decoderResult().isFailure()) {
+    if (sawChunked || !channel.isActive()) {
+      return; // Nothing more will be read.
+    }
+    if (object.decoderResult().isFailure() || unreadRequests.get() > MOST_PIPELINED) {
       context.close();
     } else if (object instanceof HttpRequest request) {
-      pieces.add(new Start(request));
+      RequestHeaders headers = RequestHeaders.of(request);
+      sawChunked = headers.chunked();
+      unreadRequests.incrementAndGet();
+      pieces.add(new Start(headers));
     } else if (object instanceof HttpContent content) {
       boolean last = content instanceof LastHttpContent;
       pieces.add(new Bytes(ByteBufUtil.getBytes(content.content()), last));

@@ -8,13 +8,12 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
@@ -78,23 +77,23 @@ final class HttpConnection {
   }
 
   /** Answers one request, and says whether another may follow. */
-  private boolean exchange(HttpRequest request) throws IOException, InterruptedException {
-    long length = HttpUtil.getContentLength(request, 0L);
-    if (length > MAX_BODY_BYTES || HttpUtil.isTransferEncodingChunked(request)) {
+  private boolean exchange(RequestHeaders request) throws IOException, InterruptedException {
+    long length = request.length();
+    if (length > MAX_BODY_BYTES || request.chunked()) {
       String limit = "a request needs a Content-Length of at most 64 MiB; send smaller blocks";
       write(HttpReply.of(ErrorResponse.Kind.INVALID, limit));
       return false;
     }
-    if (HttpUtil.is100ContinueExpected(request)) {
+    if (request.expectsContinue()) {
       send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
-    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    String authorization = request.authorization();
     String token = authorization.startsWith(BEARER) ? authorization.substring(BEARER.length()) : "";
     // Scripts append "/api/v1/..." to the console's address, which ends in a slash of its own.
     String target = request.uri().startsWith("//") ? request.uri().substring(1) : request.uri();
     RequestHandler.Head head =
         new RequestHandler.Head(
-            request.method().name(), target, token, (InetSocketAddress) channel.localAddress());
+            request.method(), target, token, (InetSocketAddress) channel.localAddress());
     switch (handler.screen(head)) {
       case RequestHandler.Answered(HttpReply reply) -> skipBodyAndWrite(reply);
       case RequestHandler.Authenticated(Caller caller, int maxBodyBytes) -> {
@@ -112,7 +111,7 @@ final class HttpConnection {
         }
       }
     }
-    return HttpUtil.isKeepAlive(request);
+    return request.keepAlive();
   }
 
   private boolean takeOwnership(String analyst) {
@@ -147,6 +146,16 @@ final class HttpConnection {
       unread = false;
       reader.body(body);
       return body;
+    }
+
+    @Override
+    public boolean isClientConnected() throws InterruptedException {
+      return reader.isConnected();
+    }
+
+    @Override
+    public Duration greatestAge() {
+      return Duration.ofNanos(System.nanoTime() - reader.earliestSendNanos());
     }
 
     @Override
@@ -185,6 +194,7 @@ final class HttpConnection {
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization")
         .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600);
+    reader.replying();
     channel.write(response);
     int at = 0;
     for (; body.length - at > WRITE_BYTES; at += WRITE_BYTES) {

@@ -5,7 +5,9 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import org.accrete.server.transport.AnonymousConnections;
+import org.accrete.server.transport.TcpTransport;
 
 /**
  * Serves each connection on a thread of its own. They are platform threads because handlers also
@@ -24,8 +26,11 @@ public final class HttpServer implements AutoCloseable {
   private final Limits limits =
       new Limits(new AnonymousConnections(MOST_ANONYMOUS), new ConnectionShares());
 
+  private final PauseDetector pauses = new PauseDetector(System.nanoTime());
+
   public HttpServer(RequestHandler handler) {
     this.handler = handler;
+    threads.execute(this::watchForPauses);
   }
 
   /** Takes over a connection, after TLS if there is any. */
@@ -34,8 +39,17 @@ public final class HttpServer implements AutoCloseable {
       pipeline.channel().close();
       return;
     }
-    BlockingRequestReader reader = new BlockingRequestReader(pipeline.channel());
-    pipeline.addLast(new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 20)), reader);
+    long openedNanos =
+        Math.min(
+            pipeline.channel().attr(TcpTransport.ACCEPTED_NANOS).get(),
+            pauses.earliestArrival(System.nanoTime()));
+    BlockingRequestReader reader = new BlockingRequestReader(pipeline.channel(), openedNanos);
+    HttpDecoderConfig decoding =
+        new HttpDecoderConfig()
+            .setMaxChunkSize(1 << 20)
+            .setHeadersFactory(RequestHeaders.BOUNDED)
+            .setTrailersFactory(RequestHeaders.BOUNDED);
+    pipeline.addLast(new HttpServerCodec(decoding), reader);
     limits.anonymous().add(pipeline.channel());
     threads.execute(new HttpConnection(pipeline.channel(), reader, handler, limits)::run);
   }
@@ -43,5 +57,12 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
+  }
+
+  private void watchForPauses() {
+    while (!threads.isShutdown()) {
+      LockSupport.parkNanos(PauseDetector.TICK_NANOS);
+      pauses.tick(System.nanoTime());
+    }
   }
 }

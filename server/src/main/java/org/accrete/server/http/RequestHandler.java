@@ -2,6 +2,7 @@ package org.accrete.server.http;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.Caller;
 
@@ -23,6 +24,14 @@ public interface RequestHandler {
     byte[] peek(int count) throws IOException, InterruptedException;
 
     byte[] readBody() throws IOException, InterruptedException;
+
+    /** False if the client closed its connection before this call. */
+    boolean isClientConnected() throws InterruptedException;
+
+    /**
+     * The longest that the request can have been on its way, or lain here unread, and waited since.
+     */
+    Duration greatestAge();
 
     /** Skips the body if it has not been read. */
     void reply(HttpReply reply) throws IOException, InterruptedException;

@@ -39,12 +39,11 @@ final class Authenticator {
                             ? ""
                             : ". Through a tunnel, use the node's own port, "
                                 + head.local().getPort())));
-    if (!verified.caller().operator()
-        && service
-            .knownPolicy()
-            .orElseThrow(() -> Refusal.unavailable("this node has not joined its cluster yet"))
-            .revokes(verified.caller().analyst(), verified.serial())) {
-      throw unauthenticated("the token was revoked; ask the operator for another");
+    if (!verified.caller().operator()) {
+      service
+          .knownPolicy()
+          .orElseThrow(() -> Refusal.unavailable("this node has not joined its cluster yet"))
+          .checkToken(verified.caller(), verified.serial());
     }
     return verified;
   }

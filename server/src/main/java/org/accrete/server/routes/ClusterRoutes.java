@@ -55,7 +55,10 @@ final class ClusterRoutes {
 
   private ClusterStatus drain(RouteRequest request, boolean draining) {
     request.mustBeOperator("drain a node");
-    await(service.drain(request.caller(), new NodeId(request.text("node")), draining));
+    await(
+        service
+            .from(request.origin())
+            .drain(request.caller(), new NodeId(request.text("node")), draining));
     return status();
   }
 
@@ -90,17 +93,22 @@ final class ClusterRoutes {
       throw Refusal.notFound("there is no view " + view + "; give one's id, or all");
     }
     Optional<Long> id = Optional.of(view).filter(text -> !text.equals("all")).map(Long::valueOf);
-    await(service.dropViews(request.caller(), requestId(request), request.text("dataset"), id));
+    await(
+        service
+            .from(request.origin())
+            .dropViews(request.caller(), requestId(request), request.text("dataset"), id));
     return RouteTable.DONE;
   }
 
   private Object dropRelation(RouteRequest request) {
     await(
-        service.dropRelation(
-            request.caller(),
-            requestId(request),
-            request.text("dataset"),
-            request.text("relation")));
+        service
+            .from(request.origin())
+            .dropRelation(
+                request.caller(),
+                requestId(request),
+                request.text("dataset"),
+                request.text("relation")));
     return RouteTable.DONE;
   }
 
@@ -109,7 +117,10 @@ final class ClusterRoutes {
   }
 
   private Object drop(RouteRequest request) {
-    await(service.drop(request.caller(), requestId(request), request.text("dataset")));
+    await(
+        service
+            .from(request.origin())
+            .drop(request.caller(), requestId(request), request.text("dataset")));
     return RouteTable.DONE;
   }
 }

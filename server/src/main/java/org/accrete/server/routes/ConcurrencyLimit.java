@@ -12,6 +12,7 @@ import org.accrete.server.process.ThreadPriority;
 /**
  * Bounds how many requests do some costly thing at once. The rest wait, and then are told to retry.
  * Each analyst has only so many in the common queue, so nobody waits behind another's backlog.
+ * There is one more place than an analyst may take, since a request may hold its place for long.
  */
 final class ConcurrencyLimit {
   private static final long TIMEOUT_SECONDS = 20;
@@ -22,7 +23,7 @@ final class ConcurrencyLimit {
 
   ConcurrencyLimit(int count) {
     this.count = count;
-    free = new Semaphore(count, true);
+    free = new Semaphore(count + 1, true);
   }
 
   <T> T run(Caller caller, Supplier<T> work) {

@@ -12,6 +12,7 @@ import org.accrete.client.api.SignInLink;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.InputError;
@@ -41,7 +42,7 @@ public final class HttpApi implements RequestHandler {
   /** These list a data set's parts or files, so only the heap bounds them. */
   private static final Pattern BACKUP_STEP = Pattern.compile("/api/v1/backups/(tasks|commit)");
 
-  private static final Pattern PROGRAM = Pattern.compile("/api/v1/(queries|explain|check)");
+  private static final Pattern PROGRAM = Pattern.compile("/api/v1/(queries|explain|check)(\\?.*)?");
   private static final Pattern STATUS_OR_CANCEL =
       Pattern.compile("/api/v1/queries/[^/?]+(/cancel)?(\\?.*)?");
 
@@ -50,11 +51,13 @@ public final class HttpApi implements RequestHandler {
   private final RequestHeap heap;
   private final RouteTable routeTable = new RouteTable();
   private final Authenticator authenticator;
+  private final Admission admission;
   private final LocalNode localNode;
 
   public HttpApi(
       ClusterService service, PartRowReader reader, TokenSigner tokens, LocalNode localNode) {
     authenticator = new Authenticator(tokens, service);
+    admission = new Admission(service);
     ProgramCompiler compiler = new ProgramCompiler(localNode);
     this.localNode = localNode;
     heap = new RequestHeap(localNode.heap(), HEAP_TIMEOUT);
@@ -100,7 +103,7 @@ public final class HttpApi implements RequestHandler {
   public void answer(Caller caller, Head head, Exchange exchange)
       throws IOException, InterruptedException {
     try (RequestHeap.Reservation room = heap.open(caller.analyst())) {
-      HttpReply reply = readAndAnswer(caller, head, exchange, room);
+      HttpReply reply = readAndAnswer(head, exchange, room);
       room.during(() -> {
         exchange.reply(reply);
         return reply;
@@ -108,13 +111,14 @@ public final class HttpApi implements RequestHandler {
     }
   }
 
-  private HttpReply readAndAnswer(
-      Caller caller, Head head, Exchange exchange, RequestHeap.Reservation room)
+  private HttpReply readAndAnswer(Head head, Exchange exchange, RequestHeap.Reservation room)
       throws IOException, InterruptedException {
     try {
       room.await(heapBytes(head.target(), exchange));
-      HttpReply reply =
-          answer(caller, head.method(), head.target(), room.during(exchange::readBody), room);
+      byte[] body = room.during(exchange::readBody);
+      byte[] content = BLOCK.matcher(head.target()).matches() ? new byte[0] : body;
+      Origin origin = admission.admit(authenticator.verify(head), head, content, exchange);
+      HttpReply reply = answer(origin, head.method(), head.target(), body, room);
       // A client that reads slowly keeps its reply on the heap.
       room.resize(reply.body().length);
       return reply;
@@ -127,7 +131,7 @@ public final class HttpApi implements RequestHandler {
   /** Answers someone who is already known, in this process. */
   public HttpReply answer(Caller caller, String method, String target, byte[] body) {
     try (RequestHeap.Reservation room = heap.open(caller.analyst())) {
-      return answer(caller, method, target, body, room);
+      return answer(Origin.of(caller, 0), method, target, body, room);
     }
   }
 
@@ -145,9 +149,9 @@ public final class HttpApi implements RequestHandler {
   }
 
   private HttpReply answer(
-      Caller caller, String method, String target, byte[] body, RequestHeap.Reservation room) {
+      Origin origin, String method, String target, byte[] body, RequestHeap.Reservation room) {
     try {
-      return routeTable.answer(caller, method, target, body, room);
+      return routeTable.answer(origin, method, target, body, room);
     } catch (Refusal refusal) {
       return refused(refusal);
     } catch (ProgramError error) {

@@ -4,6 +4,7 @@ import static org.accrete.server.routes.Futures.await;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,6 +17,7 @@ import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -87,7 +89,9 @@ final class LoadRoutes {
             begin.append(),
             Objects.requireNonNullElse(begin.clusterBy(), List.of()),
             Boolean.TRUE.equals(begin.repeatable()));
-    return new LoadApi(Long.toString(await(service.beginLoad(request.caller(), load))));
+    Origin origin = request.origin().withRequestId(Optional.of(begin.requestId()));
+    return new LoadApi(
+        Long.toString(await(service.from(origin).beginLoad(request.caller(), load))));
   }
 
   private LoadApi.Receipt put(RouteRequest request) {
@@ -136,7 +140,8 @@ final class LoadRoutes {
   private LoadApi.Clustering close(RouteRequest request) {
     long blocks = request.json(LoadApi.Commit.class).blocks();
     ClusteringStatus status =
-        await(service.closeLoad(request.caller(), request.id("load"), blocks));
+        await(
+            service.from(request.origin()).closeLoad(request.caller(), request.id("load"), blocks));
     Set<String> lost = new TreeSet<>();
     status
         .lostBlocks()
@@ -148,11 +153,14 @@ final class LoadRoutes {
   private DatasetInfo commit(RouteRequest request) {
     long blocks = request.json(LoadApi.Commit.class).blocks();
     return ClusterResponses.dataset(
-        await(service.commitLoad(request.caller(), request.id("load"), blocks)));
+        await(
+            service
+                .from(request.origin())
+                .commitLoad(request.caller(), request.id("load"), blocks)));
   }
 
   private Object abort(RouteRequest request) {
-    await(service.abortLoad(request.caller(), request.id("load")));
+    await(service.from(request.origin()).abortLoad(request.caller(), request.id("load")));
     return RouteTable.DONE;
   }
 }

@@ -56,9 +56,11 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
               + " it");
     }
     await(
-        service.changePolicy(
-            request.caller(),
-            new PolicyChange(Optional.empty(), Optional.empty(), Optional.of(revocation))));
+        service
+            .from(request.origin())
+            .changePolicy(
+                request.caller(),
+                new PolicyChange(Optional.empty(), Optional.empty(), Optional.of(revocation))));
     return RouteTable.DONE;
   }
 
@@ -74,8 +76,10 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
     }
     return limits(
         await(
-            service.changePolicy(
-                request.caller(), new PolicyChange(millis, bytes, Optional.empty()))));
+            service
+                .from(request.origin())
+                .changePolicy(
+                    request.caller(), new PolicyChange(millis, bytes, Optional.empty()))));
   }
 
   private static QueryLimits limits(ClusterPolicy policy) {

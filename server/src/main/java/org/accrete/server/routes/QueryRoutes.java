@@ -22,6 +22,7 @@ import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Program;
 import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
@@ -34,7 +35,8 @@ final class QueryRoutes {
 
   private static final int MOST_FACTS = 100_000;
 
-  private record Compiled(QueryRequest query, List<ErrorResponse.Diagnostic> warnings) {}
+  private record Compiled(
+      Origin origin, QueryRequest query, List<ErrorResponse.Diagnostic> warnings) {}
 
   private final ClusterService service;
   private final ClusterRoutes cluster;
@@ -67,14 +69,65 @@ final class QueryRoutes {
 
   private QuerySubmission.Explanation explain(RouteRequest request) {
     return new QuerySubmission.Explanation(
-        await(service.explain(request.caller(), compiled(request).query())));
+        await(service.from(request.origin()).explain(request.caller(), compiled(request).query())));
   }
 
   private QueryStatus submit(RouteRequest request) {
-    Compiled compiled = compiled(request);
+    Compiled compiled;
+    try {
+      compiled = compiled(request);
+    } catch (RuntimeException failure) {
+      return view(request, refuse(request, failure));
+    }
     cluster.mustHaveFormed();
     return view(
-        request, await(service.submit(request.caller(), compiled.query())), compiled.warnings());
+        request,
+        await(service.from(compiled.origin()).submit(request.caller(), compiled.query())),
+        compiled.warnings());
+  }
+
+  /**
+   * Whether a program compiles depends on the data sets, so a copy of the submission may have been
+   * accepted before they changed, or be about to be. Returns that query, or else throws the
+   * failure.
+   */
+  private QueryReport refuse(RouteRequest request, RuntimeException failure) {
+    Refusal why =
+        failure instanceof Refusal given
+            ? given
+            : Refusal.badRequest(String.valueOf(failure.getMessage()));
+    if (why.kind().isWorthRepeating()) {
+      throw failure;
+    }
+    QuerySubmission given = request.json(QuerySubmission.class);
+    if (hasNoCopies(request, given)) {
+      throw failure;
+    }
+    Origin origin = originOf(request, given);
+    try {
+      return await(service.from(origin).refuseSubmission(request.caller(), requestId(origin), why));
+    } catch (Refusal refusal) {
+      throw refusal.kind().isWorthRepeating() ? refusal : failure;
+    }
+  }
+
+  /** Equal submissions that have no id and save nothing may well come at once, and do no harm. */
+  private static boolean hasNoCopies(RouteRequest request, QuerySubmission given) {
+    return given.requestId() == null
+        && request.origin().requestId().isEmpty()
+        && given.saveAs() == null;
+  }
+
+  private static Origin originOf(RouteRequest request, QuerySubmission given) {
+    Origin origin = request.origin();
+    return origin.withRequestId(
+        hasNoCopies(request, given)
+            ? Optional.of(UUID.randomUUID().toString())
+            : Optional.ofNullable(given.requestId()).or(origin::requestId));
+  }
+
+  private static String requestId(Origin origin) {
+    return origin.requestId().orElseGet(() -> UUID.randomUUID().toString());
   }
 
   private QueryStatus.Listing list() {
@@ -88,17 +141,19 @@ final class QueryRoutes {
     double seconds = request.optional("wait").map(Double::parseDouble).orElse(0.0);
     Duration timeout = Duration.ofMillis((long) (1000 * Math.min(seconds, MAX_WAIT_SECONDS)));
     long query = request.id("query");
+    ClusterService own = service.from(request.origin());
     return view(
-        request,
-        await(timeout.isPositive() ? service.await(query, timeout) : service.status(query)));
+        request, await(timeout.isPositive() ? own.await(query, timeout) : own.status(query)));
   }
 
   private QueryStatus cancel(RouteRequest request) {
-    return view(request, await(service.cancel(request.caller(), request.id("query"))));
+    return view(
+        request,
+        await(service.from(request.origin()).cancel(request.caller(), request.id("query"))));
   }
 
   private Object forget(RouteRequest request) {
-    await(service.forget(request.caller(), request.id("query")));
+    await(service.from(request.origin()).forget(request.caller(), request.id("query")));
     return RouteTable.DONE;
   }
 
@@ -137,17 +192,19 @@ final class QueryRoutes {
                 "a query may be given " + MOST_FACTS + " facts as text; use -F, or send blocks");
           }
           ProgramLinker.Linked linked = linker.link(given);
-          return new Compiled(query(given, linked), linked.warnings());
+          Origin origin = originOf(request, given);
+          return new Compiled(origin, query(requestId(origin), given, linked), linked.warnings());
         });
   }
 
-  private static QueryRequest query(QuerySubmission given, ProgramLinker.Linked linked) {
+  private static QueryRequest query(
+      String requestId, QuerySubmission given, ProgramLinker.Linked linked) {
     if (given.replace() && given.saveAs() == null) {
       throw Refusal.badRequest(
           "there is nothing to replace unless the outputs are saved (--save-as)");
     }
     return new QueryRequest(
-        Objects.requireNonNullElseGet(given.requestId(), () -> UUID.randomUUID().toString()),
+        requestId,
         given.program().name(),
         linked.text(),
         ProgramLinker.datasets(given).stream().findFirst(),

@@ -86,7 +86,7 @@ final class ResultCache {
   }
 
   CachedResult takeSnapshot(RouteRequest request, long query) {
-    return describe(request, await(service.snapshot(query)));
+    return describe(request, await(service.from(request.origin()).snapshot(query)));
   }
 
   private CachedResult describe(RouteRequest request, QueryResult result) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.accrete.client.api.Json;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
 import org.accrete.server.http.RequestHeap;
 
@@ -16,7 +17,10 @@ import org.accrete.server.http.RequestHeap;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record RouteRequest(
-    Caller caller, Map<String, String> values, byte[] body, RequestHeap.Reservation room) {
+    Origin origin, Map<String, String> values, byte[] body, RequestHeap.Reservation room) {
+  Caller caller() {
+    return origin.caller();
+  }
 
   Optional<String> optional(String name) {
     return Optional.ofNullable(values.get(name));
@@ -61,7 +65,7 @@ record RouteRequest(
   }
 
   void mustBeOperator(String action) {
-    if (!caller.operator()) {
+    if (!caller().operator()) {
       throw new Refusal(Refusal.Kind.FORBIDDEN, "only the operator may " + action);
     }
   }

@@ -5,8 +5,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.accrete.client.api.HttpReply;
-import org.accrete.control.api.Caller;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
 import org.accrete.server.http.RequestHeap;
 
@@ -29,14 +30,15 @@ final class RouteTable {
   }
 
   HttpReply answer(
-      Caller caller, String method, String target, byte[] body, RequestHeap.Reservation room) {
+      Origin origin, String method, String target, byte[] body, RequestHeap.Reservation room) {
     QueryStringDecoder url = new QueryStringDecoder(target);
     String[] segments = url.rawPath().split("/");
     for (Route route : routes) {
       Map<String, String> values = new HashMap<>();
       if (route.method().equals(method) && matches(route.path().split("/"), segments, values)) {
         url.parameters().forEach((name, given) -> values.putIfAbsent(name, given.getFirst()));
-        Object answer = route.action().run(new RouteRequest(caller, values, body, room));
+        Origin named = origin.withRequestId(Optional.ofNullable(values.get("request_id")));
+        Object answer = route.action().run(new RouteRequest(named, values, body, room));
         return answer instanceof HttpReply reply ? reply : HttpReply.json(answer);
       }
     }

@@ -31,6 +31,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   private final BuildMismatches buildMismatches;
   private final Function<NodeId, FrameReader> readers;
   private final Consumer<ChannelPipeline> clients;
+  private final long acceptedNanos = System.nanoTime();
   private @Nullable Future<?> deadline;
 
   ProtocolDetector(
@@ -63,6 +64,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
     int start = in.readerIndex();
     if (in.getByte(start) != (byte) (PeerHandshake.MAGIC >>> 24)) {
+      context.channel().attr(TcpTransport.ACCEPTED_NANOS).set(acceptedNanos);
       clients.accept(context.pipeline());
       context.pipeline().remove(this);
     } else if (in.readableBytes() >= PeerHandshake.PREFIX_BYTES) {
@@ -91,6 +93,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
       context.close();
       return;
     }
+    ReadLimit.allow(context.channel(), Long.MAX_VALUE);
     context.pipeline().addLast(readers.apply(handshake.sender()));
     context.pipeline().remove(this);
   }

@@ -4,7 +4,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -50,8 +49,6 @@ final class Sockets implements AutoCloseable {
   private static final int KEEPALIVE_SECONDS = 30;
   private static final WriteBufferWaterMark WRITE_BUFFER =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
-  private static final AdaptiveRecvByteBufAllocator READ_BUFFERS =
-      new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, 256 << 10);
 
   /**
    * On a small node Netty's default allocator makes and clears a fresh buffer for each large read.
@@ -121,7 +118,6 @@ final class Sockets implements AutoCloseable {
             .childOption(ChannelOption.ALLOCATOR, BUFFERS)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(ChannelOption.RECVBUF_ALLOCATOR, READ_BUFFERS)
             .childHandler(secured(false, handlers));
     if (EPOLL) {
       server.childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
@@ -152,6 +148,7 @@ final class Sockets implements AutoCloseable {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        channel.config().setRecvByteBufAllocator(new ReadLimit());
         tls.ifPresent(secure -> channel.pipeline().addLast(secure.handler(dialling, BUFFERS)));
         channel.pipeline().addLast(handlers.get());
       }

@@ -1,0 +1,30 @@
+package org.accrete.control.api;
+
+import java.util.Optional;
+
+/**
+ * What the node that took a client's request knows about it.
+ *
+ * @param tokenSerial names the caller's token, which may have been revoked unknown to that node
+ * @param ticket for a change: a moment at which no copy of the request had a final answer yet
+ * @param requestId the same in all copies of the request, if its client chose one
+ * @param digest of the request's text
+ */
+public record Origin(
+    Caller caller,
+    long tokenSerial,
+    Optional<Ticket> ticket,
+    Optional<String> requestId,
+    String digest) {
+  public static Origin of(Caller caller, long tokenSerial) {
+    return new Origin(caller, tokenSerial, Optional.empty(), Optional.empty(), "");
+  }
+
+  public Origin withTicket(Ticket given, String ofRequest) {
+    return new Origin(caller, tokenSerial, Optional.of(given), requestId, ofRequest);
+  }
+
+  public Origin withRequestId(Optional<String> id) {
+    return new Origin(caller, tokenSerial, ticket, id, digest);
+  }
+}

@@ -1,0 +1,91 @@
+package org.accrete.control.leader;
+
+import static org.accrete.control.leader.Change.Success.IDEMPOTENT;
+import static org.accrete.control.leader.Change.Success.NEEDS_RECEIPT;
+import static org.accrete.control.leader.Change.Success.WRITES_RECEIPT;
+
+import java.util.Optional;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.Origin;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.RequestReceipt;
+
+/**
+ * A request that changes the catalogue, as the {@link RequestLedger} sees it.
+ *
+ * @param receipt the name of its receipt, if it has an id
+ */
+record Change(Caller caller, Success success, Optional<String> receipt, Optional<Origin> origin) {
+  /** What keeps a change that has succeeded from acting again. */
+  enum Success {
+    /** The ledger writes a receipt. */
+    NEEDS_RECEIPT,
+    /** It writes its own receipt, with the number of the query or load that it began. */
+    WRITES_RECEIPT,
+    /** It ends a query or a load, whose number is never used again. */
+    IDEMPOTENT
+  }
+
+  /** Empty for a request that any number of late copies may repeat. */
+  static Optional<Change> of(LeaderRequest request, Optional<Origin> origin) {
+    return switch (request) {
+      case LeaderRequest.Submit r ->
+          named("submit", r.caller(), r.query().requestId(), WRITES_RECEIPT, origin);
+      case LeaderRequest.RefuseSubmission r ->
+          named("submit", r.caller(), r.requestId(), WRITES_RECEIPT, origin);
+      case LeaderRequest.BeginLoad r ->
+          named("load", r.caller(), r.load().requestId(), WRITES_RECEIPT, origin);
+      case LeaderRequest.Drop r -> named("drop", r.caller(), r.requestId(), NEEDS_RECEIPT, origin);
+      case LeaderRequest.DropViews r ->
+          named("drop-views", r.caller(), r.requestId(), NEEDS_RECEIPT, origin);
+      case LeaderRequest.Drain r ->
+          namedByOrigin(r.draining() ? "drain" : "undrain", r.caller(), NEEDS_RECEIPT, origin);
+      case LeaderRequest.ChangePolicy r ->
+          namedByOrigin(
+              r.change().revocation().isPresent() ? "revoke" : "limit",
+              r.caller(),
+              NEEDS_RECEIPT,
+              origin);
+      case LeaderRequest.CommitLoad r -> namedByOrigin("commit", r.caller(), IDEMPOTENT, origin);
+      case LeaderRequest.AbortLoad r -> namedByOrigin("abort", r.caller(), IDEMPOTENT, origin);
+      case LeaderRequest.Cancel r -> namedByOrigin("cancel", r.caller(), IDEMPOTENT, origin);
+      case LeaderRequest.Forget r -> namedByOrigin("forget", r.caller(), IDEMPOTENT, origin);
+      default -> Optional.empty();
+    };
+  }
+
+  /** Whether its client gave it no id, so that its copies have only their text in common. */
+  boolean isAnonymous() {
+    return origin.filter(known -> known.requestId().isEmpty()).isPresent();
+  }
+
+  /** The same for all its copies. */
+  String key() {
+    return isAnonymous() ? caller.analyst() + " " + digest() : receipt.orElseThrow();
+  }
+
+  /** A refusal holds only for the same text, so a request that is corrected may keep its id. */
+  String refusalReceipt() {
+    return "refused-" + receipt.orElseThrow() + " " + digest();
+  }
+
+  private String digest() {
+    return origin.map(Origin::digest).orElse("");
+  }
+
+  private static Optional<Change> named(
+      String verb, Caller caller, String id, Success success, Optional<Origin> origin) {
+    return Optional.of(
+        new Change(caller, success, Optional.of(RequestReceipt.name(verb, caller, id)), origin));
+  }
+
+  private static Optional<Change> namedByOrigin(
+      String verb, Caller caller, Success success, Optional<Origin> origin) {
+    return origin.map(known ->
+        new Change(
+            caller,
+            success,
+            known.requestId().map(id -> RequestReceipt.name(verb, caller, id)),
+            origin));
+  }
+}

@@ -1,0 +1,210 @@
+package org.accrete.control.leader;
+
+import static org.accrete.control.api.Caller.OPERATOR;
+import static org.accrete.control.leader.LeaderFixture.ADA;
+import static org.accrete.control.leader.LeaderFixture.BOB;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.Optional;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterPolicy;
+import org.accrete.control.api.Origin;
+import org.accrete.control.api.PolicyChange;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.Members;
+import org.accrete.control.state.RequestReceipt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests that reach the leader after their clients have had an answer, or lost their tokens. */
+class LateCopiesTest extends QueryScenario {
+  private static final LeaderRequest DROP_WEB = drop("web", "one-drop");
+
+  @Test
+  void aRefusedDropStaysRefusedUnderTheNextLeader() {
+    LeaderReply.Refused refused = cluster.refusal(DROP_WEB);
+    cluster.load("web", 10);
+    cluster.replaceLeader();
+
+    assertEquals(refused, cluster.refusal(DROP_WEB));
+    assertTrue(has("web"));
+  }
+
+  @Test
+  void aCopyThatOutlivesItsReceiptDoesNothing() {
+    cluster.load("web", 10);
+    Origin late = origin(ADA, "one-drop");
+    assertInstanceOf(LeaderReply.Done.class, ask(DROP_WEB, origin(ADA, "one-drop")));
+    cluster.load("web", 10);
+    cluster.pass(Duration.ofMinutes(33).toMillis());
+
+    assertRefused(Refusal.Kind.UNAVAILABLE, ask(DROP_WEB, late));
+    assertTrue(has("web"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyWithNoIdDoesNothingOnceItsTextHasBeenAnswered(boolean newLeader) {
+    Origin late = anonymous();
+    assertRefused(Refusal.Kind.NOT_FOUND, ask(drop("web", "second"), anonymous()));
+    cluster.load("web", 10);
+    if (newLeader) {
+      cluster.replaceLeader();
+    }
+
+    assertRefused(Refusal.Kind.UNAVAILABLE, ask(drop("web", "first"), late));
+    assertTrue(has("web"));
+    assertInstanceOf(LeaderReply.Done.class, ask(drop("web", "a new request"), anonymous()));
+  }
+
+  @Test
+  void aCopyDoesNotPutBackALimitOrADrain() {
+    LeaderRequest drain = new LeaderRequest.Drain(OPERATOR, Members.id(3), true);
+    ask(limit(1000), origin(OPERATOR, "short"));
+    ask(drain, origin(OPERATOR, "drain"));
+    ask(limit(9000), origin(OPERATOR, "long"));
+    ask(new LeaderRequest.Drain(OPERATOR, Members.id(3), false), origin(OPERATOR, "undo"));
+
+    assertInstanceOf(LeaderReply.Policy.class, ask(limit(1000), origin(OPERATOR, "short")));
+    assertInstanceOf(LeaderReply.Done.class, ask(drain, origin(OPERATOR, "drain")));
+    assertEquals(9000, cluster.state().policy().maxTimeMillis());
+    assertTrue(cluster.state().all(Member.class).stream().noneMatch(Member::draining));
+  }
+
+  @Test
+  void aRefusedCommitStaysRefusedAndANewOneSucceeds() {
+    long load = cluster.beginLoad("web", false);
+    LeaderRequest commit = new LeaderRequest.CommitLoad(ADA, load, 1);
+    assertRefused(Refusal.Kind.BAD_REQUEST, ask(commit, origin(ADA, "early")));
+    cluster.putBlock(load, 0, 10);
+
+    assertRefused(Refusal.Kind.BAD_REQUEST, ask(commit, origin(ADA, "early")));
+    assertInstanceOf(LeaderReply.Datasets.class, ask(commit, origin(ADA, "again")));
+  }
+
+  @Test
+  void aNodesRefusalOfASubmissionHoldsForItsCopiesUnlessOneWasFirst() {
+    RequestReceipt.Reason why = new RequestReceipt.Reason(Refusal.Kind.NOT_FOUND, "no sky");
+    QueryRequest refused = request(REACH);
+    cluster.refusal(new LeaderRequest.RefuseSubmission(ADA, refused.requestId(), why));
+    assertEquals("no sky", cluster.refusal(new LeaderRequest.Submit(ADA, refused)).message());
+
+    QueryRequest accepted = request(REACH);
+    cluster.deliver(new LeaderRequest.Submit(ADA, accepted), Optional.empty());
+    cluster.ask(
+        new LeaderRequest.RefuseSubmission(ADA, accepted.requestId(), why),
+        LeaderReply.Queries.class);
+  }
+
+  @Test
+  void aSubmissionIsKnownForAsLongAsItsQuery() {
+    QueryRequest request = request(REACH);
+    long query = submit(ADA, request);
+    finish(query);
+    cluster.pass(Duration.ofMinutes(33).toMillis());
+    assertEquals(query, submit(ADA, request));
+  }
+
+  @Test
+  void aTokenThatIsRevokedOnTheWayDoesNothing() {
+    Origin admitted = origin(ADA, "stolen");
+    var revocation = Optional.of(new ClusterPolicy.Revocation("ada", 0, 10));
+    cluster.send(
+        new LeaderRequest.ChangePolicy(
+            OPERATOR, new PolicyChange(Optional.empty(), Optional.empty(), revocation)));
+
+    assertRefused(Refusal.Kind.UNAUTHENTICATED, ask(drop("sky", "stolen"), admitted));
+    assertRefused(Refusal.Kind.UNAUTHENTICATED, ask(new LeaderRequest.Admit(), Origin.of(ADA, 1)));
+    assertTrue(has("sky"));
+  }
+
+  @Test
+  void oneAnalystsReceiptsShutNobodyElseOut() {
+    for (int i = 0; i < 60_000; i++) {
+      String id = i + "x".repeat(1000);
+      cluster.deliver(
+          new LeaderRequest.DropViews(ADA, id, "sky", Optional.empty()), Optional.empty());
+      if (i % 2000 == 0) {
+        cluster.pass(5);
+      }
+    }
+    cluster.pass(1000);
+
+    assertEquals(Refusal.Kind.UNAVAILABLE, cluster.refusal(drop("sky", "more")).kind());
+    submit(BOB, request(REACH));
+    assertEquals(
+        Refusal.Kind.FORBIDDEN,
+        cluster.refusal(new LeaderRequest.Drop(BOB, "his", "sky", Optional.empty())).kind());
+  }
+
+  @Test
+  void oneAnalystsWaitingShutsNobodyElseOut() {
+    LeaderRequest wait =
+        new LeaderRequest.Await(submit(ADA, request(REACH)), Duration.ofMinutes(1).toNanos());
+    for (int i = 0; i < 11_000; i++) {
+      cluster.deliver(wait, Optional.of(Origin.of(ADA, 1)));
+    }
+    assertInstanceOf(LeaderReply.Policy.class, ask(limit(9000), origin(OPERATOR, "limit")));
+    cluster.ask(new LeaderRequest.ListDatasets(), LeaderReply.Datasets.class);
+  }
+
+  @Test
+  void aLoadThatFailedSaysWhyToARepeatedCommit() {
+    long load = cluster.beginLoad("web", false);
+    cluster.putBlock(load, 0, 10);
+    cluster.lacking.add(load);
+    cluster.unavailable.add(load);
+    LeaderRequest commit = new LeaderRequest.CommitLoad(ADA, load, 1);
+    var first = cluster.send(commit);
+    cluster.pass(25_000);
+
+    assertRefused(Refusal.Kind.FAILED, first.get().orElseThrow());
+    assertEquals(first.get().orElseThrow(), cluster.refusal(commit));
+  }
+
+  private static LeaderRequest drop(String dataset, String id) {
+    return new LeaderRequest.Drop(ADA, id, dataset, Optional.empty());
+  }
+
+  private static LeaderRequest limit(long millis) {
+    return new LeaderRequest.ChangePolicy(
+        OPERATOR, new PolicyChange(Optional.of(millis), Optional.empty(), Optional.empty()));
+  }
+
+  private Origin anonymous() {
+    return admitted(ADA);
+  }
+
+  private Origin origin(Caller caller, String id) {
+    return admitted(caller).withRequestId(Optional.of(id));
+  }
+
+  private Origin admitted(Caller caller) {
+    Origin origin = Origin.of(caller, 1);
+    LeaderReply reply = ask(new LeaderRequest.Admit(), origin);
+    return origin.withTicket(assertInstanceOf(LeaderReply.Admitted.class, reply).ticket(), "text");
+  }
+
+  private LeaderReply ask(LeaderRequest request, Origin origin) {
+    var reply = cluster.deliver(request, Optional.of(origin));
+    cluster.pass(50);
+    return reply.get().orElseThrow();
+  }
+
+  private boolean has(String dataset) {
+    return cluster.state().find(DatasetEntry.class, dataset).isPresent();
+  }
+
+  private static void assertRefused(Refusal.Kind kind, LeaderReply reply) {
+    assertEquals(kind, assertInstanceOf(LeaderReply.Refused.class, reply).kind());
+  }
+}

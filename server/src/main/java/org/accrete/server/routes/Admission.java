@@ -1,0 +1,67 @@
+package org.accrete.server.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.accrete.server.routes.Futures.await;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.Origin;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Ticket;
+import org.accrete.server.http.RequestHandler;
+import org.accrete.server.security.TokenSigner;
+
+/**
+ * Has the leader let each request in. This node may have been paused or cut off, so it knows
+ * neither whether the token has been revoked, nor whether the client has had its answer elsewhere.
+ */
+record Admission(ClusterService service) {
+  /** A client does not give a node up, and get its answer from another, in less time. */
+  private static final Duration PROMPT = Duration.ofMillis(250);
+
+  /** The status of a query takes the token to the leader itself. Metrics must not need a leader. */
+  private static final Pattern EXEMPT =
+      Pattern.compile("(/api/v1/queries/[^/?]+|/metrics)(\\?.*)?");
+
+  /**
+   * Refuses a revoked token, and a change whose client has gone. The client is looked for after the
+   * ticket is issued: if it is still there, it had no answer when the ticket was issued.
+   *
+   * @param content the body, as far as it tells this request from others
+   */
+  Origin admit(
+      TokenSigner.Verified token,
+      RequestHandler.Head head,
+      byte[] content,
+      RequestHandler.Exchange exchange)
+      throws InterruptedException {
+    Origin origin = Origin.of(token.caller(), token.serial());
+    if (head.method().equals("GET")) {
+      if (!token.caller().operator() && !EXEMPT.matcher(head.target()).matches()) {
+        await(service.from(origin).admit());
+      }
+      return origin;
+    }
+    Ticket ticket = await(service.from(origin).admit());
+    if (!exchange.isClientConnected()) {
+      throw Refusal.unavailable("the client has gone");
+    }
+    Duration age = exchange.greatestAge();
+    return origin.withTicket(
+        age.compareTo(PROMPT) < 0 ? ticket : ticket.earlierBy(age), digest(head, content));
+  }
+
+  private static String digest(RequestHandler.Head head, byte[] content) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update((head.method() + " " + head.target() + "\n").getBytes(UTF_8));
+      return HexFormat.of().formatHex(digest.digest(content), 0, 16);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package org.accrete.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.LoadApi;
+import org.accrete.client.api.ProgramText;
+import org.accrete.client.api.QueryStatus;
+import org.accrete.client.api.Schema;
+import org.accrete.core.rows.RelationSchema;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Requests that a node holds, or is slow to be sent, while their clients go on elsewhere. */
+@Timeout(180)
+class HeldUpRequestsTest {
+  private static final byte[] NOTHING = new byte[0];
+
+  @TempDir static Path root;
+  private static InProcessCluster nodes;
+
+  @BeforeAll
+  static void start() throws Exception {
+    nodes = new InProcessCluster(root, 1, ServerSettings.Encryption.OFF_LOOPBACK);
+  }
+
+  @AfterAll
+  static void stop() {
+    nodes.close();
+  }
+
+  /** The request's last line is held back, and its connection is left open. */
+  @ParameterizedTest
+  @CsvSource({"named, ?request_id=one-drop, 404", "anonymous, '', 503"})
+  void aDropThatWasRefusedElsewhereLeavesALaterLoadAlone(String name, String id, int status)
+      throws Exception {
+    String target = "/api/v1/datasets/" + name + id;
+    try (Socket slow = connect()) {
+      write(slow, "GET /health HTTP/1.1\r\n\r\n");
+      readUntil(slow, "}");
+      write(
+          slow,
+          "DELETE %s HTTP/1.1\r\nAuthorization: Bearer %s\r\n".formatted(target, nodes.operator()));
+      Thread.sleep(300);
+      assertEquals(404, nodes.send(0, nodes.operator(), "DELETE", target, NOTHING).status());
+      load(name);
+      write(slow, "\r\n");
+      assertTrue(readUntil(slow, "\n").startsWith("HTTP/1.1 " + status));
+    }
+    assertEquals(name, nodes.client().dataset(name).name());
+  }
+
+  @Test
+  void aSubmissionThatTookEffectIsNotRefusedOnceItsDataSetHasGone() throws Exception {
+    load("sky");
+    Map<String, Object> submission =
+        Map.of(
+            "request_id",
+            "once",
+            "dataset",
+            "sky",
+            "program",
+            new ProgramText("q.dl", "?- edge(x)."));
+    String first = nodes.post(0, "/api/v1/queries", submission, QueryStatus.class).id();
+    nodes.client().drop("sky");
+    assertEquals(first, nodes.post(0, "/api/v1/queries", submission, QueryStatus.class).id());
+  }
+
+  @Test
+  void aRefusedSubmissionStaysRefusedButMayBeCorrected() throws Exception {
+    Map<String, Object> submission =
+        new HashMap<>(
+            Map.of(
+                "request_id",
+                "early",
+                "dataset",
+                "web",
+                "program",
+                new ProgramText("q.dl", "?- edge(x).")));
+    int refused = nodes.send(0, nodes.operator(), "POST", "/api/v1/queries", submission).status();
+    assertEquals(4, refused / 100);
+    load("web");
+    assertEquals(
+        refused, nodes.send(0, nodes.operator(), "POST", "/api/v1/queries", submission).status());
+    submission.put("program", new ProgramText("q.dl", "?- edge(y)."));
+    nodes.post(0, "/api/v1/queries", submission, QueryStatus.class);
+  }
+
+  @Test
+  void aRequestOfThousandsOfHeadersClosesItsConnection() throws Exception {
+    try (Socket stranger = connect()) {
+      write(stranger, "GET /health HTTP/1.1\r\n" + "a:b\r\n".repeat(1500) + "\r\n");
+      assertEquals("", readUntil(stranger, "\n"));
+    }
+  }
+
+  private static void load(String dataset) throws Exception {
+    Schema edge = Schema.of(RelationSchema.ofNumbers("edge", "x"));
+    LoadApi.Begin begin = new LoadApi.Begin(dataset, dataset, false, List.of(edge));
+    String load = nodes.post(0, "/api/v1/loads", begin, LoadApi.class).id();
+    nodes.post(0, "/api/v1/loads/" + load + "/commit", new LoadApi.Commit(0), DatasetInfo.class);
+  }
+
+  private static Socket connect() throws IOException {
+    URI address = URI.create("http://" + nodes.address(0));
+    return new Socket(address.getHost(), address.getPort());
+  }
+
+  private static void write(Socket socket, String text) throws IOException {
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+  }
+
+  /** Or until the connection ends. */
+  private static String readUntil(Socket socket, String end) throws IOException {
+    StringBuilder text = new StringBuilder();
+    try {
+      for (int next;
+          !text.toString().endsWith(end) && (next = socket.getInputStream().read()) >= 0; ) {
+        text.append((char) next);
+      }
+    } catch (SocketException _) {
+      // A reset ends it too.
+    }
+    return text.toString();
+  }
+}
