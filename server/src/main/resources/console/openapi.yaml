@@ -27,9 +27,11 @@ paths:
     parameters: [{name: node, in: path, required: true, schema: &string {type: string}}]
     post:
       summary: Move a node's partitions to the others (operator only)
+      parameters: &change [{name: request_id, in: query, description: "Random, and the same in every repeat", schema: *string}]
       responses: *cluster
     delete:
       summary: Give a drained node its share again (operator only)
+      parameters: *change
       responses: *cluster
   /api/v1/tokens:
     post:
@@ -44,6 +46,7 @@ paths:
   /api/v1/tokens/revoke:
     post:
       summary: Revoke one token, or all that an analyst has been given so far (operator only)
+      parameters: *change
       requestBody:
         content: {application/json: {schema: {type: object, properties: {token: *string, analyst: *string}}}}
       responses: {"200": {description: Revoked}, default: *problem}
@@ -59,6 +62,7 @@ paths:
         default: *problem
     post:
       summary: Set either ceiling, or both (operator only)
+      parameters: *change
       requestBody: {content: *ceilings}
       responses: *limits
   /api/v1/invitations:
@@ -89,7 +93,7 @@ paths:
         default: *problem
     delete:
       summary: Drop a data set (its owner or the operator)
-      parameters: [{name: request_id, in: query, schema: *string}]
+      parameters: *change
       responses: &done
         "200": {description: Done}
         default: *problem
@@ -107,7 +111,7 @@ paths:
         default: *problem
     delete:
       summary: Drop one relation (the data set's owner or the operator). A data set goes with its last one
-      parameters: [{name: request_id, in: query, schema: *string}]
+      parameters: *change
       responses: *done
 
   /api/v1/loads:
@@ -131,6 +135,7 @@ paths:
     parameters: [&load {name: load, in: path, required: true, schema: *string}]
     delete:
       summary: Abandon a load
+      parameters: *change
       responses: *done
   /api/v1/loads/{load}/relations/{relation}/blocks/{block}:
     parameters:
@@ -155,6 +160,7 @@ paths:
     parameters: [*load]
     post:
       summary: Make the whole load visible; success is the acknowledgement
+      parameters: *change
       requestBody:
         description: The sum of the receipts' blocks
         content: {application/json: {schema: {type: object, properties: {blocks: *integer}}}}
@@ -335,11 +341,13 @@ paths:
       responses: *status
     delete:
       summary: Forget an ended query and its result (its owner or the operator)
+      parameters: *change
       responses: *done
   /api/v1/queries/{query}/cancel:
     parameters: [*query]
     post:
       summary: Cancel a query (its owner or the operator)
+      parameters: *change
       responses: *status
   /api/v1/queries/{query}/program:
     parameters: [*query]
