@@ -103,6 +103,11 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [a refused drop deleted a later load](bug-refused-drop-acts-later.md) | fixed |
 | **The replicated state and fair shares** | |
 | **The compiler and the planner** | |
+| [a second query split the first one's components](bug-components-over-a-rebuilt-view.md) | fixed |
+| [each append started a running components query again](bug-appends-restart-a-query.md) | fixed |
+| [a recursion that needed over 1,000 indexes built them for ever](bug-thousand-indexes.md) | fixed |
+| [a plain join was planned again for ever](bug-join-planned-for-ever.md) | fixed |
+| [a relation called `after` made a query run for ever](bug-relation-named-after.md) | fixed |
 | **Stores, spills and memory** | |
 | [One crash split components that have self-loops](bug-self-loops-split-components.md) | fixed |
 | [A sum of over 2^31 values wrapped round](bug-sum-of-billions-wraps.md) | fixed |

@@ -53,7 +53,7 @@ final class PassListing {
     Program program = Compiler.compile(pass, text + INPUTS);
     PlanningContext context =
         new PlanningContext(
-            4, 1, TABLES, Map.of(), Map.of(), Set.of(), List.of(), Map.of(), THRESHOLDS);
+            4, 1, TABLES, Map.of(), Map.of(), Set.of(), List.of(), Map.of(), 0, THRESHOLDS);
     List<String> answers = program.outputs().stream().map(Relation::name).toList();
     ProgramLowering.Lowered lowered = ProgramLowering.lower(program, answers, context);
     int position = Optimizer.PASSES.stream().map(Pass::name).toList().indexOf(pass);

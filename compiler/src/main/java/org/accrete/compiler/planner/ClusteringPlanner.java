@@ -31,7 +31,7 @@ public final class ClusteringPlanner {
         // One at a time, since an index is built in memory.
         StageBuilder stage = new StageBuilder();
         stage.build(index);
-        return new NextAction.Run(stage.plan(), stage.state(), List.of());
+        return new NextAction.Run(stage.plan(), stage.state(), List.of(), List.of());
       }
       clustered.put(key.getKey(), built);
     }

@@ -13,8 +13,10 @@ public sealed interface NextAction {
    *
    * @param unneededTables the names of this query's tables that neither this stage nor a later one
    *     reads
+   * @param cachedTables the names of cached tables that the plan rests on, besides those it reads
    */
-  record Run(StagePlan stage, StateEstimate state, List<String> unneededTables)
+  record Run(
+      StagePlan stage, StateEstimate state, List<String> unneededTables, List<String> cachedTables)
       implements NextAction {}
 
   /**

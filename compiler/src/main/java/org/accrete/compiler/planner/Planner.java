@@ -137,7 +137,10 @@ public final class Planner {
             .findFirst()
             .orElse("");
     return new NextAction.Run(
-        stage.withTitle(stage.title() + warnings), builder.state(), worklist.unneededTables());
+        stage.withTitle(stage.title() + warnings),
+        builder.state(),
+        worklist.unneededTables(),
+        worklist.neededCachedTables());
   }
 
   /** Why the query fails, if the relation of one of its assertions is finished and has rows. */

@@ -56,18 +56,7 @@ final class QueryExplainer {
   private String describe(Program program, PlanningContext real) {
     text.append("%d partitions on %d nodes.".formatted(real.partitions(), real.nodes()))
         .append(" Each stage is planned again when the sizes before it are known.\n");
-    PlanningContext imagined =
-        new PlanningContext(
-            real.partitions(),
-            real.nodes(),
-            stored,
-            real.supplied(),
-            sealed,
-            Set.of(),
-            real.hubs(),
-            real.observedRows(),
-            real.thresholds());
-    LogicalPlan plan = new LogicalPlan(program, imagined);
+    LogicalPlan plan = new LogicalPlan(program, imagined(real));
     OptimizerPrinter optimizer = new OptimizerPrinter(program, plan);
     text.append(optimizer.warnings()).append(optimizer.passes());
     for (int number = 1; number <= MOST_STAGES + program.rules().size() * 4; number++) {
@@ -81,6 +70,21 @@ final class QueryExplainer {
       seal(stage);
     }
     return text.append("\nand so on.\n").toString();
+  }
+
+  /** It sees each table that is imagined later. */
+  private PlanningContext imagined(PlanningContext real) {
+    return new PlanningContext(
+        real.partitions(),
+        real.nodes(),
+        stored,
+        real.supplied(),
+        sealed,
+        Set.of(),
+        real.hubs(),
+        real.observedRows(),
+        real.mostDerivedRows(),
+        real.thresholds());
   }
 
   private void seal(StageBuilder stage) {

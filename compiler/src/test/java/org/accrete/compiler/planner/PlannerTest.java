@@ -58,6 +58,7 @@ final class PlannerTest {
   private final Set<EvaluationError> errors = new HashSet<>();
   private final Map<String, Long> observed = new HashMap<>();
   private long nextTable;
+  private long mostDerivedRows;
 
   @Test
   void theSmallestRelationIsScannedInWhateverOrderTheAtomsAreWritten() {
@@ -382,6 +383,41 @@ final class PlannerTest {
     assertEquals("first", run(program).stage().title());
   }
 
+  /** The first cut seals enough rows to change the plan, and the second too few to keep it. */
+  @Test
+  void aPlanDoesNotComeBackOnceTheTableThatEndedItIsDropped() {
+    load("a", 42_000, row -> row / 140, row -> row % 140);
+    load("b", 140, row -> row);
+    Table tags = load("c", 7_000, row -> row / 50, row -> row % 500);
+    Statistics large = Statistics.counted(12_000_000);
+    stored.put("d", List.of(new Table(nextTable++, tags.types(), tags.route(), List.of(), large)));
+    Program program =
+        compile(
+            ".decl d(x: number, y: number) .input d out(g, z) :- a(k, p), b(p, _), c(p, g), d(k,"
+                + " z).");
+    Set<String> made = new HashSet<>();
+    while (Planner.next(program, context()) instanceof NextAction.Run next) {
+      next.unneededTables().forEach(sealed::remove);
+      long rows =
+          next.stage().title().startsWith("first joins") && readsTags(next, tags)
+              ? 150_000
+              : 42_000;
+      for (Store store : next.stage().stores()) {
+        store.seal().ifPresent(seal -> assertTrue(made.add(seal.name()), seal.name() + " again"));
+      }
+      seal(next.stage(), rows);
+      mostDerivedRows = Math.max(mostDerivedRows, rows);
+    }
+  }
+
+  private boolean readsTags(NextAction.Run next, Table tags) {
+    return sealed.entrySet().stream()
+            .filter(each -> each.getKey().startsWith(RelationStats.CACHED_PREFIX + tags.id() + "("))
+            .map(Map.Entry::getValue)
+            .anyMatch(next.stage().inputs()::contains)
+        || next.stage().inputs().contains(tags);
+  }
+
   @Test
   void aReportedFaultIsAuditedBeforeTheQueryEnds() {
     load("a", LARGE, row -> row);
@@ -443,8 +479,12 @@ final class PlannerTest {
   }
 
   private void seal(StagePlan stage) {
+    seal(stage, LARGE);
+  }
+
+  private void seal(StagePlan stage, long rows) {
     for (Store store : stage.stores()) {
-      Statistics size = Statistics.counted(LARGE);
+      Statistics size = Statistics.counted(rows);
       store
           .seal()
           .ifPresent(seal ->
@@ -460,7 +500,16 @@ final class PlannerTest {
 
   private PlanningContext context() {
     return new PlanningContext(
-        24, 4, stored, Map.of(), sealed, errors, met, observed, PlannerThresholds.DEFAULT);
+        24,
+        4,
+        stored,
+        Map.of(),
+        sealed,
+        errors,
+        met,
+        observed,
+        mostDerivedRows,
+        PlannerThresholds.DEFAULT);
   }
 
   private static Program compile(String rules) {

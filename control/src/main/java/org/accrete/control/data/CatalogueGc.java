@@ -143,7 +143,7 @@ public final class CatalogueGc {
     state
         .all(SubmissionEntry.class)
         .forEach(submission -> tables.addAll(submission.storedTables()));
-    state.all(SealedWork.class).forEach(work -> tables.addAll(work.tables().values()));
+    state.all(SealedWork.class).forEach(work -> tables.addAll(work.heldTables()));
     state.all(RunningStage.class).forEach(stage -> tables.addAll(stage.inputs()));
     state
         .all(SnapshotWatermark.class)

@@ -192,7 +192,7 @@ public final class DatasetManager {
     budget.recountSoon();
   }
 
-  /** Drops one cached table, or else all. A stage that is reading one goes on. */
+  /** Drops one cached table, or else all. A query that is using one keeps it until it ends. */
   public void dropViews(Caller caller, String name, Optional<Long> id) {
     DatasetEntry dataset = named(name);
     caller.mustOwn(dataset.owner(), "data set " + name);

@@ -41,7 +41,7 @@ final class Repartitioning {
   /** Whether no query or load has begun anything that depends on the number. */
   static boolean isPossible(Catalogue state) {
     return state.count(RunningStage.class) == 0
-        && state.all(SealedWork.class).stream().allMatch(work -> work.tables().isEmpty())
+        && state.all(SealedWork.class).stream().allMatch(work -> work.heldTables().isEmpty())
         && state.all(LoadEntry.class).stream()
             .allMatch(load -> load.phase() == LoadEntry.Phase.COMMITTED)
         && state.view().live().stream().noneMatch(Member::draining);

@@ -33,6 +33,7 @@ final class ActiveQuery {
   final CompletableFuture<CompiledQuery> compiled;
   final EstimateReview review = new EstimateReview();
   final QuerySpace space = new QuerySpace();
+  final RepeatedStages repeats = new RepeatedStages();
   final RemainingTimeEstimator timeLeft = new RemainingTimeEstimator();
 
   @Nullable PendingPlan pendingPlan;

@@ -84,7 +84,7 @@ record ClusterSpace(
   private static long lastingBytes(Catalogue state, NodeId node) {
     Set<Long> passing = new HashSet<>();
     state.all(CachedIndex.class).forEach(index -> passing.add(index.table()));
-    state.all(SealedWork.class).forEach(work -> passing.addAll(work.tables().values()));
+    state.all(SealedWork.class).forEach(work -> passing.addAll(work.heldTables()));
     BitSet held = new BitSet();
     state.view().placement().stream()
         .filter(replicas -> replicas.holders().contains(node))

@@ -14,6 +14,7 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
 
@@ -117,12 +118,29 @@ final class IndexCache {
         runs.stream()
             .filter(run -> run.space.pins.read.contains(index.name()))
             .forEach(run -> run.space.pins.evicted.add(index.name()));
-        workingState.remove(index);
+        remove(index);
         workingState.logAfterCommit(
             "evicted %s (%d MiB) to make room %s".formatted(index.name(), bytes >> 20, where));
       }
     }
     return freed;
+  }
+
+  private void remove(CachedIndex index) {
+    workingState.remove(index);
+    for (SealedWork work : state.all(SealedWork.class)) {
+      if (work.cached().containsValue(index.table())) {
+        workingState.put(work.without((_, table) -> table == index.table()));
+      }
+    }
+  }
+
+  /** The query's own tables, and those that it still holds though they have left the cache. */
+  List<Long> tablesOutside(ActiveQuery run) {
+    SealedWork work = state.get(SealedWork.class, run.id());
+    return work.without((name, table) ->
+            state.find(CachedIndex.class, name).filter(index -> index.table() == table).isPresent())
+        .heldTables();
   }
 
   /** Between its stages, a query may be about to read any of them. */

@@ -136,8 +136,11 @@ final class LostTableHandler {
         .isPresent()) {
       workingState.put(stage.orElseThrow().withSnapshot(Optional.empty()));
     }
-    if (stageLost || !Collections.disjoint(work.tables().values(), lost)) {
+    if (!Collections.disjoint(work.heldTables(), lost)) {
       workingState.put(work.without((_, table) -> lost.contains(table)));
+      run.repeats.excuse();
+    }
+    if (stageLost || !Collections.disjoint(work.tables().values(), lost)) {
       run.discardPlan();
       run.rebuilding = true;
       historyRecorder.recordRecovery(

@@ -171,6 +171,7 @@ final class QueryScheduler {
     state
         .all(CachedIndex.class)
         .forEach(cachedIndex -> sealed.put(cachedIndex.name(), state.table(cachedIndex.table())));
+    work.cached().forEach((name, table) -> sealed.put(name, state.table(table)));
     work.tables().forEach((name, table) -> sealed.put(name, state.table(table)));
     long memoryBytes =
         state.all(Member.class).stream()
@@ -186,6 +187,7 @@ final class QueryScheduler {
         work.errors(),
         work.hubs(),
         work.observedRows(),
+        work.mostDerivedRows(),
         context
             .thresholds()
             .withPartitionBytes(memoryBytes / Math.max(1, rebalancer.partitions())));
@@ -295,7 +297,7 @@ final class QueryScheduler {
               workingState.millis());
     } else if (awaited.isDone() && pendingPlan != null) {
       switch (pendingPlan.next().resultNow()) {
-        case NextAction.Run next -> start(run, next);
+        case NextAction.Run next -> start(run, next, pendingPlan.context());
         case NextAction.Done(Map<String, Table> answers) -> complete(run, answers);
         case NextAction.Fail(String reason) -> stop(run, QueryState.FAILED, reason);
       }
@@ -307,7 +309,7 @@ final class QueryScheduler {
     PlanningContext then = pendingPlan.context();
     return then.partitions() != rebalancer.partitions()
         || switch (pendingPlan.next().resultNow()) {
-          case NextAction.Run(StagePlan plan, _, _) ->
+          case NextAction.Run(StagePlan plan, _, _, _) ->
               !exist(plan.inputs())
                   || StageLifecycle.keptNames(plan).stream()
                       .filter(name -> !then.sealed().containsKey(name))
@@ -321,10 +323,17 @@ final class QueryScheduler {
     return tables.stream().allMatch(table -> state.hasTable(table.id()));
   }
 
-  private void start(ActiveQuery run, NextAction.Run next) {
+  private void start(ActiveQuery run, NextAction.Run next, PlanningContext planned) {
     Optional<RunningStage> builder = stages.building(next.stage());
     int bytes = run.planBytes(next.stage());
-    if (bytes > MOST_PLAN_BYTES) {
+    if (run.repeats.isGoingInCircles(next.stage())) {
+      stop(
+          run,
+          QueryState.FAILED,
+          ("the query makes no progress: it derives %s again and again. That is a defect of the"
+                  + " planner, so please report it; splitting the query may avoid it")
+              .formatted(next.stage().title()));
+    } else if (bytes > MOST_PLAN_BYTES) {
       stop(
           run,
           QueryState.FAILED,
@@ -346,7 +355,7 @@ final class QueryScheduler {
       run.pendingPlan = null;
       run.stageBytes = bytes;
       space.stageStarts(run, next.stage());
-      stages.start(run, next);
+      stages.start(run, next, planned);
     }
   }
 

@@ -180,8 +180,7 @@ final class SpaceManager {
             .flatMap(running -> context.progress().apply(running.id()))
             .map(progress -> progress.usage().peakBytes())
             .orElse(0L);
-    Collection<Long> tables = state.get(SealedWork.class, run.id()).tables().values();
-    query.heldBytes = query.stateBytes + ClusterSpace.bytesOf(state, tables);
+    query.heldBytes = query.stateBytes + ClusterSpace.bytesOf(state, cache.tablesOutside(run));
     query.diskClaim = Math.max(query.diskClaim, query.heldBytes);
     query.memoryClaim = Math.max(query.memoryClaim, query.stateBytes);
   }
@@ -240,6 +239,7 @@ final class SpaceManager {
     QuerySpace query = run.space;
     query.running = false;
     query.pins.clear();
+    run.repeats.excuse();
     query.yieldedTo = large.stream().map(ActiveQuery::id).collect(Collectors.toSet());
     // It was still growing.
     query.diskClaim = Math.max(query.diskClaim, 2 * query.heldBytes);

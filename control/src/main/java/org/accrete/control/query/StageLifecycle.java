@@ -1,7 +1,7 @@
 package org.accrete.control.query;
 
 import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
@@ -74,11 +76,12 @@ final class StageLifecycle {
             .anyMatch(latest -> latest.stage() == stage.id());
   }
 
-  void start(ActiveQuery run, NextAction.Run next) {
+  void start(ActiveQuery run, NextAction.Run next, PlanningContext planned) {
     workingState.put(
         state
             .get(SealedWork.class, run.id())
-            .without((name, _) -> next.unneededTables().contains(name)));
+            .without((name, _) -> next.unneededTables().contains(name))
+            .withCached(cachedTablesOf(next, planned)));
     StagePlan plan = next.stage();
     long quotaBytes = QueryLimitPolicy.quotaBytes(run.submission, plan, state);
 
@@ -94,6 +97,24 @@ final class StageLifecycle {
             Optional.empty()));
   }
 
+  /** Those that the stage reads or that its plan rests on, unless they have gone since. */
+  private Map<String, Long> cachedTablesOf(NextAction.Run next, PlanningContext planned) {
+    Set<Long> used = new HashSet<>();
+    next.stage().inputs().forEach(table -> used.add(table.id()));
+    next.cachedTables().forEach(name -> used.add(planned.table(name).id()));
+    Map<String, Long> cached = new TreeMap<>();
+    planned
+        .sealed()
+        .forEach((name, table) -> {
+          if (name.startsWith(RelationStats.CACHED_PREFIX)
+              && used.contains(table.id())
+              && state.hasTable(table.id())) {
+            cached.put(name, table.id());
+          }
+        });
+    return cached;
+  }
+
   void rewind(RunningStage stage, Rewind rewind) {
     if (stage.rewinds().getLast().epoch() < rewind.epoch()) {
       workingState.put(stage.withRewind(rewind));
@@ -105,8 +126,9 @@ final class StageLifecycle {
       RunningStage stage,
       Map<Integer, StageDecisions.WrittenTable> written,
       Set<EvaluationError> errors) {
-    SealedWork work = state.get(SealedWork.class, run.id());
-    Map<String, Long> tables = new TreeMap<>(work.tables());
+    Map<String, Long> tables = new TreeMap<>();
+    Map<String, Long> cached = new TreeMap<>();
+    long mostRows = 0;
     for (int index = 0; index < stage.plan().stores().size(); index++) {
       Optional<Seal> seal = stage.plan().stores().get(index).seal();
       if (seal.isEmpty()) {
@@ -114,17 +136,29 @@ final class StageLifecycle {
       }
       long table = stage.id() + index;
       commit(stage, index, table, Objects.requireNonNull(written.get(index)));
-      if (seal.get().role() instanceof Seal.Cached cached) {
-        workingState.put(
-            new CachedIndex(seal.get().name(), table, cached.sources(), cached.survivesAppends()));
+      if (seal.get().role() instanceof Seal.Cached role) {
+        cached.put(seal.get().name(), cache(seal.get().name(), table, role));
       } else {
         tables.put(seal.get().name(), table);
+        mostRows = Math.max(mostRows, state.table(table).statistics().rows());
       }
     }
-    Set<EvaluationError> all = new LinkedHashSet<>(work.errors());
-    all.addAll(errors);
-    workingState.put(new SealedWork(run.id(), tables, all, work.hubs(), work.observedRows()));
+    workingState.put(
+        state
+            .get(SealedWork.class, run.id())
+            .withSealed(tables, mostRows, errors)
+            .withCached(cached));
+    run.repeats.sealed(stage.plan());
     end(run, stage, true);
+  }
+
+  /** Returns the table that is cached under the name: if two queries built one, the first stays. */
+  private long cache(String name, long table, Seal.Cached role) {
+    Optional<CachedIndex> first = state.find(CachedIndex.class, name);
+    if (first.isEmpty()) {
+      workingState.put(new CachedIndex(name, table, role.sources(), role.survivesAppends()));
+    }
+    return first.map(CachedIndex::table).orElse(table);
   }
 
   /**

@@ -22,11 +22,13 @@ import org.accrete.control.message.ControlSender;
 import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.HeartbeatSettings;
+import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
@@ -73,6 +75,19 @@ class CatalogueGcTest {
     List<Long> dear = complete(1005, DEAR);
     sweepAfter(Duration.ofDays(6));
     assertEquals(dear, results());
+  }
+
+  @Test
+  void anIndexThatAQueryUsesOutlivesItsPlaceInTheCache() {
+    for (long table = 1; table <= 1002; table++) {
+      workingState.put(new TableParts(table, List.of()));
+      workingState.put(new CachedIndex("kept:" + table, table, List.of(), true));
+    }
+    workingState.put(SealedWork.none(1).withCached(Map.of("kept:1", 1L)));
+    sweepAfter(Duration.ofSeconds(10));
+    assertEquals(1000, state.count(CachedIndex.class));
+    assertTrue(state.find(TableParts.class, 1L).isPresent());
+    assertFalse(state.find(TableParts.class, 2L).isPresent());
   }
 
   /** Records queries that start together and take this long. Each answer has its query's id. */

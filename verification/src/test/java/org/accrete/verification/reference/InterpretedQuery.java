@@ -44,9 +44,13 @@ final class InterpretedQuery {
   private final Set<EvaluationError> errors = new HashSet<>();
   private final List<Hub> hubs = new ArrayList<>();
   private final Map<String, Long> observedRows = new HashMap<>();
+private long mostDerivedRows;
 
   /** So many stages are given up, for hubs and observed sizes that are picked at random. */
   int replannings;
+
+  /** Happens after each stage, as other queries and operators do. */
+  Runnable betweenStages = () -> {};
 
   /** The stages of the last run. */
   final List<StagePlan> stages = new ArrayList<>();
@@ -79,7 +83,7 @@ final class InterpretedQuery {
 
   PlanningContext context() {
     return new PlanningContext(
-        partitions, 1, stored, supplied, sealed, errors, hubs, observedRows, thresholds);
+        partitions, 1, stored, supplied, sealed, errors, hubs, observedRows, mostDerivedRows, thresholds);
   }
 
   /** Or a component's relation, such as {@code reach.joined0}, could be taken for the planner's. */
@@ -98,19 +102,40 @@ final class InterpretedQuery {
     int lost = 0;
     for (stages.clear(); stages.size() < MOST_STAGES; ) {
       NextAction next = Planner.next(program, context());
-      if (!(next instanceof NextAction.Run(StagePlan stage, _, List<String> spent))) {
+      if (!(next instanceof NextAction.Run(StagePlan stage, _, List<String> spent, _))) {
         return next;
       }
       stages.add(stage);
       requireNamesThatNoUserCouldWrite(program, stage);
       spent.forEach(sealed::remove);
       interpret(stage);
-      if (lost < losses && !sealed.isEmpty() && random.nextBoolean()) {
+betweenStages.run();
+ if (lost < losses && !sealed.isEmpty() && random.nextBoolean()) {
         sealed.remove(List.copyOf(sealed.keySet()).get(random.nextInt(sealed.size())));
         lost++;
       }
     }
     throw new AssertionError("the planner never finishes");
+  }
+
+  /** As if another query had built a cached table anew: its rows come in another order. */
+  void rebuild(String name, Random order) {
+    InterpretedTable old = Objects.requireNonNull(tables.get(context().table(name).id()));
+    List<List<List<Value>>> parts = new ArrayList<>();
+    for (int partition = 0; partition < partitions; partition++) {
+      parts.add(new ArrayList<>(old.scan(partition, false)));
+      Collections.shuffle(parts.getLast(), order);
+    }
+    Table table = old.table();
+    sealed.put(name, register(InterpretedTable.of(tables.size(), table.types(), table.route(), table.key(), parts)));
+  }
+
+  void drop(String name) {
+    sealed.remove(name);
+  }
+
+  List<String> cached() {
+    return sealed.keySet().stream().filter(name -> name.startsWith("kept:")).toList();
   }
 
   /** Ends the query, leaving the data set and what was kept for later queries. */
@@ -119,6 +144,7 @@ final class InterpretedQuery {
     errors.clear();
     hubs.clear();
     observedRows.clear();
+mostDerivedRows = 0;
     joined = 0;
   }
 
@@ -156,6 +182,7 @@ final class InterpretedQuery {
           .ifPresent(seal -> {
             Table table = register(InterpretedTable.seal(tables.size(), store, seal, parts));
             assertNull(sealed.put(seal.name(), table), seal.name() + " is sealed twice");
+if (!(seal.role() instanceof Seal.Cached)) { mostDerivedRows = Math.max(mostDerivedRows, table.statistics().rows()); }
           });
     }
   }

@@ -333,6 +333,24 @@ class PlannedIndexesTest {
   }
 
   @Test
+  void aRelationMayHaveANameThatIndexesUse() {
+    String text =
+        """
+        .decl after, halo(id: number, next: number) .input after, halo
+        .decl start(id: number) .input start
+        .decl step(later: number, earlier: number)
+        .decl before(id: number) .output before
+        step(x, z) :- after(x, y), halo(y, z).
+        before(h) :- start(h).
+        before(h) :- before(n), step(h, n).
+        before(n) :- before(h), step(h, n), n > 3.
+        """;
+    given(text, "after", chainsOfTen(300));
+    run(given(text, "halo", chainsOfTen(300), LongStream.range(0, 100).toArray()), 2);
+    assertTrue(keptTables(name -> name.contains("join of after and halo") && name.contains("/")) > 0);
+  }
+
+  @Test
   void anAppendIsIndexedByItselfUntilItIsLarge() {
     List<List<Value>> all = members();
     int first = all.size() * 7 / 10;

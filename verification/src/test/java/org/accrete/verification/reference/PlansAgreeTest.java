@@ -128,12 +128,29 @@ class PlansAgreeTest {
       Planner.explain(example.program(), query.context());
       for (int run = 0; run < 3; run++) {
         query.replannings = run * 2;
+query.betweenStages = meddling(query, new Random(seed + run), run * 2);
         compare(example.expected(), query.run(example.program(), random.nextInt(3)), query);
         query.forget();
       }
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("seed " + seed + ": " + e + "\n" + example, e);
     }
+  }
+
+  /** So many times, a cached table is dropped, or replaced by another with the same rows. */
+  private static Runnable meddling(InterpretedQuery query, Random random, int times) {
+    int[] left = {times};
+    return () -> {
+      List<String> cached = query.cached();
+      if (!cached.isEmpty() && random.nextInt(3) == 0 && left[0]-- > 0) {
+        String name = cached.get(random.nextInt(cached.size()));
+        if (random.nextInt(3) == 0) {
+          query.drop(name);
+        } else {
+          query.rebuild(name, random);
+        }
+      }
+    };
   }
 
   private static long limit(Random random) {

@@ -55,7 +55,7 @@ final class AfforestSampling {
     this.worklist = worklist;
     this.links = links;
     this.pivot = pivot;
-    // Links that were lost and derived again may show another pivot, and so another giant.
+    // Another sample of the links may show another pivot, and so another giant.
     this.problem = problem.named(Long.toHexString(pivot.bits()));
     RelationStats forth = links.oneWay();
     neighbours =

@@ -38,7 +38,9 @@ final class ComponentsPlanner {
         problem.labels().name(),
         () -> {
           problem.seeds().ifPresent(worklist::need);
-          worklist.need(problem.links()).ifPresent(links -> reduce(problem, links, isWhole));
+          worklist
+              .need(problem.links())
+              .ifPresent(links -> reduce(problem.over(links), links, isWhole));
         });
   }
 

@@ -9,8 +9,11 @@ import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.RelationNames;
+import org.accrete.compiler.planner.logical.StructuralIdentity;
 import org.accrete.compiler.planner.logical.Variables;
 import org.accrete.compiler.planner.stage.StageBuilder;
+import org.accrete.compiler.planner.statistics.RelationSource;
+import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression.Register;
@@ -59,6 +62,18 @@ record ComponentsProblem(
   ComponentsProblem named(String version) {
     return new ComponentsProblem(
         prefix + StageBuilder.VERSION + version, labels, links, seeds, variables, keys);
+  }
+
+  /**
+   * The same problem, with names that are tied to the very tables that hold the links. What is
+   * derived on the way depends on how those lie, so it does not fit the same links in other tables.
+   */
+  ComponentsProblem over(RelationStats stored) {
+    List<String> layout =
+        Lists.ofKind(RelationSource.OfTable.class, stored.rowSources()).stream()
+            .map(source -> source.table().id() + " " + source.columns())
+            .toList();
+    return named(StructuralIdentity.digest(layout.toString()));
   }
 
   /** Names a relation that is made up for this problem. */

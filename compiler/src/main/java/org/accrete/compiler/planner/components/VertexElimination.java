@@ -28,6 +28,9 @@ import org.accrete.core.plan.Store.Merge;
  * <p>Invariant: in each component, every vertex but the last has a later one as its parent; the
  * last has none, or itself. Which parent depends on the schedule. But the invariant speaks of one
  * vertex at a time, so a lost table can be derived again beside the others.
+ *
+ * <p>Each slice contracts the links anew, and all must get the same contraction. That depends on
+ * how the links lie, so the problem must be named {@link ComponentsProblem#over} their tables.
  */
 final class VertexElimination {
   /** A stage's memory for each vertex of its slice, with as much again for the rest of the node. */

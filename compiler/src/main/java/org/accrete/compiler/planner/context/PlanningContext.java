@@ -18,6 +18,7 @@ import org.accrete.core.plan.Table;
  * @param errors all that this query's sealed stages have reported
  * @param hubs those for which one of its stages was given up
  * @param observedRows by store, the rows of a recursion that was given up as badly estimated
+ * @param mostDerivedRows of any table that the query has sealed for itself, even one since dropped
  */
 public record PlanningContext(
     int partitions,
@@ -28,6 +29,7 @@ public record PlanningContext(
     Set<EvaluationError> errors,
     List<Hub> hubs,
     Map<String, Long> observedRows,
+    long mostDerivedRows,
     PlannerThresholds thresholds) {
 
   /** A cluster with no data, for explaining a program by itself. */
@@ -41,6 +43,7 @@ public record PlanningContext(
         Set.of(),
         List.of(),
         Map.of(),
+        0,
         PlannerThresholds.DEFAULT);
   }
 

@@ -48,9 +48,9 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
     return new Index(stats, columns, built, base);
   }
 
-  /** Whether a table of this name holds only appended rows. */
+  /** Whether a table of this name holds only appended rows. No program can write past the slash. */
   static boolean isIncrement(String name) {
-    return name.contains(AFTER);
+    return name.indexOf(AFTER, owner(name).length()) >= 0;
   }
 
   /** One that has yet to be built. The key and the route name the relation's columns. */

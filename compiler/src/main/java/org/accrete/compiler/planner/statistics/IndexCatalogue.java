@@ -53,18 +53,21 @@ public final class IndexCatalogue {
     return context.thresholds().largeRows();
   }
 
-  /** The most rows that the query has derived for any one relation, if that is many. */
+  /**
+   * The most rows that the query has derived for any one relation, if that is many. It never falls,
+   * or a plan could drop the table that led to it, and bring the previous plan back.
+   */
   public long derivedRows() {
     return derivedRows;
   }
 
   private static long derivedRows(PlanningContext context) {
-    return context.sealed().entrySet().stream()
-        .filter(table -> !table.getKey().startsWith(RelationStats.CACHED_PREFIX))
-        .mapToLong(table -> table.getValue().statistics().rows())
-        .filter(rows -> rows > context.thresholds().broadcastRows())
-        .max()
-        .orElse(0);
+    long most =
+        context.sealed().entrySet().stream()
+            .filter(table -> !table.getKey().startsWith(RelationStats.CACHED_PREFIX))
+            .mapToLong(table -> table.getValue().statistics().rows())
+            .reduce(context.mostDerivedRows(), Math::max);
+    return most > context.thresholds().broadcastRows() ? most : 0;
   }
 
   public Collection<Index> requested() {

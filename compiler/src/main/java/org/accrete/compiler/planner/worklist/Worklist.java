@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
@@ -185,8 +186,23 @@ public final class Worklist {
         .orElse(0);
   }
 
-  /** The tables of the query that nothing which was needed depends on. */
+  /** The cached tables that were needed and are there, whether or not the stage reads them. */
+  public List<String> neededCachedTables() {
+    return neededCached().filter(context.sealed()::containsKey).sorted().toList();
+  }
+
+  private Stream<String> neededCached() {
+    return needed.keySet().stream().filter(name -> name.startsWith(RelationStats.CACHED_PREFIX));
+  }
+
+  /**
+   * The tables of the query that nothing which was needed depends on. While a cached table is
+   * missing that cannot be told: it may have been evicted, and what follows it may be finished.
+   */
   public List<String> unneededTables() {
+    if (neededCached().anyMatch(name -> known(name).isEmpty())) {
+      return List.of();
+    }
     return context.sealed().keySet().stream()
         .filter(name ->
             !name.startsWith(RelationStats.CACHED_PREFIX) && !needed.containsKey(Index.owner(name)))

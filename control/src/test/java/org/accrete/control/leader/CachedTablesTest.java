@@ -1,0 +1,82 @@
+package org.accrete.control.leader;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.CachedIndex;
+import org.accrete.control.state.SealedWork;
+import org.accrete.core.query.QueryState;
+import org.junit.jupiter.api.Test;
+
+/** A running query keeps the cached tables that it uses, whatever becomes of the cache. */
+class CachedTablesTest extends QueryScenario {
+  /** Two recursions in turn, which read one index. */
+  private static final String TWICE =
+      REACH
+          + """
+          .decl further(x: number) .output further
+          further(x + 1) :- reach(x), x < 9.
+          further(y) :- further(x), edge(x, y), !reach(y).
+          """;
+
+  @Test
+  void anIndexThatIsDroppedIsNotBuiltAgainEvenUnderANewLeader() {
+    long query = submit(LeaderFixture.ADA, request(TWICE));
+    outputStage(query);
+    long index = cluster.state().all(CachedIndex.class).getFirst().table();
+    cluster.send(new LeaderRequest.DropViews(LeaderFixture.ADA, "drop", "sky", Optional.empty()));
+    cluster.replaceLeader();
+    cluster.pass(1_000);
+    seal(stage(query));
+    assertTrue(stage(query).inputs().contains(index));
+    assertEquals(QueryState.COMPLETE, finish(query).state());
+    cluster.pass(11_000);
+    assertEquals(List.of(), cluster.state().all(CachedIndex.class));
+    assertFalse(cluster.state().hasTable(index));
+  }
+
+  @Test
+  void anAppendTakesNoViewFromARunningQuery() {
+    String program =
+        """
+        .decl edge, step(x: number, y: number) .input edge
+        .decl reach(x: number) .output reach
+        step(x, y) :- edge(x, y), !edge(y, x).
+        reach(x) :- edge(x, _).
+        reach(x) :- reach(y), step(x, y).
+        reach(y) :- reach(x), step(x, y), y > 3.
+        """;
+    long query = submit(LeaderFixture.ADA, request(program));
+    while (!stage(query).plan().title().startsWith("join of")) {
+      seal(stage(query));
+    }
+    seal(stage(query));
+    long load = cluster.beginLoad("sky", true);
+    cluster.putBlock(load, 0, 2);
+    cluster.ask(
+        new LeaderRequest.CommitLoad(LeaderFixture.ADA, load, 1), LeaderReply.Datasets.class);
+    cluster.pass(1_000);
+    assertEquals(
+        1,
+        finish(query).stages().stream()
+            .filter(stage -> stage.title().startsWith("join of"))
+            .count());
+  }
+
+  @Test
+  void theSizeOfAQuerysLargestTableIsRemembered() {
+    String program =
+        """
+        .decl edge, a, b, c(x: number, y: number) .input edge .output c
+        a(x + 1, y) :- edge(x, y). b(x + 1, y) :- a(x, y). c(x + 1, y) :- b(x, y).
+        """;
+    long query = submit(LeaderFixture.ADA, request(program));
+    seal(stage(query));
+    assertEquals(10_000_000, cluster.state().get(SealedWork.class, query).mostDerivedRows());
+  }
+}
