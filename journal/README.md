@@ -91,6 +91,10 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | --- | --- |
 | **The coordinators' log and drains** | |
 | **Parts, disks and the cluster's history** | |
+| [A passing read error deleted the last copy of a part](bug-passing-read-error.md) | fixed |
+| [One bad bit in each copy deleted both](bug-both-copies-damaged.md) | fixed |
+| [A file whose fsync had failed counted as a copy](bug-failed-fsync.md) | fixed |
+| [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | partly fixed |
 | **Requests, tokens and connections** | |
 | [a stranger ended nodes with pipelined headers](bug-stranger-fills-the-heap.md) | fixed |
 | [one analyst took every place for loads](bug-one-analyst-takes-every-load-slot.md) | fixed |

@@ -70,11 +70,11 @@ final class StorageAgent implements Agent {
     downloads = new DownloadScheduler(io, view);
     fetcher = new PartFetcher(io, view, files, local, downloads);
     uploads = new PartUploads(io, files, local, fetcher);
-    chunkServer = new ChunkServer(io, files, local, uploads);
+    scrubber = new Scrubber(io, files, local);
+    chunkServer = new ChunkServer(io, files, local, uploads, scrubber::suspect);
     reads = new PartReads(local, downloads, memory);
     repair = new ReplicaRepair(view, local, fetcher);
     gc = new ReplicaGc(io, view, local);
-    scrubber = new Scrubber(io, files, local);
   }
 
   @Override
@@ -158,6 +158,8 @@ final class StorageAgent implements Agent {
           downloads.of(part).forEach(each -> each.presentAt(from));
       case StorageMessage.Absent(Part part) ->
           downloads.of(part).forEach(each -> each.absentAt(from));
+      case StorageMessage.Damaged(Part part) ->
+          downloads.of(part).forEach(each -> each.damagedAt(from));
       case StorageMessage.Want(Part part, int chunk) -> chunkServer.wanted(from, part, chunk);
       case StorageMessage.Chunk(Part part, int chunk) ->
           downloads.of(part).forEach(each -> each.accept(from, chunk, frame.payload()));

@@ -18,6 +18,13 @@ final class FlakyDisk implements Disk {
   final Set<String> unsynced = new TreeSet<>();
   final Path root;
   boolean full;
+
+  /** Whether opening a file fails, as when the process has too many open. */
+  boolean unreadable;
+
+  /** The files whose bytes are in the cache alone, as after a failed fsync. */
+  final Set<String> hollow = new TreeSet<>();
+
   private final FileDisk real;
 
   FlakyDisk(Path root) throws IOException {
@@ -41,11 +48,32 @@ final class FlakyDisk implements Disk {
 
   @Override
   public void read(String name, long position, MemorySegment into) throws IOException {
+    requireReadable();
     real.read(name, position, into);
   }
 
   @Override
+  public void readUncached(String name, long position, MemorySegment into) throws IOException {
+    requireReadable();
+    real.readUncached(name, position, into);
+    if (hollow.contains(name)) {
+      into.fill((byte) 0);
+    }
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    real.rename(from, to);
+    hollow.remove(to);
+    unsynced.remove(to);
+    if (unsynced.remove(from)) {
+      unsynced.add(to);
+    }
+  }
+
+  @Override
   public MemorySegment map(String name) throws IOException {
+    requireReadable();
     return real.map(name);
   }
 
@@ -71,6 +99,7 @@ final class FlakyDisk implements Disk {
 
   @Override
   public void delete(String name) throws IOException {
+    hollow.remove(name);
     real.delete(name);
   }
 
@@ -83,6 +112,7 @@ final class FlakyDisk implements Disk {
     String name = PartFiles.name(part);
     try {
       return !unsynced.contains(name)
+          && !hollow.contains(name)
           && Arrays.equals(contents, Files.readAllBytes(root.resolve(name)));
     } catch (IOException missing) {
       return false;
@@ -90,9 +120,22 @@ final class FlakyDisk implements Disk {
   }
 
   void corrupt(Part part) throws IOException {
-    Path file = root.resolve(PartFiles.name(part));
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[bytes.length / 2] ^= 1;
-    Files.write(file, bytes);
+    flip(part, part.bytes() / 2, 1);
+  }
+
+  void flip(Part part, long position, int bits) throws IOException {
+    byte[] bytes = Files.readAllBytes(file(part));
+    bytes[(int) position] ^= (byte) bits;
+    Files.write(file(part), bytes);
+  }
+
+  Path file(Part part) {
+    return root.resolve(PartFiles.name(part));
+  }
+
+  private void requireReadable() throws IOException {
+    if (unreadable) {
+      throw new IOException("Too many open files");
+    }
   }
 }

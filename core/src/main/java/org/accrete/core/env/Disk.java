@@ -21,6 +21,18 @@ public interface Disk {
   void read(String name, long position, MemorySegment into) throws IOException;
 
   /**
+   * As {@link #read}, but from the device. The system's cache may hold good bytes that have rotted
+   * there, or that never got there.
+   */
+  void readUncached(String name, long position, MemorySegment into) throws IOException;
+
+  /**
+   * Renames a file, and replaces any other of that name in the same step. Until the new name is
+   * synced, a power cut may undo that.
+   */
+  void rename(String from, String to) throws IOException;
+
+  /**
    * The whole file, which must not be written again, as native memory. That stays valid while it is
    * reachable, even if the file is deleted.
    */

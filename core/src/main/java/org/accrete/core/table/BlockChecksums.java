@@ -63,7 +63,7 @@ public final class BlockChecksums {
   }
 
   /** The last block may be empty, so that the body's end lies in a block too. */
-  private static long blocks(long bodyBytes) {
+  static long blocks(long bodyBytes) {
     return (bodyBytes >>> BLOCK_BITS) + 1;
   }
 

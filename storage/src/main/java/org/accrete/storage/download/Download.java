@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The receiver asks for every chunk, so it alone bounds what is in flight and recovers from what
  * is lost. Chunks are written in order and the part arrives only if they add up to its checksum, so
  * they may come from any mix of sources.
+ *
+ * <p>If this node has a damaged file of the part, it also tries to mend that: first alone, and then
+ * with each other damaged file that it hears of.
  */
 public final class Download {
   /** Why a part is wanted, most urgent first. */
@@ -39,6 +42,9 @@ public final class Download {
   private static final long SOURCE_TIMEOUT_NANOS = SECOND;
   private static final long WINDOW_TIMEOUT_NANOS = 4 * SECOND;
 
+  /** A file that did not help may do so later, if it could not be read at the time. */
+  private static final long MEND_AGAIN_NANOS = 60 * SECOND;
+
   private final StorageIo io;
   private final ManifestView view;
   private final Part part;
@@ -46,6 +52,10 @@ public final class Download {
   private final Map<Integer, MemorySegment> unwritten = new HashMap<>();
   private final CRC32C checksum = new CRC32C();
   private final Set<NodeId> contributors = new LinkedHashSet<>();
+
+  /** When each node's damaged file was last tried. */
+  private final Map<NodeId, Long> triedNanos = new HashMap<>();
+
   private Priority priority;
   private ReplicaSearch search;
   private @Nullable NodeId source;
@@ -53,6 +63,7 @@ public final class Download {
   private int written;
   private int received;
   private int requested;
+  private boolean writing;
   private boolean ended;
   private long heardNanos;
 
@@ -83,7 +94,7 @@ public final class Download {
   }
 
   boolean hasNoSource() {
-    return source == null && search.isExhausted();
+    return source == null && !writing && search.isExhausted();
   }
 
   boolean isStuck() {
@@ -114,6 +125,17 @@ public final class Download {
   public void absentAt(NodeId node) {
     if (node.equals(source)) {
       searchAgain();
+    } else {
+      search.absentAt(node);
+    }
+  }
+
+  public void damagedAt(NodeId node) {
+    if (source != null || writing) {
+      return;
+    }
+    if (isWorthTrying(node)) {
+      presentAt(node);
     } else {
       search.absentAt(node);
     }
@@ -153,13 +175,16 @@ public final class Download {
     if (ended) {
       return 0;
     } else if (cancellation != null) {
-      if (received == written) {
+      if (!writing) {
         fail(cancellation);
       }
       return 0;
     }
-    if (received == written && unwritten.containsKey(received)) {
+    if (!writing && unwritten.containsKey(received)) {
       writeWhatIsInOrder();
+    } else if (!writing && source == null && isWorthTrying(io.self())) {
+      triedNanos.put(io.self(), io.nanos());
+      write(this::mend, true);
     }
     if (source != null && requested == received + unwritten.size()) {
       heardNanos = io.nanos();
@@ -169,7 +194,9 @@ public final class Download {
     if (source != null) {
       return request(source, allowance);
     }
-    search.advance();
+    if (!writing) {
+      search.advance();
+    }
     if (silentNanos() > WINDOW_TIMEOUT_NANOS) {
       closeWindow();
     }
@@ -192,9 +219,20 @@ public final class Download {
       run.add(unwritten.remove(received++));
     }
     boolean last = received == io.chunking().count(part);
+    boolean mayMend = last && sink.hasDamagedFile();
+    if (mayMend) {
+      contributors.forEach(node -> triedNanos.put(node, io.nanos()));
+    }
+    write(() -> append(first, run, last) || (mayMend && mend()), last);
+  }
+
+  /** Runs a disk call that says whether it has sealed the part. */
+  private void write(StorageIo.DiskCall<Boolean> call, boolean last) {
+    writing = true;
     io.callBlocking(
-        () -> write(first, run, last),
+        call,
         sealed -> {
+          writing = false;
           written = received;
           if (sealed) {
             ended = true;
@@ -206,7 +244,7 @@ public final class Download {
         this::fail);
   }
 
-  private boolean write(int first, List<MemorySegment> run, boolean last) throws IOException {
+  private boolean append(int first, List<MemorySegment> run, boolean last) throws IOException {
     for (int i = 0; i < run.size(); i++) {
       checksum.update(run.get(i).asByteBuffer());
       sink.write(io.chunking().start(first + i), run.get(i));
@@ -216,6 +254,19 @@ public final class Download {
     }
     sink.seal();
     return true;
+  }
+
+  private boolean mend() throws IOException {
+    boolean mended = sink.mend();
+    if (mended) {
+      sink.seal();
+    }
+    return mended;
+  }
+
+  private boolean isWorthTrying(NodeId damaged) {
+    Long tried = triedNanos.get(damaged);
+    return sink.hasDamagedFile() && (tried == null || io.nanos() - tried > MEND_AGAIN_NANOS);
   }
 
   private void startOver() {

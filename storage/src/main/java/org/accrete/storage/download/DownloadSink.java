@@ -11,6 +11,19 @@ interface DownloadSink {
   /** Off the agent's thread, once everything is written and has matched its checksum. */
   void seal() throws IOException;
 
+  /** Whether there is a damaged file of the part here, which other damaged bytes could mend. */
+  default boolean hasDamagedFile() {
+    return false;
+  }
+
+  /**
+   * Off the agent's thread. Tries to make the part from that file and what has been written, and
+   * says whether it is now ready for its seal.
+   */
+  default boolean mend() throws IOException {
+    return false;
+  }
+
   /** The last call, after a seal. */
   void arrived();
 

@@ -140,7 +140,11 @@ public final class PartFetcher {
       if (local.isVerified(part)) {
         offerers.forEach(node -> io.send(node, new StorageMessage.Stored(part)));
         offerers.clear();
-        if (priority != Priority.DEMANDED || local.mapping(part).isPresent()) {
+        if (download != null) {
+          expired = true;
+          download.cancel("the file that was here is good after all");
+          return false;
+        } else if (priority != Priority.DEMANDED || local.mapping(part).isPresent()) {
           return true;
         }
       }
@@ -159,17 +163,28 @@ public final class PartFetcher {
     void startOrContinue() {
       if (download != null) {
         download.raisePriority(priority);
-      } else if (local.isAbsent(part)) {
+      }
+      if (local.mayClaim(part)) {
         if (failure == null || io.nanos() - failedNanos > RETRY_PAUSE_NANOS) {
           local.claim(part);
           expired = false;
           download = downloads.start(part, priority, this);
         }
-      } else if (priority == Priority.DEMANDED) {
+      } else if (local.has(part) && priority == Priority.DEMANDED) {
         local.map(part);
-      } else if (!local.isVerified(part)) {
+      } else if (local.has(part) && !local.isVerified(part)) {
         local.verify(part);
       }
+    }
+
+    @Override
+    public boolean hasDamagedFile() {
+      return local.isUnusable(part);
+    }
+
+    @Override
+    public boolean mend() throws IOException {
+      return files.mend(part);
     }
 
     @Override

@@ -53,6 +53,11 @@ public final class ReplicaRepair {
         reconsider(part);
       }
     }
+    // A spare file may be the last copy, and only the node that has it can mend it.
+    local.unusable().stream()
+        .filter(part -> !view.keeps(part) && view.isCommitted(part))
+        .limit(MAX_STUCK)
+        .forEach(fetcher::repair);
     int underWay = 0;
     int stuck = 0;
     for (Set<Part> missing : missingByTable.values()) {

@@ -5,7 +5,9 @@ import static org.accrete.storage.message.StorageIo.SECOND;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +25,11 @@ import org.accrete.storage.message.StorageIo;
  * <p>Invariant: a part is {@linkplain #isVerified verified} only if this process has both seen its
  * bytes match its name and fsynced it (but see {@link ManifestView#needsFsync}), and only such a
  * part is mapped for readers. That says nothing of rot since, which readers and the {@link
- * Scrubber} find. At most one disk call changes or checks a file at a time.
+ * Scrubber} find.
+ *
+ * <p>No failure deletes a file. One that fails a check may be the last copy, or hold the blocks
+ * that the other copy lacks, so it stays until a good file takes its name or {@link ReplicaGc} has
+ * no use for it.
  */
 public final class LocalParts {
   private static final System.Logger LOG = System.getLogger(LocalParts.class.getName());
@@ -32,15 +38,18 @@ public final class LocalParts {
   /** Well below the 65,530 mappings that Linux allows a process. */
   private static final int MAX_MAPPINGS = 16_384;
 
+  private static final long RECHECK_AFTER_ERROR_NANOS = 2 * SECOND;
+  private static final long RECHECK_AFTER_DAMAGE_NANOS = 60 * SECOND;
+
   private enum State {
-    /** Being written or deleted. */
-    CLAIMED,
     /**
      * Left by an earlier process, or under suspicion. Peers may read it, since they check what they
      * get.
      */
     FOUND,
-    VERIFIED
+    VERIFIED,
+    /** Its last check failed, for damage or for an error that may pass. */
+    UNUSABLE
   }
 
   /** A file as it was at this revision. */
@@ -49,7 +58,8 @@ public final class LocalParts {
   private static final class Copy {
     State state;
     boolean checking;
-    long sinceNanos;
+    final long sinceNanos;
+    long recheckNanos;
 
     Copy(State state, long sinceNanos) {
       this.state = state;
@@ -60,6 +70,12 @@ public final class LocalParts {
   private final StorageIo io;
   private final PartFiles files;
   private final Map<Part, Copy> copies = new LinkedHashMap<>();
+  private final Set<Part> unusable = new LinkedHashSet<>();
+
+  /** The parts whose drafts have a writer. */
+  private final Set<Part> claimed = new HashSet<>();
+
+  private final Set<Part> deleting = new HashSet<>();
   private final Map<Part, Mapping> mappings = new ConcurrentHashMap<>();
   private final Set<Part> mappingOrder = new LinkedHashSet<>();
   private final List<Part> changes = new ArrayList<>();
@@ -73,7 +89,9 @@ public final class LocalParts {
 
   /** Notes a file that is on the disk, if it is news. */
   void found(Part part) {
-    copies.putIfAbsent(part, new Copy(State.FOUND, io.nanos()));
+    if (!deleting.contains(part)) {
+      copies.putIfAbsent(part, new Copy(State.FOUND, io.nanos()));
+    }
   }
 
   /** Safe for any thread. A file that has been written to or cut short must be mapped again. */
@@ -104,6 +122,11 @@ public final class LocalParts {
     return checks > 0;
   }
 
+  boolean isChecking(Part part) {
+    Copy copy = copies.get(part);
+    return copy != null && copy.checking;
+  }
+
   /** How many files have failed a check in this process. */
   long damagedFiles() {
     return damagedFiles;
@@ -114,21 +137,24 @@ public final class LocalParts {
     return copy != null && copy.state == State.VERIFIED;
   }
 
-  /** Whether there is a finished file, checked or not. */
+  /** Whether there is a file that is good, or has yet to be checked. */
   public boolean has(Part part) {
-    Copy copy = copies.get(part);
-    return copy != null && copy.state != State.CLAIMED;
+    return copies.containsKey(part) && !isUnusable(part);
   }
 
-  public boolean isAbsent(Part part) {
-    return !copies.containsKey(part);
+  /** Whether there is a file that failed its last check. */
+  public boolean isUnusable(Part part) {
+    return unusable.contains(part);
   }
 
-  /** The finished files that have been here for at least so many seconds, oldest first. */
+  public List<Part> unusable() {
+    return List.copyOf(unusable);
+  }
+
+  /** The files that have been here for at least so many seconds, oldest first. */
   List<Part> olderThan(int seconds) {
     long now = io.nanos();
     return copies.entrySet().stream()
-        .filter(entry -> entry.getValue().state != State.CLAIMED)
         .filter(entry -> now - entry.getValue().sinceNanos >= seconds * SECOND)
         .map(Map.Entry::getKey)
         .toList();
@@ -141,31 +167,37 @@ public final class LocalParts {
     return taken;
   }
 
-  /** Reserves an absent part's file for one writer, who must then install or abandon it. */
+  /** Whether the part needs a new file, and nobody is making one. */
+  public boolean mayClaim(Part part) {
+    return !has(part) && !claimed.contains(part) && !deleting.contains(part);
+  }
+
+  /** Reserves the part's draft for one writer, who must then install or abandon it. */
   public void claim(Part part) {
-    copies.put(part, new Copy(State.CLAIMED, io.nanos()));
+    claimed.add(part);
   }
 
   public void install(Part part) {
-    copies.put(part, new Copy(State.VERIFIED, io.nanos()));
-    changes.add(part);
-  }
-
-  /** Deletes a file that the caller claimed. If that fails, the next listing finds it again. */
-  public void abandon(Part part) {
     forget(part);
-    claim(part);
-    io.runBlocking(() -> files.delete(part), () -> copies.remove(part), _ -> copies.remove(part));
+    claimed.remove(part);
+    copies.put(part, new Copy(State.VERIFIED, io.nanos()));
   }
 
-  /** Deletes a finished file, unless it is being checked. */
+  /** Deletes the draft that the caller claimed. */
+  public void abandon(Part part) {
+    delete(part, () -> files.deleteDraft(part), claimed);
+  }
+
+  /** Deletes a file, unless it is in use. If that fails, the next listing finds it again. */
   void remove(Part part) {
-    if (isIdle(part)) {
-      abandon(part);
+    if (copies.containsKey(part) && !isChecking(part) && !claimed.contains(part)) {
+      forget(part);
+      deleting.add(part);
+      delete(part, () -> files.delete(part), deleting);
     }
   }
 
-  /** Starts checking a finished file. Says false, and does nothing, if it cannot start now. */
+  /** Starts checking a file on the device. Says false, and does nothing, if it cannot start now. */
   public boolean verify(Part part) {
     return check(
         part,
@@ -173,6 +205,26 @@ public final class LocalParts {
           files.verify(part);
           return Optional.empty();
         });
+  }
+
+  /** The same for a file that gave somebody bad bytes, which may be bad only in the cache. */
+  boolean verifySuspect(Part part) {
+    return check(
+        part,
+        () -> {
+          files.verifyCached(part);
+          files.verify(part);
+          return Optional.empty();
+        });
+  }
+
+  /** Gives the unusable files another chance, now and then. */
+  void recheckUnusable() {
+    for (Part part : unusable) {
+      if (io.nanos() - requireNonNull(copies.get(part)).recheckNanos >= 0) {
+        verifySuspect(part);
+      }
+    }
   }
 
   /**
@@ -195,11 +247,11 @@ public final class LocalParts {
 
   private boolean check(Part part, StorageIo.DiskCall<Optional<Mapping>> call) {
     Copy copy = copies.get(part);
-    if (copy == null || checks >= MAX_CHECKS || !isIdle(part)) {
+    if (copy == null || checks >= MAX_CHECKS || copy.checking) {
       return false;
     }
     // A process that was killed may have left a whole file in the page cache and nowhere else.
-    boolean unsynced = copy.state == State.FOUND;
+    boolean unsynced = copy.state != State.VERIFIED;
     copy.checking = true;
     checks++;
     io.callBlocking(
@@ -211,34 +263,51 @@ public final class LocalParts {
           return mapping;
         },
         mapping -> {
-          checks--;
-          copy.checking = false;
           boolean distrustedMeanwhile = !unsynced && copy.state == State.FOUND;
-          if (!distrustedMeanwhile) {
+          if (endCheck(part, copy) && !distrustedMeanwhile) {
             copy.state = State.VERIFIED;
+            unusable.remove(part);
             changes.add(part);
             mapping.ifPresent(checked -> keepMapping(part, checked));
           }
         },
         failure -> {
-          checks--;
-          discardUnusable(part, failure);
+          if (endCheck(part, copy)) {
+            failedCheck(part, copy, failure);
+          }
         });
     return true;
   }
 
-  private void discardUnusable(Part part, IOException failure) {
-    LOG.log(
-        System.Logger.Level.WARNING,
-        "{0} is unusable, and will be fetched again if it is needed: {1}",
-        PartFiles.name(part),
-        failure);
-    if (failure instanceof PartFiles.Damaged) {
-      damagedFiles++;
-      abandon(part);
-    } else {
+  /** Says whether the file that was checked is still the part's. */
+  private boolean endCheck(Part part, Copy copy) {
+    checks--;
+    copy.checking = false;
+    return copy.equals(copies.get(part));
+  }
+
+  private void failedCheck(Part part, Copy copy, IOException failure) {
+    boolean damaged = failure instanceof PartFiles.Damaged;
+    if (unusable.add(part)) {
+      damagedFiles += damaged ? 1 : 0;
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "{0} is unusable, and will be mended or fetched again: {1}",
+          PartFiles.name(part),
+          failure);
+    }
+    copy.state = State.UNUSABLE;
+    copy.recheckNanos =
+        io.nanos() + (damaged ? RECHECK_AFTER_DAMAGE_NANOS : RECHECK_AFTER_ERROR_NANOS);
+    changes.add(part);
+    unmap(part);
+    if (failure instanceof NoSuchFileException) {
       forget(part);
     }
+  }
+
+  private void delete(Part part, StorageIo.DiskAction deletion, Set<Part> busy) {
+    io.runBlocking(deletion, () -> busy.remove(part), _ -> busy.remove(part));
   }
 
   private void keepMapping(Part part, Mapping mapping) {
@@ -252,16 +321,12 @@ public final class LocalParts {
   private void forget(Part part) {
     changes.add(part);
     copies.remove(part);
+    unusable.remove(part);
     unmap(part);
   }
 
   private void unmap(Part part) {
     mappings.remove(part);
     mappingOrder.remove(part);
-  }
-
-  private boolean isIdle(Part part) {
-    Copy copy = copies.get(part);
-    return copy != null && copy.state != State.CLAIMED && !copy.checking;
   }
 }

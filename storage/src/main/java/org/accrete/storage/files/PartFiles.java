@@ -8,6 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.accrete.core.env.Disk;
+import org.accrete.core.table.BlockMender;
 import org.accrete.core.table.Part;
 import org.accrete.storage.message.Chunking;
 
@@ -15,14 +16,23 @@ import org.accrete.storage.message.Chunking;
  * Parts as files. Every method waits for the disk.
  *
  * <p>A file's name spells out its whole {@link Part}, length and checksum included, and nothing is
- * trusted until it has been checked against that name. So a write is atomic without a rename: a
- * torn file is no part at all.
+ * trusted until it has been checked against that name. A part is written as a <i>draft</i> under
+ * another name, so a write that fails, or is given up, never harms the file that was there before.
  */
 public final class PartFiles {
   private static final String FOLDER = "parts";
   private static final Pattern NAME =
       Pattern.compile(
           FOLDER + "/(\\d{1,18})-(\\d{1,9})-(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\p{XDigit}{8})");
+
+  private static final String DRAFT = ".new";
+  private static final long UNKNOWN_REVISION = Long.MIN_VALUE;
+  private static final int CHECK_BYTES = Chunking.DEFAULT.chunkBytes();
+  private static final int SECTOR_BYTES = 4096;
+
+  private interface Reader {
+    void read(String name, long position, MemorySegment into) throws IOException;
+  }
 
   private final Disk disk;
   private final DiskMonitor monitor;
@@ -43,21 +53,89 @@ public final class PartFiles {
         .toList();
   }
 
-  /** Writing at the start begins a new file, since an old one may still be mapped. */
-  public void write(Part part, long position, MemorySegment bytes) throws IOException {
-    if (position == 0) {
-      delete(part);
+  /** Deletes the drafts that an earlier process left. */
+  void deleteDrafts() throws IOException {
+    for (String name : disk.list(FOLDER)) {
+      if (name.endsWith(DRAFT)) {
+        try {
+          disk.delete(name);
+        } catch (IOException refused) {
+          // It only takes room, and the next process will find it.
+        }
+      }
     }
-    monitor.writePart(name(part), position, bytes);
   }
 
-  /** Ends the writing of a part. If nobody is to wait for its fsync, that comes later. */
+  /** Writes to the part's draft. Writing at the start begins a new one. */
+  public void write(Part part, long position, MemorySegment bytes) throws IOException {
+    if (position == 0) {
+      deleteDraft(part);
+    }
+    monitor.writePart(draft(part), position, bytes);
+  }
+
+  /** Makes the draft the part's file. If nobody is to wait for its fsync, that comes later. */
   public void finish(Part part, boolean needsFsync) throws IOException {
+    if (revision(part) != UNKNOWN_REVISION) {
+      // The file that it replaces may be all that a power cut would leave of the part.
+      disk.sync(draft(part));
+    }
+    disk.rename(draft(part), name(part));
     if (needsFsync) {
       sync(part);
     } else {
       backgroundSync.syncLater(name(part));
     }
+  }
+
+  /**
+   * Tries to make a good draft from the part's damaged file and whatever the draft holds now. Says
+   * whether it did.
+   */
+  public boolean mend(Part part) throws IOException {
+    List<BlockMender.Copy> copies =
+        List.of(
+            (position, into) -> salvage(draft(part), position, into),
+            (position, into) -> salvage(name(part), position, into));
+    if (BlockMender.mend(part, copies, (at, bytes) -> monitor.writePart(draft(part), at, bytes))
+        && matches(part, draft(part), disk::read)) {
+      return true;
+    }
+    deleteDraft(part);
+    return false;
+  }
+
+  /** Reads what is left of a damaged file, with zeros for the rest. */
+  public void salvage(Part part, long position, MemorySegment into) {
+    salvage(name(part), position, into);
+  }
+
+  private void salvage(String name, long position, MemorySegment into) {
+    into.fill((byte) 0);
+    try {
+      long end = Math.min(disk.size(name), position + into.byteSize());
+      if (position < end && !tryRead(name, position, into.asSlice(0, end - position))) {
+        for (long at = position, next; at < end; at = next) {
+          next = Math.min(end, (at / SECTOR_BYTES + 1) * SECTOR_BYTES);
+          tryRead(name, at, into.asSlice(at - position, next - at));
+        }
+      }
+    } catch (IOException gone) {
+      // Nothing is left of it.
+    }
+  }
+
+  private boolean tryRead(String name, long position, MemorySegment into) {
+    try {
+      disk.read(name, position, into);
+      return true;
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
+  void deleteDraft(Part part) throws IOException {
+    disk.delete(draft(part));
   }
 
   void sync(Part part) throws IOException {
@@ -77,34 +155,49 @@ public final class PartFiles {
     try {
       return disk.revision(name(part));
     } catch (IOException gone) {
-      return Long.MIN_VALUE;
+      return UNKNOWN_REVISION;
     }
   }
 
-  /** Checks the file without mapping it. */
+  /** Checks what the device holds of the file. */
   void verify(Part part) throws IOException {
-    CRC32C checksum = new CRC32C();
-    expect(part, disk.size(name(part)), part.checksum());
-    byte[] buffer = new byte[Chunking.DEFAULT.length(part, 0)];
-    for (int chunk = 0; chunk < Chunking.DEFAULT.count(part); chunk++) {
-      int length = Chunking.DEFAULT.length(part, chunk);
-      read(part, Chunking.DEFAULT.start(chunk), MemorySegment.ofArray(buffer).asSlice(0, length));
-      checksum.update(buffer, 0, length);
-    }
-    expect(part, part.bytes(), (int) checksum.getValue());
+    expect(matches(part, name(part), disk::readUncached));
+  }
+
+  /** Checks the file as its readers see it. */
+  void verifyCached(Part part) throws IOException {
+    expect(matches(part, name(part), disk::read));
   }
 
   /** Reads nothing: each reader verifies the blocks that it uses. */
   MemorySegment map(Part part) throws IOException {
     MemorySegment bytes = disk.map(name(part));
-    expect(part, bytes.byteSize(), part.checksum());
+    expect(bytes.byteSize() == part.bytes());
     return bytes;
   }
 
-  private static void expect(Part part, long bytes, int checksum) throws Damaged {
-    if (bytes != part.bytes() || checksum != part.checksum()) {
+  private boolean matches(Part part, String name, Reader reader) throws IOException {
+    if (disk.size(name) != part.bytes()) {
+      return false;
+    }
+    CRC32C checksum = new CRC32C();
+    byte[] buffer = new byte[(int) Math.min(CHECK_BYTES, part.bytes())];
+    for (long at = 0; at < part.bytes(); at += buffer.length) {
+      int length = (int) Math.min(buffer.length, part.bytes() - at);
+      reader.read(name, at, MemorySegment.ofArray(buffer).asSlice(0, length));
+      checksum.update(buffer, 0, length);
+    }
+    return (int) checksum.getValue() == part.checksum();
+  }
+
+  private static void expect(boolean matches) throws Damaged {
+    if (!matches) {
       throw new Damaged("it does not match its length and checksum");
     }
+  }
+
+  private static String draft(Part part) {
+    return name(part) + DRAFT;
   }
 
   public static String name(Part part) {
@@ -133,7 +226,7 @@ public final class PartFiles {
         HexFormat.fromHexDigits(name.group(6)));
   }
 
-  /** The file was read, and is not the part. Other failures may pass, so they delete nothing. */
+  /** The file was read, and is not the part. Other failures may pass. */
   static final class Damaged extends IOException {
     private static final long serialVersionUID = 1L;
 

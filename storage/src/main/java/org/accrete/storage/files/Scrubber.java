@@ -2,15 +2,16 @@ package org.accrete.storage.files;
 
 import static org.accrete.storage.message.StorageIo.SECOND;
 
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import org.accrete.core.table.Part;
 import org.accrete.storage.message.StorageIo;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the disk with what the node believes, so that a copy that vanished or rotted is replaced
@@ -20,8 +21,12 @@ import org.accrete.storage.message.StorageIo;
 public final class Scrubber {
   private static final long LISTING_NANOS = 5 * SECOND;
   private static final long LISTING_NANOS_PER_FILE = SECOND / 1000;
-  private static final int REREAD_AFTER_SECONDS = 600;
+  private static final int REREAD_AFTER_SECONDS = 10;
+  private static final long PASS_NANOS = 20 * SECOND;
   private static final long REREAD_BYTES_PER_SECOND = 4 << 20;
+
+  /** Opening a file costs about as much as reading this many bytes of it. */
+  private static final long LEAST_BYTES_PER_FILE = 4096;
 
   private final StorageIo io;
   private final PartFiles files;
@@ -30,6 +35,8 @@ public final class Scrubber {
   private final Queue<Part> rereads = new ArrayDeque<>();
   private long nextListingNanos;
   private long nextRereadNanos;
+  private long nextPassNanos;
+  private @Nullable Part rereading;
   private long damagedFiles;
   private boolean hurrying;
   private boolean listing;
@@ -41,6 +48,7 @@ public final class Scrubber {
     this.local = local;
     this.nextListingNanos = io.nanos();
     this.nextRereadNanos = io.nanos();
+    this.nextPassNanos = io.nanos();
   }
 
   /** Until then the node does not know what it has, so it must not say that it lacks anything. */
@@ -60,9 +68,11 @@ public final class Scrubber {
       listing = true;
       List<Part> believed = local.olderThan(0);
       nextListingNanos = now + LISTING_NANOS + believed.size() * LISTING_NANOS_PER_FILE;
-      io.callBlocking(files::list, seen -> compare(believed, seen), _ -> listing = false);
+      boolean first = !listed;
+      io.callBlocking(() -> list(first), seen -> compare(believed, seen), _ -> listing = false);
     }
-    suspects.removeIf(part -> !local.has(part) || local.verify(part));
+    suspects.removeIf(part -> !local.has(part) || local.verifySuspect(part));
+    local.recheckUnusable();
     if (!hurrying && local.damagedFiles() > damagedFiles) {
       hurrying = true;
       rereads.clear();
@@ -70,14 +80,39 @@ public final class Scrubber {
     }
     if (hurrying) {
       rereadNextAtOnce();
-    } else if (now - nextRereadNanos >= 0) {
-      if (rereads.isEmpty()) {
-        rereads.addAll(local.olderThan(REREAD_AFTER_SECONDS));
+    } else {
+      rereadAtPace(now);
+    }
+  }
+
+  /** Nothing is written before the first listing, so any draft is an earlier process's. */
+  private List<Part> list(boolean first) throws IOException {
+    if (first) {
+      files.deleteDrafts();
+    }
+    return files.list();
+  }
+
+  /** One file at a time. Up to a second that was not used, as by a sleeping agent, is made up. */
+  private void rereadAtPace(long now) {
+    if (rereads.isEmpty() && now - nextPassNanos >= 0) {
+      nextPassNanos = now + PASS_NANOS;
+      rereads.addAll(local.olderThan(REREAD_AFTER_SECONDS));
+    }
+    while (!rereads.isEmpty()
+        && now - nextRereadNanos >= 0
+        && (rereading == null || !local.isChecking(rereading))) {
+      Part next = rereads.element();
+      if (local.has(next)) {
+        if (!local.verify(next)) {
+          return;
+        }
+        rereading = next;
+        double seconds =
+            (double) Math.max(LEAST_BYTES_PER_FILE, next.bytes()) / REREAD_BYTES_PER_SECOND;
+        nextRereadNanos = now - Math.min(now - nextRereadNanos, SECOND) + (long) (seconds * SECOND);
       }
-      Optional<Part> next = Optional.ofNullable(rereads.poll());
-      next.ifPresent(this::suspect);
-      nextRereadNanos =
-          now + SECOND * (1 + next.map(Part::bytes).orElse(0L) / REREAD_BYTES_PER_SECOND);
+      rereads.remove();
     }
   }
 
@@ -88,7 +123,7 @@ public final class Scrubber {
       if (next == null) {
         hurrying = false;
         damagedFiles = local.damagedFiles();
-      } else {
+      } else if (local.has(next)) {
         local.verify(next);
       }
     }

@@ -12,6 +12,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class FileDisk implements Disk {
   private final long reserveBytes;
   private final long limitBytes;
   private final Unmapper unmapper;
+  private final DirectReads directReads;
   private final Map<String, Long> sizes = new ConcurrentHashMap<>();
 
   /** The sum of those sizes, and of the spill file's blocks. */
@@ -70,6 +72,7 @@ public final class FileDisk implements Disk {
     this.volume = Files.getFileStore(this.root);
     this.reserveBytes = Math.min(RESERVE_BYTES, volume.getTotalSpace() / RESERVE_DIVISOR);
     this.limitBytes = limitBytes > 0 ? limitBytes : Long.MAX_VALUE;
+    directReads = new DirectReads(volume.getBlockSize());
     unmapper = new Unmapper(Math.min(this.limitBytes, volume.getTotalSpace()));
     try (Stream<Path> files = Files.walk(this.root, 2)) {
       files
@@ -120,6 +123,21 @@ public final class FileDisk implements Disk {
         done += count;
       }
     }
+  }
+
+  @Override
+  public void readUncached(String name, long position, MemorySegment into) throws IOException {
+    if (!directReads.read(root.resolve(name), position, into)) {
+      read(name, position, into);
+    }
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(root.resolve(from), root.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    unmapper.deleted(to);
+    Long replaced = sizes.put(to, Objects.requireNonNullElse(sizes.remove(from), 0L));
+    liveBytes.addAndGet(-Objects.requireNonNullElse(replaced, 0L));
   }
 
   @Override

@@ -21,6 +21,9 @@ public sealed interface StorageMessage {
 
   record Absent(Part part) implements StorageMessage {}
 
+  /** All that I have of the part is a file that failed its check. */
+  record Damaged(Part part) implements StorageMessage {}
+
   record Want(Part part, int chunk) implements StorageMessage {}
 
   /** The frame's payload is the chunk. */

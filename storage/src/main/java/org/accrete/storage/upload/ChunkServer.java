@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
 import org.accrete.storage.files.LocalParts;
@@ -30,10 +31,17 @@ public final class ChunkServer {
   private final PartFiles files;
   private final LocalParts local;
   private final PartUploads uploads;
+  private final Consumer<Part> unreadable;
   private final LinkedHashSet<ChunkRequest> waiting = new LinkedHashSet<>();
   private final Set<ChunkRequest> reading = new HashSet<>();
 
-  public ChunkServer(StorageIo io, PartFiles files, LocalParts local, PartUploads uploads) {
+  public ChunkServer(
+      StorageIo io,
+      PartFiles files,
+      LocalParts local,
+      PartUploads uploads,
+      Consumer<Part> unreadable) {
+    this.unreadable = unreadable;
     this.io = io;
     this.files = files;
     this.local = local;
@@ -41,8 +49,13 @@ public final class ChunkServer {
   }
 
   public void asked(NodeId from, Part part) {
-    boolean present = local.has(part) || !uploads.of(part).isEmpty();
-    io.send(from, present ? new StorageMessage.Present(part) : new StorageMessage.Absent(part));
+    if (local.has(part) || !uploads.of(part).isEmpty()) {
+      io.send(from, new StorageMessage.Present(part));
+    } else if (local.isUnusable(part)) {
+      io.send(from, new StorageMessage.Damaged(part));
+    } else {
+      io.send(from, new StorageMessage.Absent(part));
+    }
   }
 
   public void wanted(NodeId from, Part part, int chunk) {
@@ -74,6 +87,8 @@ public final class ChunkServer {
     }
     if (local.has(part)) {
       send(request, into -> files.read(part, start, into), () -> {});
+    } else if (local.isUnusable(part)) {
+      send(request, into -> files.salvage(part, start, into), () -> {});
     } else {
       io.send(request.from(), new StorageMessage.Absent(part));
     }
@@ -103,7 +118,7 @@ public final class ChunkServer {
         finish,
         _ -> {
           finish.run();
-          local.verify(part);
+          unreadable.accept(part);
         });
   }
 }

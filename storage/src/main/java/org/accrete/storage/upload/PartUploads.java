@@ -59,12 +59,12 @@ public final class PartUploads {
     Part part = upload.part();
     if (local.isVerified(part)) {
       io.post(() -> upload.storedAt(io.self()));
-    } else if (local.isAbsent(part)) {
+    } else if (local.mayClaim(part)) {
       upload.acquire().ifPresent(bytes -> write(upload, bytes));
     } else if (fetcher.isStuck(part)) {
       // It was lost and has been made again, and the download that looks for it holds its file.
       fetcher.offered(io.self(), part, MemorySegment.NULL);
-    } else {
+    } else if (local.has(part)) {
       local.verify(part);
     }
   }

@@ -66,6 +66,22 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public void readUncached(String name, long position, MemorySegment into) throws IOException {
+    read(name, position, into);
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    byte[] contents = contents(from);
+    delete(from);
+    delete(to);
+    files.put(to, contents);
+    if (Arrays.equals(synced.remove(from), contents)) {
+      synced.put(to, contents);
+    }
+  }
+
+  @Override
   public MemorySegment map(String name) throws IOException {
     MemorySegment mapping = mappings.allocate(size(name), Long.BYTES);
     read(name, 0, mapping);

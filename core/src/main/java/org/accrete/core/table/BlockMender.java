@@ -1,0 +1,165 @@
+package org.accrete.core.table;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.accrete.core.table.BlockChecksums.BLOCK_BITS;
+import static org.accrete.core.table.BlockChecksums.FOOTER_BYTES;
+import static org.accrete.core.table.BlockChecksums.INT;
+import static org.accrete.core.table.BlockChecksums.LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Puts a table file together from damaged copies of it. Each block comes from a copy in which it
+ * matches its {@link BlockChecksums checksum}, or else is one flipped bit away from that.
+ *
+ * <p>The result is only a guess, which the caller must check against the {@link Part}'s checksum.
+ * That checksum is independent of the blocks', so a wrong guess would have to pass both.
+ */
+public final class BlockMender {
+  private static final int BLOCK_BYTES = 1 << BLOCK_BITS;
+  private static final int WINDOW_BLOCKS = 2048;
+
+  /** A search tries every bit of a block, which would take minutes for a file full of garbage. */
+  private static final int MOST_FAILED_SEARCHES = 1024;
+
+  /** One damaged copy. Whatever it lacks reads as zeros. */
+  public interface Copy {
+    void read(long position, MemorySegment into);
+  }
+
+  /** Takes the result. It may be one of the copies, since no byte is read after it is written. */
+  public interface Output {
+    void write(long position, MemorySegment bytes) throws IOException;
+  }
+
+  /** Successive blocks of one copy, and their checksums. */
+  private record Window(MemorySegment blocks, MemorySegment checksums) {
+    static Window allocate(int count) {
+      return new Window(
+          MemorySegment.ofArray(new byte[count * BLOCK_BYTES]),
+          MemorySegment.ofArray(new byte[count * Integer.BYTES]));
+    }
+
+    MemorySegment block(int index) {
+      return blocks.asSlice((long) index * BLOCK_BYTES, BLOCK_BYTES);
+    }
+  }
+
+  private final long bodyBytes;
+  private final int bodyCrc;
+
+  /** The block that is being tried, and the first word of the next, which its checksum covers. */
+  private final MemorySegment candidate;
+
+  private int failedSearches;
+
+  private BlockMender(MemorySegment footer, Arena arena) {
+    bodyBytes = footer.get(LONG, 0);
+    bodyCrc = footer.get(INT, Long.BYTES + Integer.BYTES);
+    candidate = arena.allocate(BLOCK_BYTES + Long.BYTES, Long.BYTES);
+  }
+
+  /** Says false, having written nothing, if no copy has the footer that describes the blocks. */
+  public static boolean mend(Part part, List<Copy> copies, Output output) throws IOException {
+    Optional<MemorySegment> footer =
+        copies.stream().flatMap(copy -> footerOf(part, copy).stream()).findFirst();
+    if (footer.isPresent()) {
+      try (Arena arena = Arena.ofConfined()) {
+        new BlockMender(footer.get(), arena).mendBlocks(copies, output);
+      }
+      output.write(part.bytes() - FOOTER_BYTES, footer.get());
+    }
+    return footer.isPresent();
+  }
+
+  private static Optional<MemorySegment> footerOf(Part part, Copy copy) {
+    if (part.bytes() < FOOTER_BYTES) {
+      return Optional.empty();
+    }
+    MemorySegment footer = MemorySegment.ofArray(new byte[FOOTER_BYTES]);
+    copy.read(part.bytes() - FOOTER_BYTES, footer);
+    BooleanSupplier isSound =
+        () ->
+            Checksums.extend(footer.get(INT, FOOTER_BYTES - Integer.BYTES), footer)
+                    == part.checksum()
+                && BlockChecksums.fileBytes(footer.get(LONG, 0)) == part.bytes();
+    return isSound.getAsBoolean() || flipOneBit(footer, isSound)
+        ? Optional.of(footer)
+        : Optional.empty();
+  }
+
+  /** Goes backwards, so that the word after each block is known already. */
+  private void mendBlocks(List<Copy> copies, Output output) throws IOException {
+    long blocks = BlockChecksums.blocks(bodyBytes);
+    output.write(blocks * BLOCK_BYTES, candidate.asSlice(BLOCK_BYTES));
+    for (long end = blocks; end > 0; end -= WINDOW_BLOCKS) {
+      long first = Math.max(0, end - WINDOW_BLOCKS);
+      int count = (int) (end - first);
+      List<Window> windows = copies.stream().map(copy -> read(copy, first, count)).toList();
+      Window mended = Window.allocate(count);
+      for (int index = count - 1; index >= 0; index--) {
+        choose(windows, index, first + index);
+        mended.block(index).copyFrom(candidate.asSlice(0, BLOCK_BYTES));
+        mended.checksums.setAtIndex(INT, index, checksum(first + index));
+        candidate.set(LONG, BLOCK_BYTES, candidate.get(LONG, 0));
+      }
+      output.write(first * BLOCK_BYTES, mended.blocks);
+      output.write(BlockChecksums.checksumOffset(bodyBytes, first), mended.checksums);
+    }
+  }
+
+  private Window read(Copy copy, long first, int count) {
+    Window window = Window.allocate(count);
+    copy.read(first * BLOCK_BYTES, window.blocks);
+    copy.read(BlockChecksums.checksumOffset(bodyBytes, first), window.checksums);
+    return window;
+  }
+
+  /** If nothing matches, the checksums may be what is damaged, and the last copy's block stays. */
+  private void choose(List<Window> windows, int index, long block) {
+    BooleanSupplier matches =
+        () -> {
+          int checksum = checksum(block);
+          return windows.stream().anyMatch(w -> w.checksums.getAtIndex(INT, index) == checksum);
+        };
+    for (Window window : windows) {
+      candidate.copyFrom(window.block(index));
+      if (matches.getAsBoolean()) {
+        return;
+      }
+    }
+    if (failedSearches < MOST_FAILED_SEARCHES) {
+      for (Window window : windows) {
+        candidate.copyFrom(window.block(index));
+        if (flipOneBit(candidate.asSlice(0, BLOCK_BYTES), matches)) {
+          return;
+        }
+      }
+      failedSearches++;
+    }
+  }
+
+  private int checksum(long block) {
+    return BlockChecksums.of(candidate.address() - block * BLOCK_BYTES, block, bodyCrc);
+  }
+
+  /** Leaves flipped the first bit that makes the bytes sound, and says whether there is one. */
+  private static boolean flipOneBit(MemorySegment bytes, BooleanSupplier isSound) {
+    for (long at = 0; at < bytes.byteSize(); at++) {
+      byte original = bytes.get(JAVA_BYTE, at);
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        bytes.set(JAVA_BYTE, at, (byte) (original ^ 1 << bit));
+        if (isSound.getAsBoolean()) {
+          return true;
+        }
+      }
+      bytes.set(JAVA_BYTE, at, original);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,148 @@
+package org.accrete.storage;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.accrete.core.table.BlockChecksums;
+import org.accrete.core.table.Part;
+import org.accrete.storage.files.PartFiles;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No file is deleted for failing a check, and what is left of a part is put together again. */
+class DamagedFilesTest {
+  private static final int BODY_BYTES = 3_000;
+  private static final int WHOLE_BYTE = 0xFF;
+
+  @TempDir Path folder;
+  private StorageCluster cluster;
+  private Part part;
+
+  @BeforeEach
+  void commitOneTableFile() throws IOException {
+    cluster = new StorageCluster(folder, 7, "a", "b", "c", "d");
+    byte[] body = new byte[BODY_BYTES];
+    cluster.random.nextBytes(body);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment file = arena.allocate(BlockChecksums.fileBytes(BODY_BYTES));
+      BlockChecksums.write(file.copyFrom(MemorySegment.ofArray(body)), BODY_BYTES);
+      part = cluster.commit(cluster.invent(file.toArray(JAVA_BYTE)));
+    }
+  }
+
+  @Test
+  void copiesThatAreDamagedInDifferentBlocksMendEachOther() throws IOException {
+    cluster.loss = 0.1;
+    disk(0).flip(part, 700, WHOLE_BYTE);
+    disk(1).flip(part, 2_000, WHOLE_BYTE);
+    restart(0, 1);
+    cluster.runFor(30);
+    assertEquals(List.of(0, 1), cluster.holders(part));
+  }
+
+  @Test
+  void soDoThoseThatAreNoLongerPlacedWhereTheyLie() throws IOException {
+    disk(0).flip(part, 700, WHOLE_BYTE);
+    Files.write(disk(1).file(part), Arrays.copyOf(Files.readAllBytes(disk(1).file(part)), 1_500));
+    cluster.place(2, 3);
+    cluster.runFor(60);
+    assertEquals(List.of(2, 3), cluster.holders(part));
+    assertEquals(List.of(), disk(0).list("parts"));
+    assertEquals(List.of(), disk(1).list("parts"));
+  }
+
+  @Test
+  void aFlippedBitInTheLastCopyIsCorrected() throws IOException {
+    disk(0).corrupt(part);
+    cluster.node(1).kill();
+    cluster.place(0, 2);
+    cluster.runFor(10);
+    assertEquals(List.of(0, 1, 2), cluster.holders(part));
+  }
+
+  @Test
+  void aLastCopyThatCannotBeMendedIsKeptUntilTheOtherReturns() throws IOException {
+    disk(0).flip(part, 700, WHOLE_BYTE);
+    byte[] damaged = Files.readAllBytes(disk(0).file(part));
+    cluster.node(1).kill();
+    cluster.place(0, 2);
+    cluster.runFor(100);
+    assertEquals(Set.of(part), cluster.node(0).storage.report().unavailable());
+    cluster.place(2, 3);
+    cluster.runFor(100);
+    assertArrayEquals(damaged, Files.readAllBytes(disk(0).file(part)));
+
+    disk(1).flip(part, 2_000, WHOLE_BYTE);
+    restart(1);
+    cluster.runFor(60);
+    assertEquals(List.of(2, 3), cluster.holders(part));
+  }
+
+  @Test
+  void aPassingErrorDoesNotCostTheLastCopy() {
+    disk(0).unreadable = true;
+    cluster.node(1).kill();
+    cluster.place(0, 2);
+    cluster.runFor(3);
+    disk(0).unreadable = false;
+    cluster.place(2, 3);
+    cluster.runFor(60);
+    assertEquals(List.of(1, 2, 3), cluster.holders(part));
+  }
+
+  @Test
+  void norBothCopiesIfItStrikesBothHolders() {
+    List.of(0, 1).forEach(node -> disk(node).unreadable = true);
+    restart(0, 1);
+    cluster.runFor(100);
+    List.of(0, 1).forEach(node -> disk(node).unreadable = false);
+    cluster.runFor(5);
+    assertEquals(List.of(0, 1), cluster.holders(part));
+    assertEquals(Set.of(0), cluster.node(0).storage.report().completePartitions());
+    assertEquals(Set.of(0), cluster.node(1).storage.report().completePartitions());
+  }
+
+  @Test
+  void aFileThatIsOnlyInTheCacheIsNoCopy() {
+    disk(1).hollow.add(PartFiles.name(part));
+    restart(1);
+    cluster.runUntil(() -> cluster.node(1).storage.report().completePartitions().contains(0));
+    assertEquals(List.of(0, 1), cluster.holders(part));
+  }
+
+  @Test
+  void theScrubberGetsThroughManySmallFilesAtItsPace() throws IOException {
+    List<Part> parts = IntStream.range(0, 200).mapToObj(_ -> cluster.commit(10)).toList();
+    disk(1).corrupt(parts.getLast());
+    cluster.runFor(35);
+    assertEquals(List.of(0, 1), cluster.holders(parts.getLast()));
+  }
+
+  @Test
+  void draftsThatACrashLeftAreDeleted() throws IOException {
+    disk(1).write(PartFiles.name(part) + ".new", 0, cluster.bytes(part).asSlice(0, 10));
+    restart(1);
+    cluster.runFor(1);
+    assertEquals(List.of(PartFiles.name(part)), disk(1).list("parts"));
+  }
+
+  private FlakyDisk disk(int node) {
+    return cluster.node(node).disk;
+  }
+
+  private void restart(int... nodes) {
+    Arrays.stream(nodes).forEach(node -> cluster.node(node).restart());
+    cluster.announce();
+  }
+}
