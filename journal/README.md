@@ -95,6 +95,13 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [One bad bit in each copy deleted both](bug-both-copies-damaged.md) | fixed |
 | [A file whose fsync had failed counted as a copy](bug-failed-fsync.md) | fixed |
 | [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | partly fixed |
+| [Coordinators on old folders answered, and acknowledged loads](bug-old-coordinators.md) | partly fixed |
+| [Founders on empty folders acknowledged loads into a second cluster](bug-second-cluster.md) | partly fixed |
+| [A damaged `last-seen` let old coordinators delete newer tables](bug-damaged-last-seen.md) | fixed |
+| [After a restore, a query took another query's checkpoints](bug-stale-checkpoints.md) | fixed |
+| [Repartitioning deleted the table of an empty clustered relation](bug-empty-clustered-relation.md) | fixed |
+| [`--partitions` was not fixed for good](bug-fixed-partitions.md) | fixed |
+| [A power cut to all lost an index, and the stage that read it](bug-unsynced-indexes.md) | fixed |
 | **Requests, tokens and connections** | |
 | [a stranger ended nodes with pipelined headers](bug-stranger-fills-the-heap.md) | fixed |
 | [one analyst took every place for loads](bug-one-analyst-takes-every-load-slot.md) | fixed |

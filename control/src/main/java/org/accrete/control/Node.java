@@ -71,6 +71,7 @@ public final class Node implements Network.Receiver {
   private final LeaderLifecycle lifecycle;
   private final Consensus consensus;
   private final CoordinatorDirectory coordinators;
+  private final FolderIdentity folder;
   private final Consumer<String> log;
   private volatile Optional<String> obstacle = Optional.empty();
 
@@ -92,6 +93,7 @@ public final class Node implements Network.Receiver {
       Consumer<String> log) {
     this.consensus = consensus;
     this.log = log;
+    this.folder = folder;
     self = settings.identity();
     coordinators = new CoordinatorDirectory(settings.seeds(), folder.lastSeen().coordinators());
     timings = settings.tuning().timings();
@@ -251,6 +253,7 @@ public final class Node implements Network.Receiver {
               new ControlMessage.ProbeReply(
                   self.incarnation(),
                   treeNode.sharedState().position(),
+                  folder.lastSeen().coordinators(),
                   committedState.idleNanos()));
 
       case ControlMessage.ProbeReply reply -> {

@@ -51,8 +51,6 @@ final class OrdersBuilder {
     state.all(TableParts.class).forEach(table -> committed.put(table.table(), table.parts()));
     Set<Long> open = new TreeSet<>();
     state.all(RunningStage.class).forEach(stage -> stage.openTables().forEach(open::add));
-    Set<Long> indexes = new TreeSet<>();
-    state.all(RunningStage.class).forEach(stage -> stage.keptTables().forEach(indexes::add));
     state.all(LoadEntry.class).stream()
         .filter(load -> load.phase() == LoadEntry.Phase.OPEN)
         .forEach(load -> open.addAll(load.tables()));
@@ -65,7 +63,6 @@ final class OrdersBuilder {
         view.copies(),
         committed,
         open,
-        indexes,
         staged,
         state.counters().nextTable());
   }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
@@ -136,6 +137,9 @@ final class StateDispatcher {
     crowded = running.size() > 1 && !ClusterSize.isSmall(next.live().size());
     manifest = ordersBuilder.manifest(state, dispatchedVersion);
     storage.update(manifest);
+    storage.identifyStages(
+        state.all(RunningStage.class).stream()
+            .collect(Collectors.toMap(RunningStage::id, RunningStage::term)));
     if (!next.placement().isEmpty()) {
       engine.update(ordersBuilder.orders(state));
     }

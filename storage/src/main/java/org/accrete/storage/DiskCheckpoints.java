@@ -9,13 +9,16 @@ import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NoSuchElementException;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.accrete.core.env.Disk;
@@ -31,11 +34,14 @@ import org.jspecify.annotations.Nullable;
  * together with its position, and a stream takes no more chunks after a failed write or a restart,
  * when its end may have been lost. The format version and the build are checksummed too, so a node
  * finds no chunks in a stream that it could misread, and recomputes them.
+ *
+ * <p>Coordinators that are restored from a backup issue the same stage ids again. So a file's name
+ * also has the term in which its stage began, and a stream of any other term is deleted unread.
  */
 final class DiskCheckpoints implements CheckpointStorage {
   private static final String FOLDER = "checkpoints";
   private static final Pattern NAME =
-      Pattern.compile(FOLDER + "/(-?\\d{1,19})_(\\d{1,9})_(-?\\d{1,19})");
+      Pattern.compile(FOLDER + "/(-?\\d{1,19})_(\\d{1,9})_(-?\\d{1,19})(?:_(-?\\d{1,19}))?");
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int FORMAT_VERSION = 1;
   private static final long CLOSED = -1;
@@ -58,6 +64,11 @@ final class DiskCheckpoints implements CheckpointStorage {
               .thenComparingInt(Stream::partition)
               .thenComparingLong(Stream::id));
 
+  /** By stage: the term in the names of its streams here. */
+  private final Map<Long, Long> storedTerms = new ConcurrentHashMap<>();
+
+  private volatile Map<Long, Long> runningTerms = Map.of();
+
   DiskCheckpoints(
       Disk disk,
       FileWriter writer,
@@ -70,17 +81,29 @@ final class DiskCheckpoints implements CheckpointStorage {
     this.disk = disk;
     this.writer = writer;
     try {
-      disk.list(FOLDER).stream()
-          .map(NAME::matcher)
-          .filter(Matcher::matches)
-          .forEach(name -> ends.put(parse(name), CLOSED));
+      disk.list(FOLDER).stream().map(NAME::matcher).filter(Matcher::matches).forEach(this::found);
     } catch (IOException | NumberFormatException unreadable) {
       // A checkpoint that cannot be found only costs time.
     }
   }
 
+  /** See {@link Storage#identifyStages}. */
+  void identifyStages(Map<Long, Long> terms) {
+    runningTerms = terms;
+    terms.forEach((stage, term) -> {
+      if (!storedTerms.getOrDefault(stage, term).equals(term)) {
+        List<Stream> foreign =
+            ends.keySet().stream().filter(stream -> stream.stage() == stage).toList();
+        backgroundSync.deleteLater(foreign.stream().map(this::name).toList());
+        foreign.forEach(ends::remove);
+        storedTerms.remove(stage);
+      }
+    });
+  }
+
   @Override
   public void append(Stream stream, byte[] chunk) throws IOException {
+    storedTerms.putIfAbsent(stream.stage(), runningTerms.getOrDefault(stream.stage(), 0L));
     Long known = ends.get(stream);
     long end = known == null ? 0 : known;
     if (end == CLOSED) {
@@ -103,7 +126,7 @@ final class DiskCheckpoints implements CheckpointStorage {
             .toList();
     if (!earlier.isEmpty()) {
       earlier.forEach(ends::remove);
-      backgroundSync.replace(earlier.stream().map(DiskCheckpoints::name).toList(), name(stream));
+      backgroundSync.replace(earlier.stream().map(this::name).toList(), name(stream));
     }
   }
 
@@ -141,6 +164,18 @@ final class DiskCheckpoints implements CheckpointStorage {
         .filter(stream -> !stages.contains(stream.stage()))
         .toList()
         .forEach(this::delete);
+    Set<Long> left = ends.keySet().stream().map(Stream::stage).collect(Collectors.toSet());
+    storedTerms.keySet().removeIf(stage -> !stages.contains(stage) && !left.contains(stage));
+  }
+
+  private void found(Matcher name) {
+    Stream stream = parse(name);
+    long term = name.group(4) == null ? 0 : Long.parseLong(name.group(4));
+    if (storedTerms.computeIfAbsent(stream.stage(), _ -> term) == term) {
+      ends.put(stream, CLOSED);
+    } else {
+      backgroundSync.deleteLater(List.of(name.group()));
+    }
   }
 
   private int checksum(long position, byte[] chunk) {
@@ -152,8 +187,10 @@ final class DiskCheckpoints implements CheckpointStorage {
     return (int) checksum.getValue();
   }
 
-  private static String name(Stream stream) {
-    return FOLDER + "/" + stream.stage() + "_" + stream.partition() + "_" + stream.id();
+  private String name(Stream stream) {
+    long term = storedTerms.getOrDefault(stream.stage(), 0L);
+    String name = FOLDER + "/" + stream.stage() + "_" + stream.partition() + "_" + stream.id();
+    return term == 0 ? name : name + "_" + term;
   }
 
   private static Stream parse(Matcher name) {

@@ -3,6 +3,7 @@ package org.accrete.storage;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +42,7 @@ public final class Storage implements PartStorage {
   private final LocalParts local;
   private final PartFiles files;
   private final DiskMonitor monitor;
-  private final CheckpointStorage checkpoints;
+  private final DiskCheckpoints checkpoints;
   private final StorageAgent agent;
   private final Set<Part> queuedDemands = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Manifest> latest = new AtomicReference<>(Manifest.UNKNOWN);
@@ -77,6 +78,14 @@ public final class Storage implements PartStorage {
         agent.update(requireNonNull(latest.get()));
       });
     }
+  }
+
+  /**
+   * Takes the term in which each running stage began, by the stage's id. It must come before anyone
+   * uses those stages' {@link #checkpoints}.
+   */
+  public void identifyStages(Map<Long, Long> terms) {
+    checkpoints.identifyStages(terms);
   }
 
   /** The checkpoints that are kept on the same disk. */

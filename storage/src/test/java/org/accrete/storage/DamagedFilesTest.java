@@ -1,5 +1,7 @@
 package org.accrete.storage;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import org.accrete.core.testing.ExpectedFailure;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -87,6 +89,18 @@ class DamagedFilesTest {
     restart(1);
     cluster.runFor(60);
     assertEquals(List.of(2, 3), cluster.holders(part));
+  }
+
+  @Test
+  void heavyRotAndThenTheLossOfTheOtherMachine() throws IOException {
+    disk(0).flip(part, 700, WHOLE_BYTE);
+    cluster.node(1).kill();
+    cluster.place(0, 2);
+    cluster.runFor(100);
+    ExpectedFailure.of(
+        "bug-unread-rot.md",
+        "the part is lost",
+        () -> assertTrue(cluster.holders(part).contains(2), "the part is lost"));
   }
 
   @Test

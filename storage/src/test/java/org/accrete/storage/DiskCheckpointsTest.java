@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.CheckpointStorage.Stream;
@@ -49,6 +50,28 @@ class DiskCheckpointsTest {
     assertEquals(List.of(earlier, STREAM), checkpoints.streams(5, 3));
     assertEquals(List.of("first", "", "third"), chunks());
     assertThrows(IOException.class, () -> checkpoints.append(STREAM, new byte[1]));
+  }
+
+  @Test
+  void aStageNeverFindsTheStreamsOfAnotherThatHadItsId() throws IOException {
+    Stream stream = new Stream(6, 3, 10);
+    restartInTerm(-1).append(stream, new byte[1]);
+    assertTrue(restartInTerm(-1).read(stream).hasNext());
+
+    CheckpointStorage restored = restartInTerm(2);
+    assertEquals(List.of(), restored.streams(6, 3));
+    assertFalse(restored.read(stream).hasNext());
+    restored.append(stream, new byte[2]);
+    background.forEach(Runnable::run);
+    assertEquals(2, restartInTerm(2).read(stream).next().length);
+    assertEquals(2, disk.list("checkpoints").size());
+  }
+
+  private CheckpointStorage restartInTerm(long termOfStageSix) {
+    DiskCheckpoints restarted =
+        new DiskCheckpoints(disk, disk::write, () -> false, backgroundSync, "this");
+    restarted.identifyStages(Map.of(6L, termOfStageSix));
+    return restarted;
   }
 
   @Test

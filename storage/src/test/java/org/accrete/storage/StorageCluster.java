@@ -94,7 +94,6 @@ final class StorageCluster {
             2,
             new LinkedHashMap<>(committed),
             Set.copyOf(open),
-            Set.of(),
             Set.copyOf(staged),
             nextTable);
     members.forEach(member -> member.storage.update(manifest));

@@ -24,10 +24,12 @@ import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.TableDescription;
+import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
+import org.accrete.core.table.Statistics;
 
 /**
  * Data sets. One changes only by gaining or losing whole tables, in one commit. A table that it has
@@ -47,7 +49,22 @@ public final class DatasetManager {
   public DatasetManager(WorkingState workingState) {
     this.workingState = workingState;
     this.state = workingState.state();
+    state.all(DatasetEntry.class).forEach(each -> each.relations().forEach(this::restoreIfEmpty));
     budget = new DatasetBudget(workingState);
+  }
+
+  /**
+   * Release 0.1.0 took the table of a clustered relation that had no rows for a cached index, and
+   * deleted it when the cluster repartitioned. Only a relation's first table can be clustered.
+   */
+  private void restoreIfEmpty(DatasetEntry.StoredRelation relation) {
+    List<Type> types = relation.schema().types();
+    for (long id : relation.tables().stream().limit(1).toList()) {
+      if (!state.hasTable(id)) {
+        workingState.putTable(
+            new Table(id, types, new Route.Anywhere(), List.of(), Statistics.EMPTY), List.of());
+      }
+    }
   }
 
   DatasetBudget budget() {

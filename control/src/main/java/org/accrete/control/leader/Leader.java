@@ -111,7 +111,7 @@ public final class Leader {
 
   public void ask(NodeId from, ControlMessage.Call call) {
 
-    if (!membership.hasStartedEpoch()) {
+    if (!membership.isReadyForClients()) {
       context
           .sender()
           .send(from, new ControlMessage.CallReply(call.id(), new LeaderReply.Working()));
@@ -152,9 +152,27 @@ public final class Leader {
         .ifPresent(origin ->
             workingState.state().policy().checkToken(origin.caller(), origin.tokenSerial()));
     LeaderRequest request = call.request();
-    return Change.of(request, call.origin())
-        .map(change -> ledger.once(change, () -> begin(from, request), id -> repeat(request, id)))
-        .orElseGet(() -> begin(from, request));
+    requireRightFolders(request);
+    DeferredReply reply =
+        Change.of(request, call.origin())
+            .map(change ->
+                ledger.once(change, () -> begin(from, request), id -> repeat(request, id)))
+            .orElseGet(() -> begin(from, request));
+    return () -> {
+      Optional<LeaderReply> ready = reply.poll();
+      ready.ifPresent(_ -> requireRightFolders(request));
+      return ready;
+    };
+  }
+
+  /** The operator must still be able to see a conflict, and to waive it. */
+  private void requireRightFolders(LeaderRequest request) {
+    if (!(request instanceof LeaderRequest.DescribeCluster
+        || request instanceof LeaderRequest.Admit
+        || (request instanceof LeaderRequest.Drain drain
+            && membership.isInConflict(drain.node())))) {
+      membership.requireNoConflict();
+    }
   }
 
   /** The reply to a copy of a request that has a receipt, with this number. */
@@ -172,6 +190,8 @@ public final class Leader {
       case LeaderRequest.Admit _ ->
           DeferredReply.of(new LeaderReply.Admitted(ledger.issueTicket()));
       case LeaderRequest.DescribeCluster _ -> DeferredReply.of(new LeaderReply.Cluster(describe()));
+      case LeaderRequest.Drain r when membership.isInConflict(r.node()) ->
+          done(() -> membership.waiveConflict(r.caller(), r.node(), r.draining()));
       case LeaderRequest.Drain r ->
           done(() -> rebalancer.drain(r.caller(), r.node(), r.draining()));
       case LeaderRequest.BeginLoad r -> {

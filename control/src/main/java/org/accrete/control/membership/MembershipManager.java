@@ -7,16 +7,20 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterReport;
+import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.port.Consensus;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Epoch;
+import org.accrete.control.state.HistoryConflict;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.NodeId;
@@ -32,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipManager {
   /** After a restart of everything, how long the slowest node is waited for, in usual silences. */
   private static final int TIMEOUTS_TO_AWAIT_MEMBERS = 4;
+
+  /** Time for a node that asks to join to be referred to this leader, and to be probed. */
+  private static final int HEARTBEATS_TO_HEAR_OF_CONFLICTS = 7;
 
   /** Is told of each fault that may have cost work. */
   public interface FaultListener {
@@ -56,6 +63,7 @@ public final class MembershipManager {
   private final long takeoverFaultMillis;
   private final long awaitMembersUntilMillis;
   private boolean awaitingMembers = true;
+  private long serveAtMillis;
   private long admitAtMillis;
 
   private @Nullable BrokenLink brokenLink;
@@ -108,6 +116,35 @@ public final class MembershipManager {
     return !awaitingMembers;
   }
 
+  /**
+   * Whether clients' requests may begin. A leader that has itself just started may be on the wrong
+   * folder, and the only nodes that can tell it so may be some that its log does not name.
+   */
+  public boolean isReadyForClients() {
+    return hasStartedEpoch() && workingState.millis() >= serveAtMillis;
+  }
+
+  /** Refuses if a node has shown that the coordinators may be on the wrong folders. */
+  public void requireNoConflict() {
+    refusedNodes
+        .reasonNotToServe()
+        .ifPresent(reason -> {
+          throw Refusal.unavailable(reason);
+        });
+  }
+
+  public boolean isInConflict(NodeId node) {
+    return refusedNodes.conflictWith(node).isPresent();
+  }
+
+  /** The operator gives up whatever the node has seen and the log lacks, or takes that back. */
+  public void waiveConflict(Caller caller, NodeId node, boolean waived) {
+    caller.mustOwn(Caller.OPERATOR.analyst(), "node " + node);
+    refusedNodes
+        .conflictWith(node)
+        .ifPresent(each -> workingState.put(new HistoryConflict(node, each.position(), waived)));
+  }
+
   public void joinRequested(NodeIdentity identity) {
     if (!isMember(identity) && !identity.id().equals(context.self().id())) {
       joinRequests.request(identity);
@@ -116,7 +153,7 @@ public final class MembershipManager {
 
   public void probeAnswered(NodeId from, ControlMessage.ProbeReply reply) {
     long incarnation = reply.incarnation();
-    if (refusedNodes.refuses(from, reply.position())) {
+    if (refusedNodes.refuses(from, reply)) {
       detector.refused(from);
     } else if (state.view().isLive(from, incarnation)) {
       detector.heard(from);
@@ -208,6 +245,7 @@ public final class MembershipManager {
     }
     rebalancer.followDisks().ifPresent(cause -> startEpoch(cause, workingState.millis()));
     coordinatorReplacer.step();
+    refusedNodes.step();
   }
 
   /**
@@ -224,11 +262,16 @@ public final class MembershipManager {
       fault("leader " + predecessor + " was replaced", takeoverFaultMillis);
     }
     List<NodeIdentity> joiners = new ArrayList<>(joinRequests.takeReady(workingState.millis()));
-    if (!isMember(context.self())) {
+    boolean restarted = !isMember(context.self());
+    if (restarted) {
       joiners.add(context.self());
     }
     change(losses, joiners);
     workingState.skipOutage();
+    HeartbeatSettings timings = context.timings();
+    long listeningNanos =
+        timings.joinRequestNanos() + HEARTBEATS_TO_HEAR_OF_CONFLICTS * timings.heartbeatNanos();
+    serveAtMillis = restarted ? workingState.millis() + listeningNanos / 1_000_000 : 0;
     awaitingMembers = false;
   }
 

@@ -13,6 +13,7 @@ import org.accrete.control.placement.NodeSpeeds;
 import org.accrete.control.placement.Placement;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.FixedPartitions;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
@@ -72,8 +73,11 @@ public final class Rebalancer {
   private void placeAfresh() {
     ClusterView view = state.view();
     placedFor = fullDisks.eligible();
+    if (context.partitions() > 0) {
+      workingState.put(new FixedPartitions(context.partitions()));
+    }
     int partitions =
-        context.partitions() > 0 ? context.partitions() : Placement.partitionsFor(view.live());
+        fixed().map(FixedPartitions::count).orElseGet(() -> Placement.partitionsFor(view.live()));
     view.placement().stream().skip(partitions).forEach(workingState::remove);
     handovers.jumpTo(Placement.fresh(partitions, placedFor));
   }
@@ -81,6 +85,7 @@ public final class Rebalancer {
   /** Does nothing unless the cluster is idle and has two copies of everything. */
   private void repartition() {
     if (context.partitions() == 0
+        && fixed().isEmpty()
         && Repartitioning.isPossible(state)
         && replicaTracker.underReplicated() == 0) {
       int before = state.view().placement().size();
@@ -93,6 +98,10 @@ public final class Rebalancer {
     }
   }
 
+  private Optional<FixedPartitions> fixed() {
+    return state.find(FixedPartitions.class, 0);
+  }
+
   private void followSize() {
     long now = workingState.millis();
     if (now - Math.max(handovers.targetChosenAtMillis(), sizeCheckedAtMillis) >= STEADY_MILLIS) {
@@ -100,6 +109,10 @@ public final class Rebalancer {
       repartitioning = repartitioning && replicaTracker.underReplicated() > 0;
       List<Member> live = state.view().live();
       int partitions = state.view().placement().size();
+      if (partitions > 0 && partitions == context.partitions() && fixed().isEmpty()) {
+        // The cluster was made by a release that did not record the choice.
+        workingState.put(new FixedPartitions(partitions));
+      }
       if (partitions > 0
           && (Repartitioning.areTooFew(partitions, live)
               || Repartitioning.areTooMany(partitions, live))) {

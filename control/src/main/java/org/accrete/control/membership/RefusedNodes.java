@@ -1,17 +1,31 @@
 package org.accrete.control.membership;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.port.HistoryPosition;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterHistory;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.HistoryConflict;
+import org.accrete.control.state.Member;
 import org.accrete.core.env.NodeId;
 
-/** The nodes that this leader keeps out, because their folders are not of its history. */
+/**
+ * The nodes that this leader keeps out, because their folders are not of its history.
+ *
+ * <p>The wrong folders may be the coordinators'. Their answers would then be out of date, and the
+ * loads that they acknowledged would vanish when the right folders return. So while there is a
+ * {@link HistoryConflict} that the operator has not waived, no client is served.
+ */
 final class RefusedNodes {
   /** A refused node goes on asking. One that has not for this long has been stopped. */
   private static final int TIMEOUTS_REMEMBERED = 2;
@@ -23,6 +37,7 @@ final class RefusedNodes {
   private final LeaderContext context;
   private final WorkingState workingState;
   private final Map<NodeId, Refused> refused = new TreeMap<>();
+  private long probeAtMillis;
 
   RefusedNodes(LeaderContext context, WorkingState workingState) {
     this.context = context;
@@ -33,11 +48,17 @@ final class RefusedNodes {
    * Whether the node must stay out. It is told why only once a quorum confirms this leader, since
    * to a deposed one every node looks as if it were ahead of the log.
    */
-  boolean refuses(NodeId node, HistoryPosition position) {
+  boolean refuses(NodeId node, ControlMessage.ProbeReply reply) {
+    HistoryPosition position = reply.position();
     String reason = workingState.state().history().reasonNotToLead(node, position).orElse(null);
     if (reason == null) {
       refused.remove(node);
+      conflictWith(node).ifPresent(workingState::remove);
       return false;
+    }
+    if (mayBeRight(node, reply)
+        && conflictWith(node).filter(known -> known.position().equals(position)).isEmpty()) {
+      workingState.put(new HistoryConflict(node, position, false));
     }
     if (!refused.containsKey(node) || !isRecent(refused.get(node))) {
       workingState.logAfterCommit(reason);
@@ -48,14 +69,60 @@ final class RefusedNodes {
     return true;
   }
 
+  /** Why no client may be served, if that is so. */
+  Optional<String> reasonNotToServe() {
+    return unwaived().findFirst().map(this::describe);
+  }
+
+  /** Asks again, in case the evidence was a late reply from a process that has been replaced. */
+  void step() {
+    if (workingState.millis() >= probeAtMillis) {
+      probeAtMillis = workingState.millis() + context.timings().silenceNanos() / 1_000_000;
+      unwaived().forEach(each -> context.sender().send(each.node(), new ControlMessage.Probe()));
+    }
+  }
+
   List<String> warnings() {
     refused.values().removeIf(node -> !isRecent(node));
+    Map<NodeId, String> reasons = new TreeMap<>();
+    refused.forEach((node, each) -> reasons.put(node, each.reason));
+    unwaived().forEach(conflict -> reasons.put(conflict.node(), describe(conflict)));
     List<String> warnings = new ArrayList<>();
-    refused.values().stream().limit(MOST_WARNINGS).forEach(node -> warnings.add(node.reason));
-    if (refused.size() > MOST_WARNINGS) {
-      warnings.add(refused.size() + " nodes in all stay out because of their folders");
+    reasons.values().stream().limit(MOST_WARNINGS).forEach(warnings::add);
+    if (reasons.size() > MOST_WARNINGS) {
+      warnings.add(reasons.size() + " nodes in all stay out because of their folders");
     }
     return warnings;
+  }
+
+  /**
+   * A node of this cluster that has seen more than the log is always right. One of another cluster
+   * must not stop a cluster that has data, unless that may have taken its coordinators' place.
+   */
+  private boolean mayBeRight(NodeId node, ControlMessage.ProbeReply reply) {
+    Catalogue state = workingState.state();
+    boolean knewTheseAddresses =
+        !Collections.disjoint(reply.coordinators(), context.consensus().voters().members());
+    return reply.position().cluster() == state.history().cluster()
+        || state.count(DatasetEntry.class) == 0
+        || (knewTheseAddresses && state.find(Member.class, node.address()).isEmpty());
+  }
+
+  Optional<HistoryConflict> conflictWith(NodeId node) {
+    return workingState.state().find(HistoryConflict.class, node.address());
+  }
+
+  private Stream<HistoryConflict> unwaived() {
+    return workingState.state().all(HistoryConflict.class).stream().filter(each -> !each.waived());
+  }
+
+  private String describe(HistoryConflict conflict) {
+    ClusterHistory history = workingState.state().history();
+    return history
+            .reasonNotToLead(conflict.node(), conflict.position())
+            .orElse("node " + conflict.node() + " has seen decisions that the log lacks")
+        + ". No client is served until the wrong folders are replaced, or the operator gives up"
+        + " what that node has seen with `accrete cluster drain %s`".formatted(conflict.node());
   }
 
   private boolean isRecent(Refused node) {

@@ -49,10 +49,8 @@ final class Repartitioning {
 
   /** Must be committed together with the new placement. */
   static void forgetRoutes(WorkingState workingState) {
-    for (CachedIndex index : workingState.state().all(CachedIndex.class)) {
-      workingState.remove(index);
-      workingState.removeTable(index.table());
-    }
+    // Their tables are left to CatalogueGc, which knows whether anything else names them.
+    workingState.state().all(CachedIndex.class).forEach(workingState::remove);
     for (TableDescription description : workingState.state().all(TableDescription.class)) {
       Table table = description.table();
       if (!(table.route() instanceof Route.Anywhere && table.key().isEmpty())) {

@@ -62,9 +62,11 @@ public sealed interface ControlMessage {
   /**
    * The answer to a {@link Probe}, with the latest state that the node has acted on.
    *
+   * @param coordinators those of that state
    * @param idleNanos since it last applied a change from the log, or else since it started
    */
-  record ProbeReply(long incarnation, HistoryPosition position, long idleNanos)
+  record ProbeReply(
+      long incarnation, HistoryPosition position, List<NodeId> coordinators, long idleNanos)
       implements ControlMessage {}
 
   /** To the leader: the sender has trouble with a peer. Repeated while the trouble lasts. */

@@ -94,7 +94,8 @@ final class StageLifecycle {
             quotaBytes,
             workingState.millis(),
             List.of(Rewind.start(state.epoch().number())),
-            Optional.empty()));
+            Optional.empty(),
+            state.history().terms().getLast().id()));
   }
 
   /** Those that the stage reads or that its plan rests on, unless they have gone since. */

@@ -9,6 +9,8 @@ import org.accrete.core.wire.Tag;
 public sealed interface CatalogueEntry
     permits Epoch,
         IdCounters,
+        FixedPartitions,
+        HistoryConflict,
         Member,
         ReplicaSet,
         TableParts,

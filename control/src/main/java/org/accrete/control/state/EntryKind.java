@@ -45,6 +45,10 @@ public enum EntryKind {
   SNAPSHOT_WATERMARK(SnapshotWatermark.class, false),
   @Tag(17)
   PUBLISHED_SNAPSHOT(PublishedSnapshot.class, false),
+  @Tag(40)
+  HISTORY_CONFLICT(HistoryConflict.class, false),
+  @Tag(41)
+  FIXED_PARTITIONS(FixedPartitions.class, false),
   @Tag(30)
   POLICY(PolicyEntry.class, true),
   @Tag(31)

@@ -3,10 +3,8 @@ package org.accrete.control.state;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
@@ -17,6 +15,8 @@ import org.accrete.runtime.port.Rewind;
  * A query's running stage.
  *
  * @param id also the id of the table that its first store is sealed as
+ * @param term that of the leader who began it. Coordinators that are restored from a backup issue
+ *     the same ids again, but never in the same term
  */
 @Tag(6)
 public record RunningStage(
@@ -27,7 +27,8 @@ public record RunningStage(
     @Tag(5) long quotaBytes,
     @Tag(6) long startedAtMillis,
     @Tag(value = 7, buildSpecific = true) List<Rewind> rewinds,
-    @Tag(8) Optional<PendingSnapshot> snapshot)
+    @Tag(8) Optional<PendingSnapshot> snapshot,
+    @Tag(20) long term)
     implements CatalogueEntry {
 
   /**
@@ -49,12 +50,12 @@ public record RunningStage(
   public RunningStage withRewind(Rewind rewind) {
     List<Rewind> longer = Stream.concat(rewinds.stream(), Stream.of(rewind)).toList();
     return new RunningStage(
-        query, id, analyst, plan, quotaBytes, startedAtMillis, longer, snapshot);
+        query, id, analyst, plan, quotaBytes, startedAtMillis, longer, snapshot, term);
   }
 
   public RunningStage withSnapshot(Optional<PendingSnapshot> pendingSnapshot) {
     return new RunningStage(
-        query, id, analyst, plan, quotaBytes, startedAtMillis, rewinds, pendingSnapshot);
+        query, id, analyst, plan, quotaBytes, startedAtMillis, rewinds, pendingSnapshot, term);
   }
 
   public List<Long> inputs() {
@@ -66,18 +67,6 @@ public record RunningStage(
     return LongStream.concat(
             LongStream.of(id), snapshot.stream().mapToLong(PendingSnapshot::firstTable))
         .flatMap(first -> LongStream.range(first, first + plan.stores().size()));
-  }
-
-  /** The tables that it is building for all queries to use. None of them is an answer. */
-  public LongStream keptTables() {
-    return IntStream.range(0, plan.stores().size())
-        .filter(store ->
-            plan.stores()
-                .get(store)
-                .seal()
-                .filter(seal -> seal.role() instanceof Seal.Cached)
-                .isPresent())
-        .mapToLong(store -> id + store);
   }
 
   @Override

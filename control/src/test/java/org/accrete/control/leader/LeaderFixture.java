@@ -65,6 +65,9 @@ final class LeaderFixture implements Consensus {
   static final List<NodeIdentity> NODES =
       Members.of(4, 1, 1).stream().map(Member::identity).toList();
 
+  /** A new cluster first listens for nodes that know better. */
+  private static final long LISTENING_MILLIS = 500;
+
   /** Whether the log commits anything. */
   boolean quorum = true;
 
@@ -88,6 +91,12 @@ final class LeaderFixture implements Consensus {
   /** The positions of the nodes' folders, where they are not empty. */
   final Map<NodeId, HistoryPosition> folders = new HashMap<>();
 
+  /** The coordinators that the nodes' folders name. */
+  List<NodeId> remembered = List.of();
+
+  /** The next leader's option. */
+  int partitions = 4;
+
   List<NodeId> coordinators = Members.ids(0, 1, 2);
 
   private final ManualClock clock = new ManualClock();
@@ -103,13 +112,14 @@ final class LeaderFixture implements Consensus {
   LeaderFixture() {
     leader = nextLeader();
     NODES.forEach(this::start);
+    pass(LISTENING_MILLIS);
   }
 
   private LeaderContext context() {
     return new LeaderContext(
         NODES.getFirst(),
         build,
-        4,
+        partitions,
         HeartbeatSettings.DEFAULT,
         PlannerThresholds.DEFAULT,
         clock,
@@ -301,7 +311,10 @@ final class LeaderFixture implements Consensus {
           .probeAnswered(
               to,
               new ControlMessage.ProbeReply(
-                  node.incarnation(), folders.getOrDefault(to, HistoryPosition.NONE), 0));
+                  node.incarnation(),
+                  folders.getOrDefault(to, HistoryPosition.NONE),
+                  remembered,
+                  0));
     }
   }
 

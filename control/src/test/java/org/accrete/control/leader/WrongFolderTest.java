@@ -1,16 +1,24 @@
 package org.accrete.control.leader;
 
+import org.accrete.control.api.LoadRequest;
+import org.accrete.core.testing.ExpectedFailure;
+import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Optional;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.port.HistoryPosition;
+import org.accrete.control.port.LastSeen;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Members;
+import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.core.query.QueryState;
@@ -18,6 +26,8 @@ import org.accrete.core.wire.StoredCodec;
 import org.junit.jupiter.api.Test;
 
 class WrongFolderTest extends QueryScenario {
+  private static final NodeIdentity STRANGER = Members.of(5, 1, 1).getLast().identity();
+
   private final long version = cluster.committedState.asLogEntry().version();
   private final HistoryPosition now = cluster.state().history().at(version);
 
@@ -35,6 +45,70 @@ class WrongFolderTest extends QueryScenario {
     assertFalse(joinsWith(new HistoryPosition(now.cluster(), now.term(), version + 1)));
     assertTrue(warnings().contains("old folders"), warnings());
     assertTrue(joinsWith(now));
+  }
+
+  @Test
+  void oldCoordinatorsServeNobodyUntilTheNodeThatKnowsMoreGivesThatUp() {
+    long load = cluster.beginLoad("sea", false);
+    var waiting =
+        cluster.send(new LeaderRequest.Await(submit(ADA, request(REACH)), 60_000_000_000L));
+    HistoryPosition abandoned = new HistoryPosition(now.cluster(), -1, version + 1);
+    assertFalse(joinsWith(abandoned));
+    cluster.pass(61_000);
+    assertUnavailable(waiting.get().orElseThrow());
+    assertUnavailable(cluster.refusal(new LeaderRequest.CommitLoad(ADA, load, 0)));
+
+    cluster.kill(3);
+    cluster.replaceLeader();
+    cluster.pass(60_000);
+    assertUnavailable(answerToAClient());
+    assertTrue(warnings().contains("No client is served"), warnings());
+
+    assertTrue(joinsWith(LastSeen.only(now.cluster()).position()));
+    assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
+  }
+
+  @Test
+  void norDoFoundersAtTheAddressesOfAnotherClustersCoordinators() {
+    cluster.remembered = cluster.coordinators;
+    strangerAsksToJoin();
+    assertUnavailable(answerToAClient());
+  }
+
+  @Test
+  void norFoundersThatHaveNoDataYet() {
+    LeaderFixture founders = new LeaderFixture();
+    founders.folders.put(STRANGER.id(), new HistoryPosition(42, 42, 1));
+    founders.start(STRANGER);
+    assertUnavailable(founders.refusal(new LeaderRequest.FindPolicy()));
+  }
+
+  /** These four nodes cannot know that they held a cluster's folders yesterday. */
+  @Test
+  void foundersThatNobodyContradicts() {
+    LeaderFixture founders = new LeaderFixture();
+    LoadRequest load = new LoadRequest("load", "sky", List.of(LeaderFixture.EDGE), false);
+    LeaderReply reply = founders.ask(new LeaderRequest.BeginLoad(ADA, load), LeaderReply.class);
+    ExpectedFailure.of("bug-second-cluster.md", "Begun", () -> assertUnavailable(reply));
+  }
+
+  @Test
+  void anyOtherStrangerStopsNobody() {
+    cluster.remembered = Members.ids(7, 8, 9);
+    strangerAsksToJoin();
+    assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
+  }
+
+  @Test
+  void theOperatorCanGoOnWithoutTheNode() {
+    cluster.remembered = cluster.coordinators;
+    strangerAsksToJoin();
+    cluster.refusal(new LeaderRequest.Drain(ADA, STRANGER.id(), true));
+    assertUnavailable(answerToAClient());
+    cluster.ask(
+        new LeaderRequest.Drain(Caller.OPERATOR, STRANGER.id(), true), LeaderReply.Done.class);
+    strangerAsksToJoin();
+    assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
   }
 
   @Test
@@ -65,6 +139,21 @@ class WrongFolderTest extends QueryScenario {
   void aStageAndItsWorkCanBeReadWithoutTheirBuildSpecificFields() {
     assertEquals(List.of(), StoredCodec.decode(RunningStage.class, new byte[0]).inputs());
     assertEquals(SealedWork.none(0), StoredCodec.decode(SealedWork.class, new byte[0]));
+  }
+
+  private void strangerAsksToJoin() {
+    cluster.folders.put(STRANGER.id(), new HistoryPosition(42, 42, 1));
+    cluster.start(STRANGER);
+    assertFalse(cluster.state().view().isLive(STRANGER.id()));
+  }
+
+  private LeaderReply answerToAClient() {
+    return cluster.ask(new LeaderRequest.FindPolicy(), LeaderReply.class);
+  }
+
+  private static void assertUnavailable(LeaderReply reply) {
+    assertEquals(
+        Refusal.Kind.UNAVAILABLE, assertInstanceOf(LeaderReply.Refused.class, reply).kind());
   }
 
   private boolean joinsWith(HistoryPosition folder) {

@@ -232,8 +232,7 @@ public final class BackupFolder implements AutoCloseable {
 
   private boolean holds(String file, InputStream expected) throws IOException {
     return allowed.with(
-        inside(file),
-        found -> Files.isRegularFile(found) && hasContents(found, expected));
+        inside(file), found -> Files.isRegularFile(found) && hasContents(found, expected));
   }
 
   private static boolean hasContents(Path file, InputStream expected) throws IOException {

@@ -35,10 +35,7 @@ public final class BackupReader implements RowSource {
   private final FileOpener opener;
 
   private BackupReader(
-      Path folder,
-      RelationSchema schema,
-      List<BackupApi.DataFile> files,
-      FileOpener opener) {
+      Path folder, RelationSchema schema, List<BackupApi.DataFile> files, FileOpener opener) {
     this.folder = folder;
     this.schema = schema;
     this.files = files;
@@ -52,10 +49,7 @@ public final class BackupReader implements RowSource {
     return manifest.relations().stream()
         .<RowSource>map(relation ->
             new BackupReader(
-                folder,
-                relation.schema().toRelationSchema(),
-                filesOf(relation, manifest),
-                opener))
+                folder, relation.schema().toRelationSchema(), filesOf(relation, manifest), opener))
         .toList();
   }
 
@@ -104,7 +98,10 @@ public final class BackupReader implements RowSource {
           blocks.accept(block);
         });
     if (rows.get() != expected.rows() || !Digest.format(digest.get()).equals(expected.digest())) {
-      throw new InputError(folder.resolve(expected.name()).toString(), "its rows are not those that were backed up", REMEDY);
+      throw new InputError(
+          folder.resolve(expected.name()).toString(),
+          "its rows are not those that were backed up",
+          REMEDY);
     }
   }
 

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
@@ -24,8 +23,6 @@ import java.util.stream.Stream;
 import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
-import org.accrete.core.wire.MalformedMessage;
-import org.accrete.core.wire.StoredCodec;
 
 /**
  * The files that say what a node's folder is.
@@ -33,8 +30,8 @@ import org.accrete.core.wire.StoredCodec;
  * <p>The format version and the cluster's id are the <i>name</i> of an empty file, such as {@code
  * format-2.cluster-00c0ffee00c0ffee}. So damage to the contents of files cannot change them, and
  * they can be written on a full disk. Each subfolder with data has that marker too, since it may be
- * mounted or copied by itself. The file {@code last-seen} has the rest of a {@link LastSeen}. It is
- * written in the background, and ignored if its checksum is wrong.
+ * mounted or copied by itself. The rest of a {@link LastSeen} is written in the background, to the
+ * {@link LastSeenFiles}.
  */
 final class IdentityFiles implements FolderIdentity, AutoCloseable {
   /** Raised with every release that changes anything stored; see docs/storage-format.md. */
@@ -44,7 +41,7 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
       Pattern.compile("format-([0-9]{1,9})\\.cluster-([0-9a-f]{16})");
   private static final Duration BETWEEN_WRITES = Duration.ofMillis(100);
 
-  private final Path lastSeenFile;
+  private final LastSeenFiles lastSeenFiles;
   private final List<Path> marked;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("identity").daemon().factory());
@@ -58,13 +55,10 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
    */
   IdentityFiles(Path root, List<Path> subfolders) throws IOException {
     long cluster = readCluster(root, subfolders);
-    lastSeenFile = root.resolve("last-seen");
+    lastSeenFiles = new LastSeenFiles(root);
     marked = Stream.concat(Stream.of(root), subfolders.stream()).toList();
     mark(cluster);
-    latest =
-        readLastSeen()
-            .filter(seen -> seen.position().cluster() == cluster)
-            .orElse(LastSeen.only(cluster));
+    latest = lastSeenFiles.read(cluster);
   }
 
   /**
@@ -136,20 +130,8 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
 
   private void writeLastSeen() {
     writeQueued.set(false);
-    try {
-      ChecksummedFile.write(lastSeenFile, StoredCodec.encode(LastSeen.class, latest));
-    } catch (IOException full) {
-      // An older position is still a true one, and only checks the coordinators less strictly.
-    }
+    lastSeenFiles.write(latest);
     LockSupport.parkNanos(BETWEEN_WRITES.toNanos());
-  }
-
-  private Optional<LastSeen> readLastSeen() {
-    try {
-      return Optional.of(StoredCodec.decode(LastSeen.class, ChecksummedFile.read(lastSeenFile)));
-    } catch (IOException | MalformedMessage missingOrDamaged) {
-      return Optional.empty();
-    }
   }
 
   private static String markerName(long cluster) {

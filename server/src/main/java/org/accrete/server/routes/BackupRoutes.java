@@ -108,7 +108,9 @@ final class BackupRoutes {
     }
     try {
       return inFolder(
-          request, given.target(), folder -> folder.write(task.schema(), task.number(), rowGroups(task)));
+          request,
+          given.target(),
+          folder -> folder.write(task.schema(), task.number(), rowGroups(task)));
     } catch (Refusal refusal) {
       throw refusal.kind() == Refusal.Kind.NOT_FOUND
           ? Refusal.failed(task.schema().relation() + " was dropped or replaced during the backup")

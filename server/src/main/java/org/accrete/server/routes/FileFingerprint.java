@@ -18,8 +18,8 @@ import org.accrete.formats.common.InputVersions;
  * differ would give a mixture that never existed.
  *
  * <p>Reading all of a large input on every node would undo parallel loading. So at first only
- * samples are read, and they are trusted only if both nodes see the very same files, as on a
- * shared file system.
+ * samples are read, and they are trusted only if both nodes see the very same files, as on a shared
+ * file system.
  *
  * @param sizes a hash of each file's name and size, in order
  * @param samples a checksum of evenly spaced stretches of the files, laid end to end
@@ -92,8 +92,7 @@ record FileFingerprint(long sizes, long samples, long versions) {
     } else if (versions != other.versions) {
       throw new Refusal(
           Refusal.Kind.CONFLICT,
-          which
-              + " are copies, or have been changed. Load them again with compare_every_byte.");
+          which + " are copies, or have been changed. Load them again with compare_every_byte.");
     }
   }
 }

@@ -25,7 +25,8 @@ public final class HttpApi implements RequestHandler {
   private static final Logger LOG = Logger.getLogger(HttpApi.class.getName());
 
   /**
-   * For a program and its facts. Only blocks and backups may be larger: JSON swells as it is parsed.
+   * For a program and its facts. Only blocks and backups may be larger: JSON swells as it is
+   * parsed.
    */
   private static final int MOST_QUERY_BYTES = 12 << 20;
 

@@ -91,7 +91,9 @@ final class LoadTaskPlanner {
       return source.schema().relation();
     }
 
-    /** One block, with half as much again for growing and writing it, its symbols, and its reader. */
+    /**
+     * One block, with half as much again for growing and writing it, its symbols, and its reader.
+     */
     long heapBytes() {
       List<Type> types = source.schema().types();
       long values = (long) source.mostBlockRows(index) * types.size();
@@ -106,8 +108,7 @@ final class LoadTaskPlanner {
   }
 
   /** {@code name} says which files these are, for an error. */
-  private record Opened(
-      List<RowSource> sources, String name, FileFingerprint fingerprint) {}
+  private record Opened(List<RowSource> sources, String name, FileFingerprint fingerprint) {}
 
   /** Opens an origin once, however many tasks ask at the same time: it may read every file. */
   private final class LazySource {

@@ -71,8 +71,8 @@ public record AllowedFolders(List<Path> realFolders, Optional<Path> realBackupFo
 
   /**
    * Returns where a path really leads, with every link followed. A path that does not exist is
-   * refused in the same words as one that is outside, so a refusal says nothing about the disk.
-   * The path may lead elsewhere a moment later, so a file is read only through {@link #with}.
+   * refused in the same words as one that is outside, so a refusal says nothing about the disk. The
+   * path may lead elsewhere a moment later, so a file is read only through {@link #with}.
    */
   public Path check(Path path) {
     try {

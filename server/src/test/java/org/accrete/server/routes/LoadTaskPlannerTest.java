@@ -141,7 +141,8 @@ class LoadTaskPlannerTest {
   }
 
   private LoadTaskPlanner.Split open(String options, String columns) throws IOException {
-    ProgramText schema = new ProgramText("r.dl", ".decl r(%s) .input r(%s)".formatted(columns, options));
+    ProgramText schema =
+        new ProgramText("r.dl", ".decl r(%s) .input r(%s)".formatted(columns, options));
     LoadTaskPlanner node = node("first:1");
     return node.open(
         node.plan(new LoadApi.ServerFiles(schema, folder.toString(), false)).tasks().getFirst());

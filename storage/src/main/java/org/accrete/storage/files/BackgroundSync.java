@@ -11,12 +11,12 @@ import java.util.function.LongSupplier;
 import org.accrete.core.env.Disk;
 
 /**
- * Fsyncs, in the background, the files that nobody waits for: indexes and checkpoints. Nothing
- * depends on it for safety, but it bounds what a power cut to every machine undoes. Safe for any
- * thread.
+ * Fsyncs, in the background, the files that nobody waits for: staged blocks and checkpoints.
+ * Nothing depends on it for safety, but it bounds what a power cut to every machine undoes. Safe
+ * for any thread.
  */
 public final class BackgroundSync {
-  /** Most checkpoints are deleted sooner, and most answers do not have to queue behind an index. */
+  /** Most checkpoints are deleted sooner. */
   private static final long DELAY_NANOS = 15_000_000_000L;
 
   /** A file that is still growing by then will reach the disk anyway, and is synced this often. */
@@ -53,6 +53,10 @@ public final class BackgroundSync {
       sync(name);
       others.forEach(this::delete);
     });
+  }
+
+  public void deleteLater(List<String> names) {
+    blocking.execute(() -> names.forEach(this::delete));
   }
 
   /** Starts on the files that are due, unless the last ones are still being synced. */

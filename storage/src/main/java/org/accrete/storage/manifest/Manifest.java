@@ -20,8 +20,6 @@ import org.accrete.core.table.Part;
  * @param copies on how many hosts a part must be: 2, or 1 if the cluster only ever had one
  * @param committed every part to keep and repair, by {@link Part#table}; an open load lists some
  * @param open tables that are being written: by a load, a stage or a snapshot
- * @param indexes those open tables that are only shortcuts to others, so that nobody should wait
- *     for their fsync
  * @param staged tables that a client can make again, and that only a partition's owner keeps
  * @param nextTable the lowest id that has not been issued
  */
@@ -32,13 +30,12 @@ public record Manifest(
     int copies,
     Map<Long, List<Part>> committed,
     Set<Long> open,
-    Set<Long> indexes,
     Set<Long> staged,
     long nextTable) {
 
   /** What a node assumes until it is told: nothing is wanted, and nothing is dead. */
   public static final Manifest UNKNOWN =
-      new Manifest(-1, List.of(), Map.of(), 2, Map.of(), Set.of(), Set.of(), Set.of(), 0);
+      new Manifest(-1, List.of(), Map.of(), 2, Map.of(), Set.of(), Set.of(), 0);
 
   /** Once true, true by every later manifest too. */
   public boolean isDead(long table) {

@@ -90,12 +90,9 @@ public final class ManifestView {
                     .collect(Collectors.toCollection(LinkedHashSet::new)));
   }
 
-  /**
-   * An index goes to two hosts like any table, but reaches their disks some seconds later. If both
-   * lose power before then, its checksums fail and it is built again.
-   */
+  /** A client can make a staged block again, so nobody waits for that to reach the disk. */
   public boolean needsFsync(Part part) {
-    return !manifest.indexes().contains(part.table()) && !isStaged(part);
+    return !isStaged(part);
   }
 
   /** Whether this node is one of those that keep the part. */

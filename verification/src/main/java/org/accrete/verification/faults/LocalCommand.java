@@ -77,12 +77,7 @@ final class LocalCommand implements Callable<Integer> {
       TargetCluster target = target(cluster.folder());
       LocalFaultInjector injector =
           new LocalFaultInjector(
-              cluster,
-              kinds,
-              temporary.scratch(),
-              new SeededRandom(~options.seed),
-              terminal,
-              target.keepAway());
+              cluster, kinds, temporary.scratch(), new SeededRandom(~options.seed), terminal);
       ClientPool clients = options.start(target, recorder);
       try (MemoryMonitor _ = new MemoryMonitor(recorder, bytes)) {
         for (int count = 0; count < faults; count++) {

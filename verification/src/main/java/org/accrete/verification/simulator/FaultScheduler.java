@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * such loss. The promises then hold in full.
  */
 final class FaultScheduler {
+  private static final long TIME_TO_SCRUB = 45 * SECOND;
+
   private final SimulatedCluster cluster;
   private final SimulatedClient operator;
   private final PromiseMonitor monitor;
@@ -46,8 +48,10 @@ final class FaultScheduler {
   private final Set<String> destroyedHosts = new HashSet<>();
   private boolean disaster;
 
-  /** Nobody knows when all of its rot has been found, so no other host's data may be destroyed. */
-  private @Nullable SimulatedMachine rotten;
+  /**
+   * A second bad bit in a block makes that copy of it a loss, of which the status knows nothing.
+   */
+  private long scrubbedFrom;
 
   FaultScheduler(
       SimulatedCluster cluster,
@@ -92,9 +96,7 @@ final class FaultScheduler {
 
   /** Takes one host's data at once, to test the cluster's word that it has two of everything. */
   void emptyOneDisk() {
-    injector
-        .inject(FaultType.EMPTY_DISK, rotten == null ? random.pick(cluster.alive()) : rotten)
-        .run();
+    injector.inject(FaultType.EMPTY_DISK, random.pick(cluster.alive())).run();
   }
 
   private void arm() {
@@ -166,8 +168,9 @@ final class FaultScheduler {
       destroyedHosts.add(victim.host);
     }
     if (faultType == FaultType.ROT) {
-      rotten = victim;
-    } else if (faultType.destroysData()) {
+      scrubbedFrom = cluster.timeline.now() + TIME_TO_SCRUB;
+    }
+    if (faultType.destroysData()) {
       awaitRepair(cluster.onHost(victim.host));
     }
     if (!storm && random.chance(0.3)) {
@@ -190,7 +193,7 @@ final class FaultScheduler {
     int hosts = cluster.shape.hosts();
     return !faultType.destroysData()
         || (!awaitingRepair
-            && rotten == null
+            && (faultType != FaultType.ROT || cluster.timeline.now() >= scrubbedFrom)
             && hosts >= 2
             && (faultType != FaultType.DESTRUCTION || maySpareAHost()));
   }

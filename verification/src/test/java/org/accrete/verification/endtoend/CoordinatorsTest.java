@@ -125,6 +125,14 @@ class CoordinatorsTest {
             now -> now.get("ready").asBoolean() && now.get("warnings").size() == 2);
     wrong.get("warnings").forEach(each -> assertTrue(each.asText().contains(reason), each::asText));
     shell.write("small.dl", ".decl n(x: number) .output n n(0). n(x + 1) :- n(x), x < 3.");
+    wrong
+        .get("warnings")
+        .forEach(each -> assertTrue(each.asText().contains("No client is served"), each::asText));
+    for (JsonNode node : status.get("nodes")) {
+      if (!node.get("coordinator").asBoolean()) {
+        shell.json("cluster drain " + node.get("id").asText());
+      }
+    }
     for (int query = 0; query < 12; query++) {
       shell.json("query small.dl");
     }

@@ -162,9 +162,11 @@ public final class RelationStats {
 
   /** Whether its indexes are the same for every query, and so are worth keeping. */
   public boolean isShared() {
-    return rowSources.stream()
-        .allMatch(
-            source -> source instanceof RelationSource.OfTable table && table.shared().isPresent());
+    // Without a source, nothing would tell its indexes from those of any other empty relation.
+    return !rowSources.isEmpty()
+        && rowSources.stream()
+            .allMatch(source ->
+                source instanceof RelationSource.OfTable table && table.shared().isPresent());
   }
 
   public List<Table> tables() {

@@ -1,13 +1,10 @@
 package org.accrete.verification.faults.clients;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLContext;
 import org.accrete.client.Client;
-import org.accrete.client.ClientTransport;
 import org.accrete.client.ClusterError;
 import org.accrete.client.HttpTransport;
 import org.accrete.client.api.ErrorResponse;
@@ -18,18 +15,9 @@ import org.accrete.verification.programs.SeededRandom;
  * The cluster under test.
  *
  * @param addresses every node that should be up once the faults have stopped
- * @param keepAway while it is set, the clients reach no node, as if the operator had warned them
- *     off
  */
 public record TargetCluster(
-    List<String> addresses,
-    String operatorToken,
-    Optional<SSLContext> tls,
-    AtomicBoolean keepAway) {
-  public TargetCluster(List<String> addresses, String operatorToken, Optional<SSLContext> tls) {
-    this(addresses, operatorToken, tls, new AtomicBoolean());
-  }
-
+    List<String> addresses, String operatorToken, Optional<SSLContext> tls) {
   /** Clients outwait every fault, so the outcome of each request is known. */
   private static final Duration PATIENCE = Duration.ofHours(1);
 
@@ -51,15 +39,6 @@ public record TargetCluster(
   }
 
   RecordingTransport recordingTransport(String analyst, String token, Recorder recorder) {
-    ClientTransport http = new HttpTransport(token, tls);
-    return new RecordingTransport(
-        analyst,
-        (node, request, attempt) -> {
-          if (keepAway.get()) {
-            throw new IOException("clients are kept away");
-          }
-          return http.exchange(node, request, attempt);
-        },
-        recorder);
+    return new RecordingTransport(analyst, new HttpTransport(token, tls), recorder);
   }
 }

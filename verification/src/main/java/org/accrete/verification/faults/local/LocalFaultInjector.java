@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.LocalCluster;
@@ -58,7 +57,6 @@ public final class LocalFaultInjector {
   private final Path backup;
   private final SeededRandom random;
   private final Terminal terminal;
-  private final AtomicBoolean keepClientsAway;
   private final List<String> founders;
   private final List<LocalFault> kinds;
   private final List<LocalFault> planned = new ArrayList<>();
@@ -68,8 +66,7 @@ public final class LocalFaultInjector {
       Set<LocalFault> kinds,
       Path scratch,
       SeededRandom random,
-      Terminal terminal,
-      AtomicBoolean keepClientsAway)
+      Terminal terminal)
       throws IOException {
     this.cluster = cluster;
     this.kinds = kinds.stream().sorted().toList();
@@ -77,7 +74,6 @@ public final class LocalFaultInjector {
     this.backup = scratch.resolve("backup");
     this.random = random;
     this.terminal = terminal;
-    this.keepClientsAway = keepClientsAway;
     founders =
         client.cluster().nodes().stream()
             .filter(ClusterStatus.Member::coordinator)
@@ -95,6 +91,10 @@ public final class LocalFaultInjector {
     List<ClusterStatus.Member> nodes =
         await(planned.size() % 2 == 0 ? ClientPool::isWhole : ClientPool::isSafe);
     List<ClusterStatus.Member> victims = victims(localFault, nodes);
+    if (localFault == LocalFault.WRONG_START && victims.size() == nodes.size()) {
+      // With every folder empty, it would simply be a new cluster.
+      localFault = LocalFault.KILL_ALL;
+    }
     if (localFault == LocalFault.OLD_DISK) {
       backUp(victims);
       await(ClientPool::isSafe);
@@ -177,10 +177,7 @@ public final class LocalFaultInjector {
         killForAWhile(victims);
         DiskFaults.corrupt(disk, random.fork());
       }
-      case ROT -> {
-        rot(first);
-        killForAWhile(victims);
-      }
+      case ROT -> rot(first);
       case LOSE_COORDINATOR -> {
         ProcessSignals.kill(victims);
         Folders.delete(disk);
@@ -190,11 +187,7 @@ public final class LocalFaultInjector {
                     .noneMatch(node -> node.coordinator() && node.id().equals(first.id())));
       }
       case RESTART_AND_PAUSE_LEADER -> restartWhilePaused(victims.getLast(), first);
-      case WRONG_START -> {
-        keepClientsAway.set(true);
-        WrongStart.play(cluster, victims);
-        keepClientsAway.set(false);
-      }
+      case WRONG_START -> WrongStart.play(cluster, victims);
     }
   }
 
@@ -213,11 +206,7 @@ public final class LocalFaultInjector {
     starter.join();
   }
 
-  /**
-   * The node must live through it. It is restarted afterwards, which makes it check the files that
-   * no query read: the cluster cannot know of that rot, and the next fault might take the other
-   * copy.
-   */
+  /** The node must live through it. The next fault may well come before it has found all of it. */
   private void rot(ClusterStatus.Member victim) throws IOException, InterruptedException {
     DiskFaults.rot(Path.of(victim.dataDir(), "store", "parts"), random.fork());
     Thread.sleep(random.between(4_000, 8_000));

@@ -6,28 +6,26 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.LocalCluster;
 import org.accrete.client.Client;
 import org.accrete.client.api.ClusterStatus;
-import org.accrete.client.api.ProgramText;
-import org.accrete.client.api.QuerySubmission;
 
 /**
  * The coordinators are started on empty folders, as when a volume is not mounted, and the cluster
- * that they found is used for a while. The other nodes keep running, and must delete nothing.
+ * that they found is left running for a while. The other nodes and the clients carry on: the nodes
+ * must delete nothing, and the clients must be told nothing that is final.
  */
 final class WrongStart {
-  private static final int QUERIES = 12;
-  private static final ProgramText PROGRAM =
-      new ProgramText("small.dl", ".decl n(x: number) .output n n(0). n(x + 1) :- n(x), x < 3.");
+  private static final Duration TIME_TO_NOTICE = Duration.ofMinutes(2);
+  private static final Duration TIME_LEFT_RUNNING = Duration.ofSeconds(3);
 
   private WrongStart() {}
 
   /** Returns with the victims stopped, and their own folders back in place. */
-  static void play(LocalCluster cluster, List<ClusterStatus.Member> victims) throws IOException {
+  static void play(LocalCluster cluster, List<ClusterStatus.Member> victims)
+      throws IOException, InterruptedException {
     List<ProcessBuilder> launchers = new ArrayList<>();
     for (ClusterStatus.Member victim : victims) {
       launchers.add(launcher(victim, cluster.folder().path().resolve("logs/wrong-start.log")));
@@ -41,7 +39,8 @@ final class WrongStart {
       for (ProcessBuilder launcher : launchers) {
         wrong.add(launcher.start());
       }
-      runQueries(cluster.folder().connect(Duration.ofMinutes(2)));
+      awaitWarning(cluster.folder().connect(TIME_TO_NOTICE));
+      Thread.sleep(TIME_LEFT_RUNNING);
     } finally {
       wrong.forEach(process -> process.destroyForcibly().onExit().join());
     }
@@ -62,12 +61,14 @@ final class WrongStart {
         .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
   }
 
-  private static void runQueries(Client client) {
-    for (int query = 0; query < QUERIES; query++) {
-      QuerySubmission submission =
-          new QuerySubmission(
-              UUID.randomUUID().toString(), PROGRAM, null, null, null, null, null, null);
-      client.await(client.submit(submission).id(), _ -> {});
+  private static void awaitWarning(Client client) throws InterruptedException {
+    long deadline = System.nanoTime() + TIME_TO_NOTICE.toNanos();
+    while (client.cluster().warnings().stream().noneMatch(each -> each.contains("stays out"))) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new IllegalStateException(
+            "the founders never heard of the cluster that they replaced");
+      }
+      Thread.sleep(100);
     }
   }
 

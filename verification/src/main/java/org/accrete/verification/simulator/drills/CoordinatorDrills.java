@@ -59,6 +59,9 @@ final class CoordinatorDrills {
     cluster.finish(query);
     NodeId worker = cluster.workers().getFirst();
     cluster.restartCoordinatorsOn(wrong);
+    assertNotServedAt(cluster, worker);
+    cluster.advance(15 * SECOND);
+    waiveConflicts(cluster, cluster.coordinators().getFirst());
     Refusal.Kind kind =
         cluster.await(
             cluster
@@ -68,11 +71,31 @@ final class CoordinatorDrills {
         "final answers from the wrong cluster", kind.isWorthRepeating() ? 0 : 1, 0);
   }
 
+  private static void assertNotServedAt(DrillCluster cluster, NodeId node) {
+    boolean served =
+        cluster.await(
+            cluster
+                .askAt(node, service -> service.status(1))
+                .handle((_, failure) ->
+                    failure == null || !Refusal.of(failure).kind().isWorthRepeating()));
+    cluster.assertAtMost("final answers while the workers object", served ? 1 : 0, 0);
+  }
+
+  private static void waiveConflicts(DrillCluster cluster, NodeId coordinator) {
+    for (NodeId worker : cluster.workers()) {
+      cluster.await(
+          cluster.askAt(coordinator, service -> service.drain(Caller.OPERATOR, worker, true)));
+    }
+  }
+
   static void startOnOldDisks(DrillCluster cluster) {
     wrongStart(cluster, cluster.copyCoordinatorDisks());
   }
 
-  /** The wrong coordinators issue table ids beyond those of the workers' files. */
+  /**
+   * The wrong coordinators serve nobody. When the operator insists, they issue table ids beyond
+   * those of the workers' files.
+   */
   private static void wrongStart(DrillCluster cluster, CoordinatorDisks wrong) {
     long query =
         cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1));
@@ -82,6 +105,8 @@ final class CoordinatorDrills {
     cluster.inject(FaultType.KILL, cluster.workers().getFirst(), SECOND);
     cluster.advance(15 * SECOND);
     NodeId coordinator = cluster.coordinators().getFirst();
+    assertNotServedAt(cluster, coordinator);
+    waiveConflicts(cluster, coordinator);
     for (int i = 0; i < 50; i++) {
       LoadRequest load =
           new LoadRequest("load" + i, "d" + i, List.of(RelationSchema.ofNumbers("e", "x")), false);

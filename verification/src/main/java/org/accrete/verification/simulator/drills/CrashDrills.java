@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator.drills;
 
+import org.accrete.control.state.CachedIndex;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.List;
@@ -49,6 +50,21 @@ final class CrashDrills {
     cluster.assertAtMost(
         "seconds seen recovering", (cluster.timeline().now() - startNanos) / 1e9, MINUTE);
     queries.forEach(cluster::finish);
+  }
+
+  /** An index that was lost would take with it the stage that reads it. */
+  static void justAfterAnIndex(DrillCluster cluster) {
+    long first =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1));
+    cluster.finish(first);
+    List<CachedIndex> indexes = cluster.state().all(CachedIndex.class);
+    cluster.assertAtMost("indexes too few", 1 - indexes.size(), 0);
+    cluster.inject(FaultType.BLACKOUT, cluster.workers().getFirst(), SECOND);
+    cluster.finish(cluster.submitAgain(first));
+    cluster.settle();
+    List<CachedIndex> kept = cluster.state().all(CachedIndex.class);
+    cluster.assertAtMost(
+        "indexes lost", indexes.stream().filter(index -> !kept.contains(index)).count(), 0);
   }
 
   /** Nothing has had time to reach a disk unless it was synced before the acknowledgement. */

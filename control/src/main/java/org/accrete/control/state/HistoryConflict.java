@@ -1,0 +1,22 @@
+package org.accrete.control.state;
+
+import org.accrete.control.port.HistoryPosition;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.Tag;
+
+/**
+ * A node's evidence that the coordinators were started on old or empty folders. It is in the log,
+ * so that it outlives that node and this leader.
+ *
+ * @param position what the node has seen, and the log lacks
+ * @param waived whether the operator has chosen to go on without that
+ */
+@Tag(40)
+public record HistoryConflict(
+    @Tag(1) NodeId node, @Tag(2) HistoryPosition position, @Tag(3) boolean waived)
+    implements CatalogueEntry {
+  @Override
+  public EntryKey key() {
+    return EntryKey.of(EntryKind.HISTORY_CONFLICT, node.address());
+  }
+}

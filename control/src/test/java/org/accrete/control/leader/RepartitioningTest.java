@@ -1,0 +1,82 @@
+package org.accrete.control.leader;
+
+import static org.accrete.control.leader.LeaderFixture.ADA;
+import static org.accrete.control.leader.LeaderFixture.EDGE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.accrete.control.api.LoadRequest;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.CachedIndex;
+import org.accrete.control.state.CatalogueEdits;
+import org.accrete.control.state.CatalogueEntry;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.EntryKey;
+import org.accrete.control.state.FixedPartitions;
+import org.accrete.control.state.LogEntry;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.TableDescription;
+import org.accrete.control.state.TableParts;
+import org.accrete.core.wire.StoredCodec;
+import org.junit.jupiter.api.Test;
+
+/** The fixture's four partitions are too few for its four workers. */
+class RepartitioningTest extends QueryScenario {
+  @Test
+  void aFixedNumberBindsALeaderThatWasStartedWithoutIt() {
+    cluster.partitions = 0;
+    cluster.replaceLeader();
+    cluster.pass(20_000);
+    assertEquals(4, cluster.state().view().placement().size());
+  }
+
+  @Test
+  void aClusteredRelationWithNoRowsIsNoCachedIndex() {
+    LoadRequest request = new LoadRequest("r", "sea", List.of(EDGE), false, List.of("from"), false);
+    long load =
+        cluster.ask(new LeaderRequest.BeginLoad(ADA, request), LeaderReply.Begun.class).load();
+    var commit = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 0));
+    cluster.pass(1_000);
+    seal(cluster.state().all(RunningStage.class).getFirst());
+    cluster.pass(1_000);
+    assertTrue(commit.get().orElseThrow() instanceof LeaderReply.Datasets);
+    assertEquals(List.of(), cluster.state().all(CachedIndex.class));
+  }
+
+  @Test
+  void aTableThatIsAlsoListedAsAnIndexOutlivesRepartitioning() {
+    cluster.partitions = 0;
+    takeOverAfter(
+        List.of(new CachedIndex("kept:", edges, List.of(), true)),
+        List.of(new FixedPartitions(4).key()));
+    cluster.pass(20_000);
+    assertNotEquals(4, cluster.state().view().placement().size());
+    assertEquals(1, cluster.state().parts(edges).size());
+  }
+
+  @Test
+  void aClusterThatHasLostSuchATableStartsAgain() {
+    takeOverAfter(
+        List.of(),
+        List.of(
+            cluster.state().get(TableParts.class, edges).key(),
+            cluster.state().get(TableDescription.class, edges).key()));
+    assertEquals(List.of(edges), cluster.state().all(DatasetEntry.class).getFirst().tables());
+    assertEquals(List.of(), cluster.state().parts(edges));
+    cluster.load("sea", 10);
+    assertTrue(finish(submit(ADA, request(REACH))).reason().isEmpty());
+  }
+
+  /** The next leader finds these edits in the log, as if an earlier release had made them. */
+  private void takeOverAfter(List<CatalogueEntry> puts, List<EntryKey> removals) {
+    LogEntry last = cluster.committedState.asLogEntry();
+    LogEntry next =
+        new LogEntry(
+            last.version() + 1, last.author(), last.time(), new CatalogueEdits(puts, removals));
+    cluster.committedState.apply(StoredCodec.encode(LogEntry.class, next));
+    cluster.replaceLeader();
+  }
+}

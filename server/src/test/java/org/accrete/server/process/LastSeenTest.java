@@ -1,0 +1,74 @@
+package org.accrete.server.process;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.accrete.control.port.HistoryPosition;
+import org.accrete.control.port.LastSeen;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LastSeenTest {
+  private static final HistoryPosition SEEN = new HistoryPosition(7, -3, 90);
+
+  @TempDir Path root;
+
+  @BeforeEach
+  void followACluster() throws IOException {
+    record(SEEN);
+  }
+
+  @Test
+  void damageDoesNotMakeANodeForgetWhatItHasSeen() throws IOException {
+    Files.writeString(root.resolve("last-seen"), "garbage");
+    assertEquals(SEEN, position());
+  }
+
+  @Test
+  void norDoesADiskThatTakesNoMoreBytes() throws IOException {
+    Files.createDirectory(root.resolve("draft"));
+    HistoryPosition later = new HistoryPosition(7, 4, 100);
+    record(later);
+    assertEquals(later, position());
+  }
+
+  @Test
+  void deletingTheFileDoesForGood() throws IOException {
+    Files.delete(root.resolve("last-seen"));
+    assertEquals(LastSeen.only(7).position(), position());
+    HistoryPosition restored = new HistoryPosition(7, 4, 50);
+    record(restored);
+    assertEquals(restored, position());
+  }
+
+  @Test
+  void aFolderWithNoSecondRecordIsRefusedIfTheFirstIsDamaged() throws IOException {
+    try (DirectoryStream<Path> markers = Files.newDirectoryStream(root, "position.*")) {
+      for (Path marker : markers) {
+        Files.delete(marker);
+      }
+    }
+    assertEquals(SEEN, position());
+    Files.writeString(root.resolve("last-seen"), "garbage");
+    assertTrue(assertThrows(IOException.class, this::position).toString().contains("delete it"));
+  }
+
+  private void record(HistoryPosition position) throws IOException {
+    try (DataFolder folder = new DataFolder(root)) {
+      folder.identity().record(new LastSeen(position, List.of()));
+    }
+  }
+
+  private HistoryPosition position() throws IOException {
+    try (DataFolder folder = new DataFolder(root)) {
+      return folder.identity().lastSeen().position();
+    }
+  }
+}
