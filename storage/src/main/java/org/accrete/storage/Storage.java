@@ -27,7 +27,6 @@ import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
 import org.accrete.storage.manifest.Manifest;
 import org.accrete.storage.manifest.ReplicaReport;
-import org.accrete.storage.message.Chunking;
 import org.accrete.storage.message.StorageFrame;
 import org.accrete.storage.message.StorageIo;
 
@@ -57,8 +56,8 @@ public final class Storage implements PartStorage {
       Network network,
       Disk disk,
       Memory memory,
-      Chunking chunking) {
-    io = new StorageIo(self, scheduler, network, chunking);
+      StorageTuning tuning) {
+    io = new StorageIo(self, scheduler, network, tuning.chunking());
     monitor = new DiskMonitor(io, disk);
     BackgroundSync backgroundSync = new BackgroundSync(disk, scheduler::nanos, scheduler::blocking);
     checkpoints =
@@ -66,7 +65,7 @@ public final class Storage implements PartStorage {
             disk, monitor::write, monitor::hasJustRefusedAPart, backgroundSync, build);
     files = new PartFiles(disk, monitor, backgroundSync);
     local = new LocalParts(io, files);
-    agent = new StorageAgent(io, files, local, monitor, backgroundSync, memory);
+    agent = new StorageAgent(io, files, local, monitor, backgroundSync, memory, tuning);
     io.start(agent);
   }
 

@@ -61,7 +61,8 @@ final class StorageAgent implements Agent {
       LocalParts local,
       DiskMonitor monitor,
       BackgroundSync backgroundSync,
-      Memory memory) {
+      Memory memory,
+      StorageTuning tuning) {
     this.backgroundSync = backgroundSync;
     this.local = local;
     this.monitor = monitor;
@@ -70,7 +71,7 @@ final class StorageAgent implements Agent {
     downloads = new DownloadScheduler(io, view);
     fetcher = new PartFetcher(io, view, files, local, downloads);
     uploads = new PartUploads(io, files, local, fetcher);
-    scrubber = new Scrubber(io, files, local);
+    scrubber = new Scrubber(io, files, local, tuning.scrubAfterSeconds());
     chunkServer = new ChunkServer(io, files, local, uploads, scrubber::suspect);
     reads = new PartReads(local, downloads, memory);
     repair = new ReplicaRepair(view, local, fetcher);

@@ -1,10 +1,9 @@
 package org.accrete.storage;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import org.accrete.core.testing.ExpectedFailure;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.accrete.core.table.BlockChecksums;
 import org.accrete.core.table.Part;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.storage.files.PartFiles;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -33,7 +33,6 @@ import org.accrete.core.storage.Replicas;
 import org.accrete.core.table.Checksums;
 import org.accrete.core.table.Part;
 import org.accrete.storage.manifest.Manifest;
-import org.accrete.storage.message.Chunking;
 
 /** Storage agents on one thread and a virtual clock, over a network that loses and reorders. */
 final class StorageCluster {
@@ -230,7 +229,13 @@ final class StorageCluster {
 
     private Storage boot() {
       return new Storage(
-          id, "test", this, this, disk, new NativeMemory(), new Chunking(CHUNK_BYTES));
+          id,
+          "test",
+          this,
+          this,
+          disk,
+          new NativeMemory(),
+          StorageTuning.withChunksOf(CHUNK_BYTES));
     }
 
     private void tick(Agent agent) {

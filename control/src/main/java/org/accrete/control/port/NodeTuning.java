@@ -3,20 +3,20 @@ package org.accrete.control.port;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.core.routing.RoutingPolicy;
 import org.accrete.runtime.port.RuntimeLimits;
-import org.accrete.storage.message.Chunking;
+import org.accrete.storage.StorageTuning;
 
 /** Sizes and times that only a simulator, with its tiny inputs, has reason to change. */
 public record NodeTuning(
     HeartbeatSettings timings,
     PlannerThresholds planner,
-    Chunking storage,
+    StorageTuning storage,
     RoutingPolicy routing,
     RuntimeLimits limits) {
   public static final NodeTuning DEFAULT =
       new NodeTuning(
           HeartbeatSettings.DEFAULT,
           PlannerThresholds.DEFAULT,
-          Chunking.DEFAULT,
+          StorageTuning.DEFAULT,
           RoutingPolicy.DEFAULT,
           RuntimeLimits.standard());
 

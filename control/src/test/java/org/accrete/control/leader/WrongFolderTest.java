@@ -1,7 +1,5 @@
 package org.accrete.control.leader;
 
-import org.accrete.control.api.LoadRequest;
-import org.accrete.core.testing.ExpectedFailure;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -11,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
@@ -22,6 +21,7 @@ import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.core.wire.StoredCodec;
 import org.junit.jupiter.api.Test;
 

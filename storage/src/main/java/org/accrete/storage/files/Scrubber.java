@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class Scrubber {
   private static final long LISTING_NANOS = 5 * SECOND;
   private static final long LISTING_NANOS_PER_FILE = SECOND / 1000;
-  private static final int REREAD_AFTER_SECONDS = 10;
   private static final long PASS_NANOS = 20 * SECOND;
   private static final long REREAD_BYTES_PER_SECOND = 4 << 20;
 
@@ -31,6 +30,7 @@ public final class Scrubber {
   private final StorageIo io;
   private final PartFiles files;
   private final LocalParts local;
+  private final int rereadAfterSeconds;
   private final Set<Part> suspects = new LinkedHashSet<>();
   private final Queue<Part> rereads = new ArrayDeque<>();
   private long nextListingNanos;
@@ -42,10 +42,11 @@ public final class Scrubber {
   private boolean listing;
   private boolean listed;
 
-  public Scrubber(StorageIo io, PartFiles files, LocalParts local) {
+  public Scrubber(StorageIo io, PartFiles files, LocalParts local, int rereadAfterSeconds) {
     this.io = io;
     this.files = files;
     this.local = local;
+    this.rereadAfterSeconds = rereadAfterSeconds;
     this.nextListingNanos = io.nanos();
     this.nextRereadNanos = io.nanos();
     this.nextPassNanos = io.nanos();
@@ -97,7 +98,7 @@ public final class Scrubber {
   private void rereadAtPace(long now) {
     if (rereads.isEmpty() && now - nextPassNanos >= 0) {
       nextPassNanos = now + PASS_NANOS;
-      rereads.addAll(local.olderThan(REREAD_AFTER_SECONDS));
+      rereads.addAll(local.olderThan(rereadAfterSeconds));
     }
     while (!rereads.isEmpty()
         && now - nextRereadNanos >= 0

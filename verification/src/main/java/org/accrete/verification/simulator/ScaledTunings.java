@@ -5,7 +5,7 @@ import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.port.NodeTuning;
 import org.accrete.core.routing.RoutingPolicy;
 import org.accrete.runtime.port.RuntimeLimits;
-import org.accrete.storage.message.Chunking;
+import org.accrete.storage.StorageTuning;
 import org.accrete.verification.programs.SeededRandom;
 
 /** Shrinks sizes at random, so that a few hundred rows meet the boundaries that billions would. */
@@ -28,7 +28,7 @@ final class ScaledTunings {
             0,
             100_000,
             PlannerThresholds.DEFAULT.maxRequiredRatio()),
-        Chunking.DEFAULT,
+        StorageTuning.DEFAULT,
         RoutingPolicy.DEFAULT,
         new RuntimeLimits(
             vectorRows,
@@ -63,7 +63,7 @@ final class ScaledTunings {
                 usual.joinRequestNanos())
             .forCluster(shape.nodes(), HeartbeatSettings.DEFAULT.silenceNanos()),
         thresholds,
-        new Chunking((int) random.logUniform(200L * scale, 100_000)),
+        StorageTuning.withChunksOf((int) random.logUniform(200L * scale, 100_000)),
         small && random.chance(0.4) ? new RoutingPolicy(0) : RoutingPolicy.DEFAULT,
         new RuntimeLimits(
             (int) random.logUniform(2L * scale, 1024),

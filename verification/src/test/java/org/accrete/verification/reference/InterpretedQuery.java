@@ -44,7 +44,7 @@ final class InterpretedQuery {
   private final Set<EvaluationError> errors = new HashSet<>();
   private final List<Hub> hubs = new ArrayList<>();
   private final Map<String, Long> observedRows = new HashMap<>();
-private long mostDerivedRows;
+  private long mostDerivedRows;
 
   /** So many stages are given up, for hubs and observed sizes that are picked at random. */
   int replannings;
@@ -83,7 +83,16 @@ private long mostDerivedRows;
 
   PlanningContext context() {
     return new PlanningContext(
-        partitions, 1, stored, supplied, sealed, errors, hubs, observedRows, mostDerivedRows, thresholds);
+        partitions,
+        1,
+        stored,
+        supplied,
+        sealed,
+        errors,
+        hubs,
+        observedRows,
+        mostDerivedRows,
+        thresholds);
   }
 
   /** Or a component's relation, such as {@code reach.joined0}, could be taken for the planner's. */
@@ -109,8 +118,8 @@ private long mostDerivedRows;
       requireNamesThatNoUserCouldWrite(program, stage);
       spent.forEach(sealed::remove);
       interpret(stage);
-betweenStages.run();
- if (lost < losses && !sealed.isEmpty() && random.nextBoolean()) {
+      betweenStages.run();
+      if (lost < losses && !sealed.isEmpty() && random.nextBoolean()) {
         sealed.remove(List.copyOf(sealed.keySet()).get(random.nextInt(sealed.size())));
         lost++;
       }
@@ -127,7 +136,10 @@ betweenStages.run();
       Collections.shuffle(parts.getLast(), order);
     }
     Table table = old.table();
-    sealed.put(name, register(InterpretedTable.of(tables.size(), table.types(), table.route(), table.key(), parts)));
+    sealed.put(
+        name,
+        register(
+            InterpretedTable.of(tables.size(), table.types(), table.route(), table.key(), parts)));
   }
 
   void drop(String name) {
@@ -144,7 +156,7 @@ betweenStages.run();
     errors.clear();
     hubs.clear();
     observedRows.clear();
-mostDerivedRows = 0;
+    mostDerivedRows = 0;
     joined = 0;
   }
 
@@ -182,7 +194,9 @@ mostDerivedRows = 0;
           .ifPresent(seal -> {
             Table table = register(InterpretedTable.seal(tables.size(), store, seal, parts));
             assertNull(sealed.put(seal.name(), table), seal.name() + " is sealed twice");
-if (!(seal.role() instanceof Seal.Cached)) { mostDerivedRows = Math.max(mostDerivedRows, table.statistics().rows()); }
+            if (!(seal.role() instanceof Seal.Cached)) {
+              mostDerivedRows = Math.max(mostDerivedRows, table.statistics().rows());
+            }
           });
     }
   }

@@ -63,7 +63,8 @@ class PlannedComponentsTest {
       cc(y, c) :- cc(x, c), (link(x, y) ; link(y, x)).
       """;
 
-  private static final List<String> SYMMETRIC = List.of(
+  private static final List<String> SYMMETRIC =
+      List.of(
           GRADED_ROADS
               + "graded(g, x, x) :- road(x, _, g). graded(g, y, c) :- graded(g, x, c), road(x, y,"
               + " g).",
@@ -147,27 +148,49 @@ class PlannedComponentsTest {
     PlannerThresholds thresholds = new PlannerThresholds(0, 999, 0, 0, 1, 1, 4_096);
     InterpretedQuery query = new InterpretedQuery(2, thresholds, new Random(1));
     List<Type> types = program.relation("edge").types();
-    query.load("edge", types, IntStream.range(1, 200).mapToObj(at -> List.of(Value.of(at / 4), Value.of(at))).toList());
-    query.load("seed", types, IntStream.range(0, 9).mapToObj(at -> List.of(Value.of(at), Value.of(at))).toList());
+    query.load(
+        "edge",
+        types,
+        IntStream.range(1, 200).mapToObj(at -> List.of(Value.of(at / 4), Value.of(at))).toList());
+    query.load(
+        "seed",
+        types,
+        IntStream.range(0, 9).mapToObj(at -> List.of(Value.of(at), Value.of(at))).toList());
     List<String> rebuilt = new ArrayList<>();
     query.betweenStages =
         () -> {
           if (rebuilt.isEmpty() && query.stages.getLast().title().contains("parents_1_of")) {
-            query.cached().stream().filter(name -> name.endsWith("join of edge and seed")).forEach(rebuilt::add);
+            query.cached().stream()
+                .filter(name -> name.endsWith("join of edge and seed"))
+                .forEach(rebuilt::add);
             rebuilt.forEach(name -> query.rebuild(name, new Random(1)));
           }
         };
-    Set<List<Value>> labels = query.rows(assertInstanceOf(NextAction.Done.class, query.run(program, 0))).get("cc");
+    Set<List<Value>> labels =
+        query.rows(assertInstanceOf(NextAction.Done.class, query.run(program, 0))).get("cc");
     assertEquals(1, rebuilt.size());
-    assertEquals(IntStream.range(0, 200).mapToObj(at -> List.of(Value.of(at), Value.of(0))).collect(Collectors.toSet()), labels);
+    assertEquals(
+        IntStream.range(0, 200)
+            .mapToObj(at -> List.of(Value.of(at), Value.of(0)))
+            .collect(Collectors.toSet()),
+        labels);
   }
 
   @Test
   void aCachedTableThatGoesCostsTheQueryNoneOfItsOwn() {
-    Program program = Compiler.compile(Example.FILE, text(OWN_IDS + "cc(y, c) :- cc(x, c), edge(x, y).", "number", "min"));
-    InterpretedQuery query = new InterpretedQuery(2, new PlannerThresholds(0, 999, 0, 0, 1, 1), new Random(1));
+    Program program =
+        Compiler.compile(
+            Example.FILE, text(OWN_IDS + "cc(y, c) :- cc(x, c), edge(x, y).", "number", "min"));
+    InterpretedQuery query =
+        new InterpretedQuery(2, new PlannerThresholds(0, 999, 0, 0, 1, 1), new Random(1));
     List<Type> types = program.relation("edge").types();
-    query.load("edge", types, IntStream.range(0, 200).mapToObj(at -> List.of(Value.of(at), Value.of(at + 1))).flatMap(edge -> Stream.of(edge, edge.reversed())).toList());
+    query.load(
+        "edge",
+        types,
+        IntStream.range(0, 200)
+            .mapToObj(at -> List.of(Value.of(at), Value.of(at + 1)))
+            .flatMap(edge -> Stream.of(edge, edge.reversed()))
+            .toList());
     query.betweenStages =
         () -> {
           if (query.stages.getLast().title().contains("best_below")) {
@@ -176,7 +199,8 @@ class PlannedComponentsTest {
           }
         };
     assertInstanceOf(NextAction.Done.class, query.run(program, 0));
-    assertEquals(1, query.stages.stream().filter(stage -> stage.title().contains("parents")).count());
+    assertEquals(
+        1, query.stages.stream().filter(stage -> stage.title().contains("parents")).count());
   }
 
   @Test

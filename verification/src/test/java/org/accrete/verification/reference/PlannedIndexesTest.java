@@ -347,7 +347,8 @@ class PlannedIndexesTest {
         """;
     given(text, "after", chainsOfTen(300));
     run(given(text, "halo", chainsOfTen(300), LongStream.range(0, 100).toArray()), 2);
-    assertTrue(keptTables(name -> name.contains("join of after and halo") && name.contains("/")) > 0);
+    assertTrue(
+        keptTables(name -> name.contains("join of after and halo") && name.contains("/")) > 0);
   }
 
   @Test

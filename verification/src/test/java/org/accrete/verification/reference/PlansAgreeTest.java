@@ -128,7 +128,7 @@ class PlansAgreeTest {
       Planner.explain(example.program(), query.context());
       for (int run = 0; run < 3; run++) {
         query.replannings = run * 2;
-query.betweenStages = meddling(query, new Random(seed + run), run * 2);
+        query.betweenStages = meddling(query, new Random(seed + run), run * 2);
         compare(example.expected(), query.run(example.program(), random.nextInt(3)), query);
         query.forget();
       }

@@ -1,6 +1,5 @@
 package org.accrete.verification.simulator.drills;
 
-import org.accrete.control.state.CachedIndex;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.accrete.control.api.QueryReport;
+import org.accrete.control.state.CachedIndex;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.query.QueryState;
 import org.accrete.verification.programs.Example;

@@ -23,7 +23,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.routing.RoutingPolicy;
 import org.accrete.runtime.port.RuntimeLimits;
-import org.accrete.storage.message.Chunking;
+import org.accrete.storage.StorageTuning;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.ExampleSize;
 import org.accrete.verification.reference.Value;
@@ -137,7 +137,8 @@ final class RecordedFailures {
     HeartbeatSettings chain =
         new HeartbeatSettings(
             usual.heartbeatNanos(), usual.silenceNanos(), 1, usual.joinRequestNanos());
-    return new NodeTuning(chain, thresholds, new Chunking(chunkBytes), routing, limits);
+    return new NodeTuning(
+        chain, thresholds, StorageTuning.withChunksOf(chunkBytes), routing, limits);
   }
 
   /** Each line of {@code NAME.rows} is a relation's name and some of its rows. */
