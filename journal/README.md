@@ -103,6 +103,12 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [`--partitions` was not fixed for good](bug-fixed-partitions.md) | fixed |
 | [A power cut to all lost an index, and the stage that read it](bug-unsynced-indexes.md) | fixed |
 | **Requests, tokens and connections** | |
+| [python gave up on a task that took over a minute](bug-python-gives-up-on-long-tasks.md) | fixed |
+| [a power cut emptied a new key and certificate](bug-tls-files-not-synced.md) | fixed |
+| [the sign-in code was in a process's arguments](bug-sign-in-code-in-arguments.md) | fixed |
+| [a listener on a dead node's port could forge answers](bug-forged-answers-on-loopback.md) | partly fixed |
+| [clients sent the whole token to an impostor](bug-token-sent-to-an-impostor.md) | fixed |
+| [whoever listened on a dead node's port could act as a node](bug-peer-secret-replayed.md) | fixed |
 | [a stranger ended nodes with pipelined headers](bug-stranger-fills-the-heap.md) | fixed |
 | [one analyst took every place for loads](bug-one-analyst-takes-every-load-slot.md) | fixed |
 | [one analyst's long polls filled the leader](bug-long-polls-fill-the-leader.md) | fixed |

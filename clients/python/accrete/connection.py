@@ -2,8 +2,8 @@
 
 import hmac
 import http.client
-import ipaddress
 import json
+import secrets
 import socket
 import ssl
 import threading
@@ -12,15 +12,19 @@ import uuid
 from urllib.parse import quote, urlencode
 
 from .errors import InputError, Unavailable, from_problem
+from .link import Link
 
 #: How long a node may be silent before the next is asked. It doubles each time, in case the
 #: request is just slow.
 _SILENCE_SECONDS = 2.0
 _COSTLY_SILENCE_SECONDS = 15.0
+_PROBE_SECONDS = 5.0
 _BETWEEN_ROUNDS_SECONDS = 0.2
 
 #: A cluster that has never answered and is not listening is more likely stopped than busy.
 _PATIENCE_WITH_NOBODY_SECONDS = 2.0
+
+_TROUBLES = (OSError, http.client.HTTPException, Unavailable)
 
 
 def path(*segments, **parameters):
@@ -70,21 +74,37 @@ class Connection:
         return json.loads(self.call(method, target, body, **options))
 
     def call(self, method, target, body=None, *, turn=0, costly=False):
-        began = time.monotonic()
+        heard = time.monotonic()
         silence = _COSTLY_SILENCE_SECONDS if costly else _SILENCE_SECONDS
         troubles = {}
+
+        def is_working():
+            """Costly work takes as long as it takes, at a node that answers other requests."""
+            nonlocal heard
+            if not costly or not self._answers(address):
+                return False
+            heard = time.monotonic()
+            return True
+
         while True:
             for address in self.addresses(turn):
                 try:
-                    return self._ask(address, method, target, body, silence)
-                except (OSError, http.client.HTTPException, Unavailable) as trouble:
+                    return self._ask(address, (method, target, body), silence, is_working)
+                except _TROUBLES as trouble:
                     troubles[address] = trouble
                     self._suspect(address, True)
                     silence *= 2 if isinstance(trouble, socket.timeout) else 1
-                if time.monotonic() - began > self._patience_with(troubles):
+                if time.monotonic() - heard > self._patience_with(troubles):
                     lines = "".join(f"\n  {node}: {why}" for node, why in troubles.items())
                     raise Unavailable("the cluster does not answer." + lines)
             time.sleep(_BETWEEN_ROUNDS_SECONDS)
+
+    def _answers(self, address):
+        try:
+            self._ask(address, ("GET", "limits", None), _PROBE_SECONDS, lambda: False)
+        except _TROUBLES:
+            return False
+        return True
 
     def _patience_with(self, troubles):
         hopeless = (ConnectionRefusedError, ssl.SSLCertVerificationError)
@@ -92,19 +112,13 @@ class Connection:
             return self._patience
         return min(self._patience, _PATIENCE_WITH_NOBODY_SECONDS)
 
-    def _ask(self, address, method, target, body, silence):
-        if self._tls:
-            link = http.client.HTTPSConnection(address, timeout=silence, context=self._tls)
-        else:
-            link = http.client.HTTPConnection(address, timeout=silence)
+    def _ask(self, address, request, silence, is_working):
+        link = Link(address, self._tls, silence, is_working)
         try:
-            known = self._bound.get(address)
-            if known is not None:
-                response, answer = _exchange(link, method, "/api/v1/" + target, body, known)
-            # A node that has restarted refuses what was bound to its earlier process.
-            if known is None or response.status == 401:
-                bound = self._bound[address] = self._bind(link)
-                response, answer = _exchange(link, method, "/api/v1/" + target, body, bound)
+            if self._tls or not self._token:
+                response, answer = link.exchange(*_in_api(*request), self._token)
+            else:
+                response, answer = self._ask_in_plain_text(link, _in_api(*request))
         finally:
             link.close()
         if response.status != 200:
@@ -113,29 +127,42 @@ class Connection:
         self._suspect(address, False)
         return answer
 
-    def _bind(self, link):
-        """On loopback without TLS, a token good for one process only: see docs/api.md."""
-        if link.sock is None:
-            link.connect()
-        host, port = link.sock.getpeername()[:2]
-        if self._tls or not ipaddress.ip_address(host).is_loopback:
-            return self._token
+    def _ask_in_plain_text(self, link, request):
+        """Sends a token that is good for one process only, which must prove that it is a node.
+
+        See "Tokens without TLS" in docs/api.md.
+        """
+        peer = link.peer()
+        challenge = secrets.token_hex(16)
+        known = self._bound.get(peer)
+        if known is not None:
+            response, answer = link.exchange(*request, known, challenge)
+        # A node that has restarted refuses what was bound to its earlier process.
+        if known is None or response.status == 401:
+            bound = self._bound[peer] = self._bind(link, peer)
+            response, answer = link.exchange(*request, bound, challenge)
+        proof = self._sign(f"reply {peer} {challenge}")
+        if response.status != 401 and response.getheader("Accrete-Proof") != proof:
+            raise Unavailable("its answer is not from a node of this cluster")
+        return response, answer
+
+    def _bind(self, link, peer):
         try:
-            nonce = json.loads(_exchange(link, "GET", "/health", None, "")[1])["nonce"]
+            nonce = json.loads(link.exchange("GET", "/health", None, "")[1])["nonce"]
         except (ValueError, KeyError, TypeError):
             raise Unavailable("its answer is not Accrete's; check the address") from None
-        signature = hmac.new(self._token.encode(), f"{host}:{port} {nonce}".encode(), "sha256")
-        return f"{self._token.rpartition('.')[0]}.~{signature.hexdigest()}"
+        return f"{self._token.rpartition('.')[0]}.~{self._sign(f'{peer} {nonce}')}"
+
+    def _sign(self, text):
+        return hmac.new(self._token.encode(), text.encode(), "sha256").hexdigest()
 
     def _suspect(self, address, suspected):
         with self._lock:
             (self._suspects.add if suspected else self._suspects.discard)(address)
 
 
-def _exchange(link, method, target, body, bearer):
-    link.request(method, target, body, {"Authorization": "Bearer " + bearer})
-    response = link.getresponse()
-    return response, response.read()
+def _in_api(method, target, body):
+    return method, "/api/v1/" + target, body
 
 
 def _refusal(status, body):

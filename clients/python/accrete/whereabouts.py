@@ -39,15 +39,17 @@ def find(cluster, token, certificate):
     else:
         folder = _local_cluster_at(addresses)
 
+    usual = os.environ.get("ACCRETE_CREDENTIALS", _home() / "credentials")
+    credentials = folder / "credentials" if folder else Path(usual)
+    pem = Path(certificate or os.environ.get("ACCRETE_CERTIFICATE") or credentials / "cluster.pem")
     if "://" in name:
         tls = name.startswith("https://")
     elif folder:
         tls = _layout(folder)["settings"]["tls"]
     else:
-        tls = not all(map(_LOOPBACK.fullmatch, addresses))
-    usual = os.environ.get("ACCRETE_CREDENTIALS", _home() / "credentials")
-    credentials = folder / "credentials" if folder else Path(usual)
-    pinned = _certificate(certificate, credentials) if tls else None
+        # With a certificate, never plain text, which anybody on a dead node's port could answer.
+        tls = not all(map(_LOOPBACK.fullmatch, addresses)) or os.path.isfile(pem)
+    pinned = _certificate(pem) if tls else None
     return Whereabouts(addresses, pinned, folder, _token(token, credentials))
 
 
@@ -70,8 +72,7 @@ def _local_cluster_at(addresses):
     return next((link.resolve() for link in links if (link / "cluster.json").exists()), None)
 
 
-def _certificate(given, credentials):
-    file = Path(given or os.environ.get("ACCRETE_CERTIFICATE") or credentials / "cluster.pem")
+def _certificate(file):
     if not os.access(file, os.R_OK):
         raise Unavailable(
             f"cannot reach the cluster without its certificate, which is not at {file}\n"

@@ -21,6 +21,28 @@ def browser():
         opened.driver.quit()
 
 
+def test_the_browser_is_not_given_the_link_as_an_argument(browser, cluster, folder, tmp_path):
+    opener = tmp_path / "xdg-open"
+    opener.write_text('#!/bin/sh\necho "$@" >"$0.new" && mv "$0.new" "$0.arguments"\n')
+    opener.chmod(0o755)
+    desktop = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "DISPLAY": ":0"}
+    accrete.command.run("console", "--cluster", folder, environment=desktop)
+    arguments = tmp_path / "xdg-open.arguments"
+    eventually(arguments.exists)
+    page = arguments.read_text().strip()
+    assert "invitation" not in page
+    assert os.stat(page).st_mode & 0o077 == 0
+    browser.driver.get("file://" + page)
+    browser.sees("#health", "2 of 2 nodes up")
+
+
+def test_the_token_goes_to_no_other_machine_in_plain_text(browser, cluster):
+    browser.sign_in(cluster)
+    origins = ["http://0.0.0.0:7100", "http://elsewhere:7100", "http://127.0.0.1:7100"]
+    script = "return import('/bound-token.js').then((m) => arguments[0].filter(m.isSafeToAsk))"
+    assert browser.driver.execute_script(script, origins) == origins[2:]
+
+
 def test_a_link_signs_in_once_and_holds_no_token(browser, cluster, folder):
     token = (folder / "credentials/operator.token").read_text().strip()
     link = accrete.command.run("console", "--no-browser", "--cluster", folder)["url"]

@@ -1,7 +1,7 @@
 // The HTTP API. The page outlives the node that served it: a request that gets no answer goes to
 // the next node. The token stays in this tab's session storage, and never enters an address.
 
-import { bindToNode } from "./bound-token.js";
+import { bindToNode, expectedProof, isSafeToAsk } from "./bound-token.js";
 
 export const UNAUTHENTICATED = 401;
 export const UNAVAILABLE = 503;
@@ -38,7 +38,8 @@ export const newRequestId = () => crypto.getRandomValues(new Uint32Array(4)).joi
 
 export async function survey() {
   const cluster = await get("cluster");
-  for (const node of cluster.nodes) origins.add(`${location.protocol}//${node.id}`);
+  const named = cluster.nodes.map((node) => `${location.protocol}//${node.id}`);
+  for (const origin of named.filter(isSafeToAsk)) origins.add(origin);
   return cluster;
 }
 
@@ -53,7 +54,7 @@ async function call(method, path, body, silence) {
   for (const [origin, limit] of attempts) {
     try {
       const signal = AbortSignal.timeout(limit);
-      const send = (bearer) => ask(origin, path, bearer, { method, body, signal });
+      const send = (bearer) => ask(origin, path, bearer, { method, body, signal }, token.get());
       return await withToken(origin, signal, send);
     } catch (error) {
       if (error instanceof Refusal && error.status !== UNAVAILABLE) throw error;
@@ -80,9 +81,15 @@ async function withToken(origin, signal, send) {
   return send(bound);
 }
 
-async function ask(origin, path, bearer, request) {
-  const headers = { Authorization: `Bearer ${encodeURI(bearer)}` };
+/** Given the whole token, it believes only a reply that is from a node. */
+async function ask(origin, path, bearer, request, whole) {
+  const challenge = newRequestId();
+  const headers = { Authorization: `Bearer ${encodeURI(bearer)}`, "Accrete-Challenge": challenge };
   const response = await fetch(`${origin}/api/v1/${path}`, { ...request, headers });
+  const proof = response.status !== UNAUTHENTICATED && (await expectedProof(whole, origin, challenge));
+  if (proof && proof !== response.headers.get("Accrete-Proof")) {
+    throw new Error("the answer is not from a node of this cluster");
+  }
   const answer = await response.json();
   if (!response.ok) throw new Refusal(response.status, answer);
   return answer;

@@ -3,6 +3,7 @@ package org.accrete.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
@@ -10,13 +11,19 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * What a client shows in place of its token on loopback without TLS, where any user of the machine
- * can listen on a dead node's port. It is good for one process at one address, and the token cannot
- * be recovered from it.
+ * What a client shows in place of its token without TLS, since any user of a machine can listen on
+ * a dead node's port. It is good for one process at one address, and the token cannot be recovered
+ * from it.
  */
 public final class BoundToken {
   /** Begins the last of a bound token's dotted fields. */
   public static final char MARK = '~';
+
+  /** The header of a request that holds a random text, for the node to {@linkplain #proof sign}. */
+  public static final String CHALLENGE = "Accrete-Challenge";
+
+  /** The header of the reply that holds the signature. */
+  public static final String PROOF = "Accrete-Proof";
 
   private BoundToken() {}
 
@@ -24,12 +31,26 @@ public final class BoundToken {
   public record Health(String node, String nonce) {}
 
   public static String of(String token, InetSocketAddress node, String nonce) {
-    String host =
-        node.getAddress() instanceof Inet6Address ? "::1" : node.getAddress().getHostAddress();
-    byte[] signature = hmac(token.getBytes(UTF_8), host + ":" + node.getPort() + " " + nonce);
     return token.substring(0, token.lastIndexOf('.') + 1)
         + MARK
-        + HexFormat.of().formatHex(signature);
+        + sign(token, text(node) + " " + nonce);
+  }
+
+  /** Shows that a reply is from a node at that address: only nodes can work the whole token out. */
+  public static String proof(String token, InetSocketAddress node, String challenge) {
+    return sign(token, "reply " + text(node) + " " + challenge);
+  }
+
+  private static String text(InetSocketAddress node) {
+    InetAddress host = node.getAddress();
+    boolean isLoopback6 = host instanceof Inet6Address && host.isLoopbackAddress();
+    return (isLoopback6 ? "::1" : host.getHostAddress().replaceFirst("%.*", ""))
+        + ":"
+        + node.getPort();
+  }
+
+  private static String sign(String token, String text) {
+    return HexFormat.of().formatHex(hmac(token.getBytes(UTF_8), text));
   }
 
   /** HMAC-SHA256. */

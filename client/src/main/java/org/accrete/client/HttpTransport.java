@@ -12,6 +12,7 @@ import java.net.URI;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -20,12 +21,16 @@ import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Json;
 
-/** HTTP or HTTPS over the JDK's blocking client, which starts faster than its asynchronous one. */
+/**
+ * HTTP or HTTPS over the JDK's blocking client, which starts faster than its asynchronous one.
+ * Without TLS it sends only {@link BoundToken}s, and believes only replies that prove their origin.
+ */
 public final class HttpTransport implements ClientTransport {
   private static final int CONNECT_MILLIS = 5_000;
+  private static final int UNAUTHENTICATED = ErrorResponse.Kind.UNAUTHENTICATED.status();
 
   private final String token;
-  private final Map<String, String> boundByNode = new ConcurrentHashMap<>();
+  private final Map<InetSocketAddress, String> boundByNode = new ConcurrentHashMap<>();
   private final Optional<SSLSocketFactory> tls;
 
   public HttpTransport(String token, Optional<SSLContext> tls) {
@@ -37,37 +42,57 @@ public final class HttpTransport implements ClientTransport {
   public HttpReply exchange(String node, ApiRequest request, RequestAttempt attempt)
       throws IOException {
     if (tls.isPresent() || token.isEmpty()) {
-      return send(node, token, request, attempt);
+      return send(open(node, request.targetWithId()), token, request, attempt);
     }
-    String known = boundByNode.get(node);
-    HttpReply reply = known == null ? null : send(node, known, request, attempt);
+    // Resolved once, so that a token goes to the very address to which it is bound.
+    URI uri = URI.create("http://" + node);
+    InetSocketAddress address =
+        new InetSocketAddress(InetAddress.getByName(uri.getHost()), uri.getPort());
+    String known = boundByNode.get(address);
+    HttpReply reply = known == null ? null : sendBound(address, known, request, attempt);
     // A node that has restarted refuses what was bound to its earlier process.
-    if (reply == null || reply.status() == ErrorResponse.Kind.UNAUTHENTICATED.status()) {
-      String bound = bind(node, attempt);
-      boundByNode.put(node, bound);
-      reply = send(node, bound, request, attempt);
+    if (reply == null || reply.status() == UNAUTHENTICATED) {
+      String bound = bind(address, attempt);
+      boundByNode.put(address, bound);
+      reply = sendBound(address, bound, request, attempt);
     }
     return reply;
   }
 
-  private String bind(String node, RequestAttempt attempt) throws IOException {
-    URI uri = URI.create("http://" + node);
-    InetAddress host = InetAddress.getByName(uri.getHost());
-    if (!host.isLoopbackAddress()) {
-      return token;
-    }
-    HttpReply reply = send(node, "", ApiRequest.HEALTH, attempt);
+  private String bind(InetSocketAddress node, RequestAttempt attempt) throws IOException {
+    HttpReply reply =
+        send(open(literal(node), ApiRequest.HEALTH.target()), "", ApiRequest.HEALTH, attempt);
     try {
-      String nonce = Json.decode(BoundToken.Health.class, reply.body()).nonce();
-      return BoundToken.of(token, new InetSocketAddress(host, uri.getPort()), nonce);
+      return BoundToken.of(token, node, Json.decode(BoundToken.Health.class, reply.body()).nonce());
     } catch (IllegalArgumentException e) {
       throw new IOException("its answer is not Accrete's", e);
     }
   }
 
-  private HttpReply send(String node, String bearer, ApiRequest request, RequestAttempt attempt)
+  private HttpReply sendBound(
+      InetSocketAddress node, String bound, ApiRequest request, RequestAttempt attempt)
       throws IOException {
-    HttpURLConnection connection = open(node, request.targetWithId());
+    String challenge = UUID.randomUUID().toString();
+    HttpURLConnection connection = open(literal(node), request.targetWithId());
+    connection.setRequestProperty(BoundToken.CHALLENGE, challenge);
+    HttpReply reply = send(connection, bound, request, attempt);
+    if (BoundToken.proof(token, node, challenge)
+        .equals(connection.getHeaderField(BoundToken.PROOF))) {
+      return reply;
+    } else if (reply.status() == UNAUTHENTICATED) {
+      return reply; // A node can prove nothing about a token that it does not know.
+    }
+    throw new IOException("its answer is not from a node of this cluster");
+  }
+
+  private static String literal(InetSocketAddress node) {
+    String host = node.getAddress().getHostAddress();
+    return (host.contains(":") ? "[" + host + "]" : host) + ":" + node.getPort();
+  }
+
+  private static HttpReply send(
+      HttpURLConnection connection, String bearer, ApiRequest request, RequestAttempt attempt)
+      throws IOException {
     connection.setRequestMethod(request.method());
     connection.setRequestProperty("Authorization", "Bearer " + bearer);
     connection.setInstanceFollowRedirects(false);

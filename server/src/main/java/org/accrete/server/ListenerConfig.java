@@ -40,10 +40,13 @@ record ListenerConfig(InetSocketAddress address, TokenSigner tokens, Optional<No
             """
                 .formatted(settings.listen(), credentials.folder()));
       }
-      return new ListenerConfig(
-          listen,
-          credentials.tokens(),
-          encrypted ? Optional.of(Tls.forNode(credentials)) : Optional.empty());
+      Optional<NodeTls> tls = Optional.empty();
+      if (encrypted) {
+        tls = Optional.of(Tls.forNode(credentials));
+      } else if (loopback && credentials.haveTls()) {
+        tls = Optional.of(Tls.forNode(credentials).optional());
+      }
+      return new ListenerConfig(listen, credentials.tokens(), tls);
     } catch (IOException | IllegalArgumentException e) {
       throw new StartFailure(
           "cannot use the credentials in %s (%s); copy them again from another node"
@@ -52,7 +55,7 @@ record ListenerConfig(InetSocketAddress address, TokenSigner tokens, Optional<No
   }
 
   String url(NodeId node) {
-    return (tls.isPresent() ? "https://" : "http://") + node + "/";
+    return (tls.filter(NodeTls::required).isPresent() ? "https://" : "http://") + node + "/";
   }
 
   private static void checkNames(ServerSettings settings) throws StartFailure {

@@ -2,6 +2,7 @@ package org.accrete.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.net.InetAddress;
@@ -28,6 +29,7 @@ import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QueryLimits;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.testing.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -159,6 +161,50 @@ class AccessTest {
     assertEquals(200, status(0, BoundToken.of(nodes.operator(), address(0), nonce)));
     assertEquals(
         401, status(0, BoundToken.of(nodes.operator(), address(0), "an earlier process's")));
+  }
+
+  /** The listener answers like a node, at an address that leads here but is not loopback. */
+  @Test
+  void anImpostorIsNeitherSentTheTokenNorBelieved() throws Exception {
+    byte[] health = nodes.send(0, "", "GET", "/health", NOTHING).body();
+    byte[] forged = Json.encode(new QueryLimits(1.0, 1L));
+    Set<String> taken = ConcurrentHashMap.newKeySet();
+    com.sun.net.httpserver.HttpServer impostor =
+        com.sun.net.httpserver.HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    impostor.createContext(
+        "/",
+        exchange -> {
+          taken.add(exchange.getRequestHeaders().getFirst("Authorization"));
+          byte[] body = exchange.getRequestURI().getPath().equals("/health") ? health : forged;
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    impostor.start();
+    try {
+      int port = impostor.getAddress().getPort();
+      List<String> addresses = List.of("0.0.0.0:" + port, "127.0.0.1:" + port, nodes.address(0));
+      Client client =
+          new Client(
+              new HttpTransport(nodes.operator(), Optional.empty()),
+              addresses,
+              Duration.ofSeconds(60));
+      assertEquals(nodes.client().limits(), client.limits());
+    } finally {
+      impostor.stop(0);
+    }
+    assertFalse(taken.contains("Bearer " + nodes.operator()));
+  }
+
+  /** As a plain bearer, a token is the same text whichever port it is sent to. */
+  @Test
+  void aTokenThatCurlSendsToADeadNodesPortIsGoodNowhere() throws Exception {
+    String taken = mint("curl");
+    ExpectedFailure.of(
+        "bug-forged-answers-on-loopback.md",
+        "a plain bearer is taken",
+        () -> assertEquals(401, status(0, taken), "a plain bearer is taken"));
   }
 
   private static InetSocketAddress address(int node) {

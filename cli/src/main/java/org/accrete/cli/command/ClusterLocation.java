@@ -16,7 +16,6 @@ import org.accrete.cli.terminal.Units;
 import org.accrete.client.Client;
 import org.accrete.client.ClientTransport;
 import org.accrete.client.HttpTransport;
-import org.accrete.client.UpgradingTransport;
 import org.accrete.server.security.Credentials;
 import org.accrete.server.security.Tls;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +51,7 @@ public record ClusterLocation(List<String> addresses, boolean tls, Optional<Clus
             ? cluster.startsWith("https://")
             : local.isPresent()
                 ? local.get().config().settings().tls()
-                : !addresses.stream().allMatch(UserHome::isLoopback);
+                : !addresses.stream().allMatch(UserHome::isLoopback) || hasCertificate(addresses);
     return new ClusterLocation(addresses, tls, local);
   }
 
@@ -66,14 +65,14 @@ public record ClusterLocation(List<String> addresses, boolean tls, Optional<Clus
   }
 
   private ClientTransport transport(Credentials credentials) throws IOException {
-    String token = token(credentials);
-    if (tls) {
-      return new HttpTransport(token, Optional.of(trust(credentials)));
-    }
-    ClientTransport plain = new HttpTransport(token, Optional.empty());
-    return folder.isEmpty() && Files.isReadable(certificate(credentials))
-        ? new UpgradingTransport(plain, new HttpTransport(token, Optional.of(trust(credentials))))
-        : plain;
+    return new HttpTransport(
+        token(credentials), tls ? Optional.of(trust(credentials)) : Optional.empty());
+  }
+
+  /** Whoever has one never tries plain text, which anybody on a dead node's port could answer. */
+  private static boolean hasCertificate(List<String> addresses) {
+    Path certificate = certificate(new Credentials(UserHome.credentialsFor(addresses)));
+    return Files.isRegularFile(certificate);
   }
 
   /** With no token at all, the cluster is still asked: it may be down, or say how to get one. */

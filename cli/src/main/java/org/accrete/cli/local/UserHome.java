@@ -24,6 +24,10 @@ public final class UserHome {
     return folder().resolve("history");
   }
 
+  public static Path signInPage() {
+    return folder().resolve("sign-in.html");
+  }
+
   public static boolean isLoopback(String address) {
     return LOOPBACK.matcher(address).matches();
   }

@@ -14,7 +14,9 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.accrete.client.BoundToken;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.Caller;
@@ -48,6 +50,9 @@ final class HttpConnection {
   /** Whose share of connections this one counts towards, once it has shown a token. */
   private @Nullable String owner;
 
+  /** For the reply to the request that is being answered. */
+  private Optional<String> proof = Optional.empty();
+
   HttpConnection(
       Channel channel,
       BlockingRequestReader reader,
@@ -78,6 +83,15 @@ final class HttpConnection {
 
   /** Answers one request, and says whether another may follow. */
   private boolean exchange(RequestHeaders request) throws IOException, InterruptedException {
+    String authorization = request.authorization();
+    String token = authorization.startsWith(BEARER) ? authorization.substring(BEARER.length()) : "";
+    // Scripts append "/api/v1/..." to the console's address, which ends in a slash of its own.
+    String target = request.uri().startsWith("//") ? request.uri().substring(1) : request.uri();
+    RequestHandler.Head head =
+        new RequestHandler.Head(
+            request.method(), target, token, (InetSocketAddress) channel.localAddress());
+    proof =
+        request.challenge().isEmpty() ? Optional.empty() : handler.prove(head, request.challenge());
     long length = request.length();
     if (length > MAX_BODY_BYTES || request.chunked()) {
       String limit = "a request needs a Content-Length of at most 64 MiB; send smaller blocks";
@@ -87,13 +101,6 @@ final class HttpConnection {
     if (request.expectsContinue()) {
       send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
-    String authorization = request.authorization();
-    String token = authorization.startsWith(BEARER) ? authorization.substring(BEARER.length()) : "";
-    // Scripts append "/api/v1/..." to the console's address, which ends in a slash of its own.
-    String target = request.uri().startsWith("//") ? request.uri().substring(1) : request.uri();
-    RequestHandler.Head head =
-        new RequestHandler.Head(
-            request.method(), target, token, (InetSocketAddress) channel.localAddress());
     switch (handler.screen(head)) {
       case RequestHandler.Answered(HttpReply reply) -> skipBodyAndWrite(reply);
       case RequestHandler.Authenticated(Caller caller, int maxBodyBytes) -> {
@@ -192,8 +199,10 @@ final class HttpConnection {
         // A console goes on at other nodes. There are no cookies, so an unknown client's page gains
         // nothing.
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
-        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization")
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, " + BoundToken.CHALLENGE)
+        .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, BoundToken.PROOF)
         .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600);
+    proof.ifPresent(each -> response.headers().set(BoundToken.PROOF, each));
     reader.replying();
     channel.write(response);
     int at = 0;

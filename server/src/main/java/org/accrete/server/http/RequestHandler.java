@@ -3,6 +3,7 @@ package org.accrete.server.http;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.Caller;
 
@@ -12,6 +13,9 @@ import org.accrete.control.api.Caller;
 public interface RequestHandler {
   /** Decides from the headers alone, so that the body of a request with no token is never kept. */
   Screening screen(Head head);
+
+  /** Shows the client that a node is answering. Empty unless the request's token is genuine. */
+  Optional<String> prove(Head head, String challenge);
 
   /** Reads the body once there is room for it, and sends the reply while its room is still held. */
   void answer(Caller caller, Head head, Exchange exchange) throws IOException, InterruptedException;

@@ -8,12 +8,14 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.accrete.client.BoundToken;
 
 /** What a node needs of a request's first line and headers, which can take far more heap. */
 record RequestHeaders(
     String method,
     String uri,
     String authorization,
+    String challenge,
     long length,
     boolean chunked,
     boolean expectsContinue,
@@ -48,6 +50,7 @@ record RequestHeaders(
         request.method().name(),
         request.uri(),
         request.headers().get(HttpHeaderNames.AUTHORIZATION, ""),
+        request.headers().get(BoundToken.CHALLENGE, ""),
         HttpUtil.getContentLength(request, 0L),
         HttpUtil.isTransferEncodingChunked(request),
         HttpUtil.is100ContinueExpected(request),

@@ -1,6 +1,7 @@
 package org.accrete.server.routes;
 
 import java.time.Instant;
+import java.util.Optional;
 import java.util.UUID;
 import org.accrete.client.BoundToken;
 import org.accrete.client.api.AccessToken;
@@ -30,8 +31,7 @@ final class Authenticator {
   /** Refuses a token that is not good, and an analyst's until revocations are known. */
   TokenSigner.Verified verify(RequestHandler.Head head) {
     TokenSigner.Verified verified =
-        tokens
-            .check(head.token(), Instant.now(), token -> BoundToken.of(token, head.local(), nonce))
+        genuine(head)
             .orElseThrow(() ->
                 unauthenticated(
                     "the token is missing, expired or another cluster's; ask the operator for one"
@@ -48,6 +48,11 @@ final class Authenticator {
     return verified;
   }
 
+  Optional<String> prove(RequestHandler.Head head, String challenge) {
+    return genuine(head)
+        .map(verified -> BoundToken.proof(verified.token(), head.local(), challenge));
+  }
+
   /** Returns a code that {@link #redeem} exchanges for the request's token. */
   String invite(RequestHandler.Head head) {
     return signInCodes.issue(verify(head).token(), Instant.now());
@@ -61,6 +66,11 @@ final class Authenticator {
         .map(verified -> new AccessToken(verified.caller().analyst(), verified.token()))
         .orElseThrow(() ->
             unauthenticated("this link has been used or is too old; run `accrete console` again"));
+  }
+
+  private Optional<TokenSigner.Verified> genuine(RequestHandler.Head head) {
+    return tokens.check(
+        head.token(), Instant.now(), token -> BoundToken.of(token, head.local(), nonce));
   }
 
   private static Refusal unauthenticated(String why) {

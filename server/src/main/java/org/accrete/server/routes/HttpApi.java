@@ -2,6 +2,7 @@ package org.accrete.server.routes;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
@@ -98,6 +99,11 @@ public final class HttpApi implements RequestHandler {
     } catch (Refusal refusal) {
       return new Answered(refused(refusal));
     }
+  }
+
+  @Override
+  public Optional<String> prove(Head head, String challenge) {
+    return authenticator.prove(head, challenge);
   }
 
   @Override

@@ -1,11 +1,14 @@
 package org.accrete.server.security;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
+import java.util.stream.Stream;
 
 /**
  * A cluster's secrets, in one folder that is copied to every node. Analysts get only a token and,
@@ -40,7 +43,8 @@ public record Credentials(Path folder) {
   }
 
   public boolean haveTls() {
-    return Files.isReadable(keyStore()) && Files.isReadable(certificate());
+    return Stream.of(keyStore(), certificate())
+        .allMatch(file -> Files.isReadable(file) && file.toFile().length() > 0);
   }
 
   public String operatorToken() throws IOException {
@@ -78,6 +82,18 @@ public record Credentials(Path folder) {
       // Theirs stands.
     } finally {
       Files.delete(draft);
+    }
+    // The folder may be as new as the file.
+    sync(draft.getParent());
+    sync(draft.getParent().resolve(".."));
+  }
+
+  /** Makes a file's bytes, or a folder's names, survive a power cut. */
+  static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    } catch (AccessDeniedException _) {
+      // A folder that may not be listed cannot be synced, and is not one that was just made.
     }
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -48,7 +49,8 @@ public final class Tls {
               .trustManager(trusting(credentials.certificate()))
               .endpointIdentificationAlgorithm(null)
               .build(),
-          SslContextBuilder.forServer(key, certificate).protocols(PROTOCOL).build());
+          SslContextBuilder.forServer(key, certificate).protocols(PROTOCOL).build(),
+          true);
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot use the key in " + credentials.keyStore(), e);
     }
@@ -67,6 +69,7 @@ public final class Tls {
 
   /** The JDK makes certificates only through its keytool. */
   static void generate(Credentials credentials) throws IOException {
+    Files.deleteIfExists(credentials.certificate());
     Files.deleteIfExists(credentials.keyStore());
     Files.setPosixFilePermissions(
         credentials.folder(), PosixFilePermissions.fromString("rwx------"));
@@ -76,7 +79,14 @@ public final class Tls {
             + " -startdate -1d -ext SAN=dns:accrete,dns:localhost,ip:127.0.0.1");
     Files.setPosixFilePermissions(
         credentials.keyStore(), PosixFilePermissions.fromString("rw-------"));
-    Files.write(credentials.certificate(), keytool(credentials, "-exportcert -rfc"));
+    Credentials.sync(credentials.keyStore());
+    Credentials.sync(credentials.folder());
+
+    // The certificate comes last and whole, so that it shows the key to be complete.
+    Path draft = credentials.folder().resolve("cluster.pem.new");
+    Credentials.sync(Files.write(draft, keytool(credentials, "-exportcert -rfc")));
+    Files.move(draft, credentials.certificate(), StandardCopyOption.ATOMIC_MOVE);
+    Credentials.sync(credentials.folder());
   }
 
   private static byte[] keytool(Credentials credentials, String arguments) throws IOException {

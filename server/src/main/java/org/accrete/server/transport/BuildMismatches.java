@@ -23,7 +23,7 @@ final class BuildMismatches {
     this.greet = greet;
   }
 
-  boolean admits(PeerHandshake peer) {
+  boolean admits(PeerHandshake.Hello peer) {
     if (peer.build().equals(own.build())) {
       refused.remove(peer.sender());
       return true;
@@ -43,6 +43,6 @@ final class BuildMismatches {
 
   private String describe(NodeId peer, String build) {
     return "node %s runs build %s of Accrete and node %s runs build %s, so they refuse each other; install one release on every machine, and restart its node"
-        .formatted(peer, build, own.sender(), own.build());
+        .formatted(peer, build, own.self(), own.build());
   }
 }

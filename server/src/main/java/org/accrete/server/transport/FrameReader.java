@@ -38,7 +38,7 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
     if (context.channel().isOpen() && !(cause instanceof IOException)) {
       LOG.log(
           System.Logger.Level.WARNING,
-          "closing the connection from {0}: {1}",
+          "closing the connection with {0}: {1}",
           context.channel().remoteAddress(),
           cause);
     }

@@ -63,6 +63,7 @@ final class PeerLink {
   private final AtomicBoolean overflowed = new AtomicBoolean();
   private @Nullable Channel channel;
   private boolean dialling;
+  private boolean authenticated;
   private boolean carriedFrames;
   private int probesLeft;
   private long wroteAtNanos = System.nanoTime();
@@ -109,7 +110,9 @@ final class PeerLink {
       shared.watcher().linkBroken(peer);
     }
     if (channel != null) {
-      write(channel);
+      if (authenticated) {
+        write(channel);
+      }
     } else if (!dialling && (!queue.isEmpty() || probesLeft > 0)) {
       dialling = true;
       probesLeft = Math.max(0, probesLeft - 1);
@@ -164,7 +167,8 @@ final class PeerLink {
   }
 
   private void dial(InetSocketAddress address) {
-    ChannelFuture attempt = shared.sockets().dial(loop, address, lane, new Events());
+    ChannelFuture attempt =
+        shared.sockets().dial(loop, address, lane, new ChannelInboundHandlerAdapter());
     attempt.addListener(_ -> {
       if (attempt.isSuccess()) {
         connected(attempt.channel());
@@ -181,6 +185,7 @@ final class PeerLink {
   private void connected(Channel open) {
     channel = open;
     dialling = false;
+    authenticated = false;
 
     long idleNanos = lane.idleNanos(shared.longestIdle());
     Future<?> check =
@@ -195,8 +200,20 @@ final class PeerLink {
                 ended();
               }
             }));
-    open.writeAndFlush(shared.handshake().encode(), open.voidPromise());
-    scheduleFlush();
+    if (open.isActive()) {
+      Runnable begin =
+          () -> {
+            open.pipeline().addLast(new Events());
+            if (open.equals(channel)) {
+              authenticated = true;
+              scheduleFlush();
+            }
+          };
+      open.pipeline()
+          .addLast(
+              new DiallerHandshake(
+                  shared.handshake(), peer, shared.sockets().handshakeTimeoutMillis(), begin));
+    }
   }
 
   /**
@@ -251,7 +268,7 @@ final class PeerLink {
       scheduleFlush();
     }
 
-    /** A peer never answers on a link, so this is something else on its port. */
+    /** A peer sends nothing after the handshake. */
     @Override
     public void channelRead(ChannelHandlerContext context, Object answer) {
       ReferenceCountUtil.release(answer);

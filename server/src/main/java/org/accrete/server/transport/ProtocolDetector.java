@@ -3,7 +3,6 @@ package org.accrete.server.transport;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -13,8 +12,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.wire.Codec;
-import org.accrete.core.wire.MalformedMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class ProtocolDetector extends ByteToMessageDecoder {
   private static final int TIMEOUT_SECONDS = 30;
 
+  private record Opening(PeerHandshake.Hello hello, PeerHandshake.Challenge challenge) {}
+
   private final PeerHandshake own;
   private final AnonymousConnections silent;
   private final BuildMismatches buildMismatches;
@@ -33,6 +32,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   private final Consumer<ChannelPipeline> clients;
   private final long acceptedNanos = System.nanoTime();
   private @Nullable Future<?> deadline;
+  private @Nullable Opening opening;
 
   ProtocolDetector(
       PeerHandshake own,
@@ -62,18 +62,19 @@ final class ProtocolDetector extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    int start = in.readerIndex();
-    if (in.getByte(start) != (byte) (PeerHandshake.MAGIC >>> 24)) {
+    if (!context.channel().isOpen()) {
+      in.skipBytes(in.readableBytes());
+    } else if (opening != null) {
+      Opening begun = opening;
+      PeerHandshake.decode(PeerHandshake.Response.class, in)
+          .ifPresent(response -> admit(context, in, begun, response));
+    } else if (in.getByte(in.readerIndex()) != (byte) (PeerHandshake.MAGIC >>> 24)) {
       context.channel().attr(TcpTransport.ACCEPTED_NANOS).set(acceptedNanos);
       clients.accept(context.pipeline());
       context.pipeline().remove(this);
-    } else if (in.readableBytes() >= PeerHandshake.PREFIX_BYTES) {
-      int length = in.getUnsignedShort(start + Integer.BYTES);
-      if (in.getInt(start) != PeerHandshake.MAGIC || length > PeerHandshake.MAX_BYTES) {
-        throw new MalformedMessage("it is not a node of this version");
-      } else if (in.readableBytes() >= PeerHandshake.PREFIX_BYTES + length) {
-        admit(context, in.skipBytes(PeerHandshake.PREFIX_BYTES), length);
-      }
+    } else {
+      PeerHandshake.decode(PeerHandshake.Hello.class, in)
+          .ifPresent(hello -> challenge(context, hello));
     }
   }
 
@@ -82,19 +83,23 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     FrameReader.closeOnError(context, cause);
   }
 
-  private void admit(ChannelHandlerContext context, ByteBuf in, int length) {
-    PeerHandshake handshake =
-        Codec.decode(PeerHandshake.class, ByteBufUtil.getBytes(in.readSlice(length)));
-    if (!own.sharesSecretWith(handshake)) {
-      throw new MalformedMessage("it has another cluster's credentials");
-    }
-    if (!buildMismatches.admits(handshake)) {
+  private void challenge(ChannelHandlerContext context, PeerHandshake.Hello hello) {
+    PeerHandshake.Challenge challenge = own.challenge(hello, context.channel().localAddress());
+    opening = new Opening(hello, challenge);
+    context.writeAndFlush(
+        PeerHandshake.encode(PeerHandshake.Challenge.class, challenge), context.voidPromise());
+  }
+
+  private void admit(
+      ChannelHandlerContext context, ByteBuf in, Opening begun, PeerHandshake.Response response) {
+    own.verify(begun.hello(), begun.challenge(), response);
+    if (!buildMismatches.admits(begun.hello())) {
       in.skipBytes(in.readableBytes());
       context.close();
       return;
     }
     ReadLimit.allow(context.channel(), Long.MAX_VALUE);
-    context.pipeline().addLast(readers.apply(handshake.sender()));
+    context.pipeline().addLast(readers.apply(begun.hello().sender()));
     context.pipeline().remove(this);
   }
 }

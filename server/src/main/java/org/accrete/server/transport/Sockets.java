@@ -46,6 +46,7 @@ final class Sockets implements AutoCloseable {
   private static final int BACKLOG = 4096;
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
+  private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
   private static final int KEEPALIVE_SECONDS = 30;
   private static final WriteBufferWaterMark WRITE_BUFFER =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
@@ -75,6 +76,11 @@ final class Sockets implements AutoCloseable {
   private static EventLoopGroup loops(ThreadFactory threads, int count) {
     return new MultiThreadIoEventLoopGroup(
         count, threads, EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** How long a peer that has taken a connection may leave its handshake unanswered. */
+  long handshakeTimeoutMillis() {
+    return (long) timeoutMultiplier * HANDSHAKE_TIMEOUT_MILLIS;
   }
 
   EventLoop loopFor(TrafficClass lane) {
@@ -149,7 +155,8 @@ final class Sockets implements AutoCloseable {
       @Override
       protected void initChannel(Channel channel) {
         channel.config().setRecvByteBufAllocator(new ReadLimit());
-        tls.ifPresent(secure -> channel.pipeline().addLast(secure.handler(dialling, BUFFERS)));
+        tls.flatMap(secure -> secure.handler(dialling, BUFFERS))
+            .ifPresent(channel.pipeline()::addLast);
         channel.pipeline().addLast(handlers.get());
       }
     };

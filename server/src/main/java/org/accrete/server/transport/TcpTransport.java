@@ -52,7 +52,8 @@ public final class TcpTransport implements Network, AutoCloseable {
   /**
    * Opens nothing until {@link #listen}.
    *
-   * @param peerSecret what a peer must show before any of its frames is read
+   * @param peerSecret what a peer must prove that it has, before any frame is read from it or sent
+   *     to it
    * @param build and what it must run
    * @param tls if present, every connection in either direction uses it
    * @param timeoutMultiplier how many times the usual silence a connection is allowed
@@ -117,7 +118,7 @@ public final class TcpTransport implements Network, AutoCloseable {
     if (now == null) {
       return;
     }
-    if (to.equals(handshake.sender())) {
+    if (to.equals(handshake.self())) {
       now.receiver().receive(to, traffic, frame);
       return;
     }

@@ -3,10 +3,14 @@ package org.accrete.server.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -87,6 +91,7 @@ class TcpTransportTest {
       for (byte letter = 1; letter <= 2; letter++) {
         sender.transport.send(stranger, Traffic.FACTS, new byte[] {letter});
         try (Socket link = peer.accept()) {
+          challenge(link, stranger);
           byte[] untilClosed = link.getInputStream().readAllBytes();
           assertEquals(letter, untilClosed[untilClosed.length - 1]);
         }
@@ -173,17 +178,22 @@ class TcpTransportTest {
     RecordingEndpoint sender = open();
     RecordingEndpoint receiver = open();
     assertReaches(sender, receiver);
-    byte[] hello =
-        ByteBufUtil.getBytes(new PeerHandshake(new NodeId("fuzzer"), SECRET, "usual").encode());
+    PeerHandshake fuzzer = new PeerHandshake(new NodeId("fuzzer"), SECRET, "usual");
+    byte[] hello = bytes(PeerHandshake.Hello.class, fuzzer.hello());
     for (int round = 0; round < 200; round++) {
       byte[] garbage = new byte[4096];
       random.nextBytes(garbage);
-      // Keep ever more of a true beginning, and then claim a frame that is too long.
-      System.arraycopy(hello, 0, garbage, 0, Math.min(hello.length, 1 + round % 40));
-      garbage[hello.length] |= 0x40;
       try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), receiver.port)) {
+        // Keep ever more of a true beginning, or else shake hands and claim too long a frame.
+        if (round % 2 == 0) {
+          System.arraycopy(hello, 0, garbage, 0, Math.min(hello.length, 1 + round / 2));
+        } else {
+          shakeHands(socket, fuzzer, receiver.id);
+          garbage[0] |= 0x40;
+        }
         socket.getOutputStream().write(garbage);
-        assertEquals(-1, socket.getInputStream().read());
+        byte[] untilClosed = socket.getInputStream().readAllBytes();
+        assertTrue(untilClosed.length < 200, "more than a challenge was sent");
       } catch (SocketException reset) {
         // Closed with bytes unread.
       }
@@ -191,6 +201,86 @@ class TcpTransportTest {
     assertTrue(receiver.received.isEmpty());
     assertReaches(sender, receiver);
     assertTrue(sender.broken.isEmpty());
+  }
+
+  @Test
+  void aRecordedHandshakeCannotBeReplayed() throws Exception {
+    RecordingEndpoint receiver = open();
+    PeerHandshake member = new PeerHandshake(new NodeId("member"), SECRET, "usual");
+    byte[] recorded;
+    try (Socket first = new Socket(InetAddress.getLoopbackAddress(), receiver.port)) {
+      recorded = shakeHands(first, member, receiver.id);
+    }
+    try (Socket replay = new Socket(InetAddress.getLoopbackAddress(), receiver.port)) {
+      replay.getOutputStream().write(recorded);
+      assertFalse(receive(replay, PeerHandshake.Challenge.class).nonce().isEmpty());
+      assertEquals(-1, replay.getInputStream().read());
+    }
+  }
+
+  /** The listener on a dead node's port passes the hello to a live node, and its challenge back. */
+  @Test
+  void aListenerThatRelaysAnotherNodesProofIsSentNothing() throws Exception {
+    RecordingEndpoint sender = open();
+    try (ServerSocket impostor = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket live = new Socket(InetAddress.getLoopbackAddress(), open().port)) {
+      NodeId dead = new NodeId("127.0.0.1:" + impostor.getLocalPort());
+      sender.transport.send(dead, Traffic.FACTS, new byte[] {7});
+      try (Socket link = impostor.accept()) {
+        live.getOutputStream()
+            .write(bytes(PeerHandshake.Hello.class, receive(link, PeerHandshake.Hello.class)));
+        link.getOutputStream()
+            .write(
+                bytes(PeerHandshake.Challenge.class, receive(live, PeerHandshake.Challenge.class)));
+        assertEquals(0, link.getInputStream().readAllBytes().length);
+      }
+      assertEquals(dead, sender.broken.take());
+    }
+  }
+
+  @Test
+  void aNodeIsReachedUnderAnotherName() throws Exception {
+    RecordingEndpoint receiver = open();
+    open()
+        .transport
+        .send(new NodeId("localhost:" + receiver.port), Traffic.CONTROL, new byte[] {7});
+    assertArrayEquals(new byte[] {7}, receiver.received.take().frame());
+  }
+
+  /** Plays the dialler, and returns all that it sent. */
+  private static byte[] shakeHands(Socket link, PeerHandshake own, NodeId peer) throws IOException {
+    PeerHandshake.Hello hello = own.hello();
+    byte[] first = bytes(PeerHandshake.Hello.class, hello);
+    link.getOutputStream().write(first);
+    PeerHandshake.Challenge challenge = receive(link, PeerHandshake.Challenge.class);
+    byte[] second =
+        bytes(
+            PeerHandshake.Response.class,
+            own.respond(hello, challenge, peer, link.getRemoteSocketAddress()));
+    link.getOutputStream().write(second);
+    return ByteBufUtil.getBytes(Unpooled.wrappedBuffer(first, second));
+  }
+
+  /** Plays the listener. */
+  private static void challenge(Socket link, NodeId self) throws IOException {
+    PeerHandshake.Challenge challenge =
+        new PeerHandshake(self, SECRET, "usual")
+            .challenge(receive(link, PeerHandshake.Hello.class), link.getLocalSocketAddress());
+    link.getOutputStream().write(bytes(PeerHandshake.Challenge.class, challenge));
+  }
+
+  private static <T> byte[] bytes(Class<T> type, T message) {
+    return ByteBufUtil.getBytes(PeerHandshake.encode(type, message));
+  }
+
+  private static <T> T receive(Socket link, Class<T> type) throws IOException {
+    DataInputStream in = new DataInputStream(link.getInputStream());
+    ByteBuf received = Unpooled.buffer();
+    Optional<T> message = Optional.empty();
+    while (message.isEmpty()) {
+      message = PeerHandshake.decode(type, received.writeByte(in.readByte()));
+    }
+    return message.get();
   }
 
   private static void assertReaches(RecordingEndpoint sender, RecordingEndpoint receiver)

@@ -3,6 +3,7 @@ package org.accrete.cli.command.cluster;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import org.accrete.cli.command.Subcommand;
+import org.accrete.cli.local.UserHome;
 import org.accrete.client.api.SignInLink;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,7 +26,7 @@ public final class ConsoleCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     SignInLink invitation = connect().invite();
-    if (!onlyPrint && invitation.url().matches("https?://.*")) {
+    if (!onlyPrint) {
       browse(invitation.url());
     }
     return done(invitation, invitation.url());
@@ -37,7 +38,8 @@ public final class ConsoleCommand extends Subcommand {
       return;
     }
     try {
-      new ProcessBuilder(mac ? "open" : "xdg-open", url)
+      SignInPage.write(UserHome.signInPage(), url);
+      new ProcessBuilder(mac ? "open" : "xdg-open", UserHome.signInPage().toString())
           .redirectOutput(Redirect.DISCARD)
           .redirectError(Redirect.DISCARD)
           .start();

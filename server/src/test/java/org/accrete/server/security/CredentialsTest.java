@@ -1,0 +1,45 @@
+package org.accrete.server.security;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CredentialsTest {
+  @TempDir Path folder;
+
+  @Test
+  void theKeyAndTheCertificateAreSynced() throws Exception {
+    Path events = folder.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      Credentials.createWithTls(folder.resolve("credentials"));
+      recording.stop();
+      recording.dump(events);
+    }
+    List<String> synced =
+        RecordingFile.readAllEvents(events).stream()
+            .map(event -> String.valueOf(event.getString("path")))
+            .filter(path -> path.startsWith(folder.toString()))
+            .map(path -> path.substring(path.lastIndexOf('/') + 1))
+            .toList();
+    assertEquals(
+        List.of("node.p12", "credentials", "cluster.pem.new", "credentials"),
+        synced.subList(Math.max(0, synced.size() - 4), synced.size()));
+  }
+
+  @Test
+  void filesThatAPowerCutEmptiedAreMadeAgain() throws Exception {
+    Credentials credentials = Credentials.create(folder);
+    Files.createFile(credentials.keyStore());
+    Files.createFile(credentials.certificate());
+    assertNotNull(Tls.forNode(Credentials.createWithTls(folder)));
+  }
+}
