@@ -140,5 +140,9 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [with `--on-nodes`, a file's name came from a link's target](bug-names-from-link-target.md) | fixed |
 | [a file that changed during its load gave a mixture](bug-file-changed-during-load.md) | fixed |
 | [nodes mixed copies of a file that differed between the samples](bug-copies-differ-between-samples.md) | fixed |
+| [a large data set was backed up, and its restore passed a limit](bug-restore-too-large.md) | fixed |
+| [a row with more than 8 MiB of symbols cannot be backed up](bug-backup-row-too-wide.md) | open |
+| [dropping a relation fails a backup that is under way](bug-drop-fails-backup.md) | open |
+| [any analyst can fill the file system of `--backups`](bug-backups-fill-their-disk.md) | open |
 | **Files, clients and the rule library** | |
 | **The checks** | |

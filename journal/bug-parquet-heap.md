@@ -13,3 +13,4 @@ and not an eighth.
 
 **Test.** `BackupTest.manyColumnsAndLongSymbolsAreRestoredOnASmallNode`, `ParquetTest.aSplitSaysWhatThePagesOfAllItsColumnsNeed`
 and `aLackOfHeapIsNotCalledDamage`.
+`PrefixedStringsTest` covers the one encoding whose pages can decode to any size, and whose strings are therefore made one by one.

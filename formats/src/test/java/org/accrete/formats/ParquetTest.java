@@ -56,6 +56,22 @@ class ParquetTest {
         testInputs.rows());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"v1", "v2"})
+  void readsEachEncodingAndNestedOrDottedColumns(String version) throws SQLException {
+    Path file =
+        export(
+            "SELECT {'id': i} AS s, i + 0.5::DOUBLE AS \"Pos.x\", 't' || i AS tag, i % 2 = 1 AS"
+                + " odd, (i % 5)::INT AS few FROM range(20000) t(i)",
+            "r.parquet", "FORMAT parquet, COMPRESSION zstd, PARQUET_VERSION " + version);
+    assertEquals(
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> i + "|" + i + ".5|t" + i + "|" + i % 2 + "|" + i % 5)
+            .toList(),
+        TestInputs.of(file, "id x:float tag:symbol odd few", "columns=s.id:Pos.x:tag:odd:few")
+            .rows());
+  }
+
   @Test
   void widensButNeverRoundsOrWraps() throws SQLException {
     Path file =

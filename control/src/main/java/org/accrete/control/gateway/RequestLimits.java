@@ -2,15 +2,21 @@ package org.accrete.control.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.wire.Codec;
 
 /** Refuses oversized requests where they enter, so that they never reach a coordinator. */
 final class RequestLimits {
-  /** For all that a request holds besides a program, facts or a block's statistics. */
+  /** For all that a request holds besides a program, facts, a load's relations or a block's statistics. */
   private static final int MOST_OTHER_BYTES = 64 << 10;
+
+  /** A tag and a length. */
+  private static final int RELATION_FRAMING_BYTES = 4;
 
   private RequestLimits() {}
 
@@ -20,7 +26,7 @@ final class RequestLimits {
           case LeaderRequest.Submit submit -> check(submit.query());
           case LeaderRequest.Explain explain -> check(explain.query());
           case LeaderRequest.RecordBlock _ -> encodedBytes;
-          case LeaderRequest.BeginLoad begin -> checkId(begin.load().requestId());
+          case LeaderRequest.BeginLoad begin -> check(begin.load());
           case LeaderRequest.Drop drop -> checkId(drop.requestId());
           case LeaderRequest.DropViews drop -> checkId(drop.requestId());
           default -> 0;
@@ -41,6 +47,14 @@ final class RequestLimits {
     }
     int multibyteExtra = query.program().getBytes(UTF_8).length - query.program().length();
     return checkId(query.requestId()) + query.bytes() + multibyteExtra;
+  }
+
+  /** A restore brings all of a data set's relations at once, however many loads first brought them. */
+  private static long check(LoadRequest load) {
+    return checkId(load.requestId())
+        + load.relations().stream()
+            .mapToLong(schema -> Codec.encode(RelationSchema.class, schema).length + RELATION_FRAMING_BYTES)
+            .sum();
   }
 
   private static int checkId(String requestId) {

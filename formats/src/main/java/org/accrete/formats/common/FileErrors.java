@@ -37,8 +37,8 @@ public final class FileErrors {
     return new InputError(
         file.toString(),
         "the heap is too small for reading " + place,
-        "Read it with more --memory. If it is not a backup, fewer columns or smaller pages or chunks"
-            + " need less.");
+        "Read it with more --memory. If it is not a backup, fewer columns or smaller pages or"
+            + " chunks need less.");
   }
 
   /** A piece of a file, made short and safe enough to print. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;
@@ -17,9 +18,8 @@ import org.apache.parquet.format.Util;
  * Where one page is, and how large it becomes.
  *
  * @param bytes in the file, with its header
- * @param plainBytes once it is decompressed
  */
-record PageExtent(long offset, int bytes, int plainBytes, int values, boolean dictionary) {
+record PageExtent(long offset, int bytes, PageHeader header) {
   private static final int USUAL_HEADER_BYTES = 1 << 10;
   private static final int LONGEST_HEADER_BYTES = 64 << 10;
 
@@ -42,13 +42,7 @@ record PageExtent(long offset, int bytes, int plainBytes, int values, boolean di
             ParquetFooter.fill(ByteBuffer.allocate(window), file, offset).array());
     PageHeader header = Util.readPageHeader(in);
     long bytes = (long) window - in.available() + header.getCompressed_page_size();
-    PageExtent page =
-        new PageExtent(
-            offset,
-            (int) bytes,
-            header.getUncompressed_page_size(),
-            values(header),
-            header.getType() == PageType.DICTIONARY_PAGE);
+    PageExtent page = new PageExtent(offset, (int) bytes, header);
     require(
         header.getCompressed_page_size() >= 0 && page.bytes == bytes && page.isSensible(),
         "the page at byte " + offset + " is damaged");
@@ -59,30 +53,49 @@ record PageExtent(long offset, int bytes, int plainBytes, int values, boolean di
     return offset + bytes;
   }
 
+  /** Its size once it is decompressed. */
+  int plainBytes() {
+    return header.getUncompressed_page_size();
+  }
+
+  boolean dictionary() {
+    return header.getType() == PageType.DICTIONARY_PAGE;
+  }
+
+  int values() {
+    return switch (header.getType()) {
+      case DATA_PAGE -> header.getData_page_header().getNum_values();
+      case DATA_PAGE_V2 -> header.getData_page_header_v2().getNum_values();
+      case DICTIONARY_PAGE -> header.getDictionary_page_header().getNum_values();
+      case INDEX_PAGE -> 0;
+    };
+  }
+
+  /** Whether it holds {@link PrefixedStrings}. */
+  boolean sharesPrefixes() {
+    return switch (header.getType()) {
+      case DATA_PAGE -> header.getData_page_header().getEncoding() == Encoding.DELTA_BYTE_ARRAY;
+      case DATA_PAGE_V2 ->
+          header.getData_page_header_v2().getEncoding() == Encoding.DELTA_BYTE_ARRAY;
+      case DICTIONARY_PAGE, INDEX_PAGE -> false;
+    };
+  }
+
   /** The heap that its values take once they are decoded. */
   long decodedBytes(ColumnSchema column) {
-    long levels = column.maxDefinitionLevel() > 0 ? (long) values * Integer.BYTES : 0;
+    long levels = column.maxDefinitionLevel() > 0 ? (long) values() * Integer.BYTES : 0;
     return levels
         + (column.type() == PhysicalType.BYTE_ARRAY
-            ? (long) values * BYTES_PER_STRING + plainBytes
-            : (long) values * Long.BYTES);
+            ? (long) values() * BYTES_PER_STRING + plainBytes()
+            : (long) values() * Long.BYTES);
   }
 
   /** What it takes besides, only while it is decoded: its bytes, and indexes into a dictionary. */
   long decodingBytes() {
-    return (long) bytes + plainBytes + (long) values * Integer.BYTES;
+    return (long) bytes + plainBytes() + (long) values() * Integer.BYTES;
   }
 
   private boolean isSensible() {
-    return plainBytes >= 0 && values >= 0 && (!dictionary || values <= plainBytes);
-  }
-
-  private static int values(PageHeader page) {
-    return switch (page.getType()) {
-      case DATA_PAGE -> page.getData_page_header().getNum_values();
-      case DATA_PAGE_V2 -> page.getData_page_header_v2().getNum_values();
-      case DICTIONARY_PAGE -> page.getDictionary_page_header().getNum_values();
-      case INDEX_PAGE -> 0;
-    };
+    return plainBytes() >= 0 && values() >= 0 && (!dictionary() || values() <= plainBytes());
   }
 }

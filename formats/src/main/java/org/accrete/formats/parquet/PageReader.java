@@ -45,6 +45,19 @@ final class PageReader implements AutoCloseable {
     return decode(page, bytes -> decoder.decodePage(bytes, dictionary));
   }
 
+  PrefixedStrings prefixedStrings(PageExtent page, ColumnSchema column, ColumnMetaData chunk)
+      throws IOException {
+    int bodyBytes = page.header().getCompressed_page_size();
+    return decode(
+        page,
+        bytes ->
+            PrefixedStrings.of(
+                page,
+                bytes.slice(page.bytes() - bodyBytes, bodyBytes),
+                context.decompressorFactory().getDecompressor(chunk.codec()),
+                column.maxDefinitionLevel()));
+  }
+
   /** Not mapped: a file that shrinks under a native decompressor would end the process. */
   private <T> T decode(PageExtent page, Decoding<T> decoding) throws IOException {
     try {

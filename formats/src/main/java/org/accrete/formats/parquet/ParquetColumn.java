@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.BlockBuilder;
@@ -31,6 +33,13 @@ final class ParquetColumn {
     }
   }
 
+  /** A page's strings, which are asked for in order. */
+  private interface Strings {
+    byte[] get(int row) throws IOException;
+  }
+
+  private static final Strings NO_STRINGS = _ -> new byte[0];
+
   private final ColumnSchema schema;
   private final ColumnConversion conversion;
   private final ColumnMetaData chunk;
@@ -41,7 +50,7 @@ final class ParquetColumn {
   private long nextPage;
   private @Nullable Dictionary dictionary;
   private IntToLongFunction numbers = _ -> 0;
-  private byte[][] strings = {};
+  private Strings strings = NO_STRINGS;
   private int pageRows;
   private int next;
 
@@ -92,7 +101,7 @@ final class ParquetColumn {
       loadPage(reader, position);
     }
     if (conversion.stored() == Type.SYMBOL) {
-      rows.setSymbol(column, strings[next++]);
+      rows.setSymbol(column, strings.get(next++));
     } else {
       rows.set(column, conversion.apply(numbers.applyAsLong(next++), position));
     }
@@ -101,7 +110,7 @@ final class ParquetColumn {
   private void loadPage(PageReader reader, long position) throws IOException {
     // The last page can be collected while the next is decoded.
     numbers = _ -> 0;
-    strings = new byte[0][];
+    strings = NO_STRINGS;
     PageExtent extent = PageExtent.at(file, nextPage, end);
     nextPage = extent.end();
     if (extent.values() == 0) {
@@ -111,14 +120,20 @@ final class ParquetColumn {
       dictionary = reader.dictionary(extent, schema, chunk);
       return;
     }
-    Page page = reader.values(extent, schema, chunk, dictionary);
     pageRows = extent.values();
     next = 0;
-    for (int row = 0; schema.maxDefinitionLevel() > 0 && row < pageRows; row++) {
-      if (page.isNull(row)) {
-        throw conversion.error(
-            position + row, "the value is null", "Drop such rows, or fill them in, say with -1.");
-      }
+    if (conversion.stored() == Type.SYMBOL && extent.sharesPrefixes()) {
+      PrefixedStrings page = reader.prefixedStrings(extent, schema, chunk);
+      refuseNull(page.firstNull(), position);
+      strings = _ -> page.strings().readValue();
+    } else {
+      take(reader.values(extent, schema, chunk, dictionary), position);
+    }
+  }
+
+  private void take(Page page, long position) {
+    if (schema.maxDefinitionLevel() > 0) {
+      refuseNull(IntStream.range(0, pageRows).filter(page::isNull).findFirst(), position);
     }
     long mask = conversion.stored() == Type.UNSIGNED ? 0xFFFFFFFFL : -1L;
     switch (page) {
@@ -127,7 +142,16 @@ final class ParquetColumn {
       case Page.LongPage longs -> numbers = longs::get;
       case Page.FloatPage floats -> numbers = row -> Double.doubleToRawLongBits(floats.get(row));
       case Page.DoublePage doubles -> numbers = row -> Double.doubleToRawLongBits(doubles.get(row));
-      case Page.ByteArrayPage arrays -> strings = arrays.values();
+      case Page.ByteArrayPage arrays -> strings = arrays::get;
+    }
+  }
+
+  private void refuseNull(OptionalInt row, long firstRow) {
+    if (row.isPresent()) {
+      throw conversion.error(
+          firstRow + row.getAsInt(),
+          "the value is null",
+          "Drop such rows, or fill them in, say with -1.");
     }
   }
 

@@ -40,6 +40,9 @@ final class BackupRoutes {
 
   private static final int TEXT_BYTES_PER_GROUP = 4 << 20;
 
+  /** A footer describes each column of each row group, and must fit a small node's heap. */
+  private static final int CHUNKS_PER_FILE = 1 << 15;
+
   /** A row group as it arrives, as it is decoded, and as Parquet. */
   private static final int TASK_HEAP_BYTES =
       4 * (VALUES_PER_GROUP * Long.BYTES + TEXT_BYTES_PER_GROUP);
@@ -144,17 +147,21 @@ final class BackupRoutes {
         .toList();
   }
 
-  private static List<FileTask> cutIntoFiles(QueryResult.Relation relation, long rows) {
+  static List<FileTask> cutIntoFiles(QueryResult.Relation relation, long rows) {
     long rowsPerFile = RowSource.splitSize(rows, FEWEST_ROWS_PER_FILE, MOST_ROWS_PER_FILE);
     List<FileTask> files = new ArrayList<>();
+    int groupRows = groupRows(relation.schema());
     long room = 0;
+    long groupsLeft = 0;
     for (Part part : relation.parts()) {
       for (int from = 0; from < part.rows(); ) {
-        if (room == 0) {
+        if (room == 0 || groupsLeft == 0) {
           files.add(new FileTask(relation.schema(), files.size(), new ArrayList<>()));
           room = rowsPerFile;
+          groupsLeft = Math.ceilDiv(CHUNKS_PER_FILE, Math.max(1, relation.schema().arity()));
         }
-        int taken = (int) Math.min(room, part.rows() - from);
+        int taken = (int) Math.min(Math.min(room, groupsLeft * groupRows), part.rows() - from);
+        groupsLeft -= Math.ceilDiv(taken, groupRows);
         files.getLast().slices().add(new PartSlice(part, from, taken));
         from += taken;
         room -= taken;
@@ -163,8 +170,12 @@ final class BackupRoutes {
     return files;
   }
 
+  private static int groupRows(RelationSchema schema) {
+    return Math.max(1, VALUES_PER_GROUP / Math.max(1, schema.arity()));
+  }
+
   private Iterator<RowBlock> rowGroups(FileTask task) {
-    int groupRows = Math.max(1, VALUES_PER_GROUP / Math.max(1, task.schema().arity()));
+    int groupRows = groupRows(task.schema());
     Deque<PartSlice> unread = new ArrayDeque<>(task.slices());
     return new Iterator<>() {
       @Override

@@ -26,8 +26,7 @@ public final class HttpApi implements RequestHandler {
   private static final Logger LOG = Logger.getLogger(HttpApi.class.getName());
 
   /**
-   * For a program and its facts. Only blocks and backups may be larger: JSON swells as it is
-   * parsed.
+   * For a program and its facts, or a load's relations. Only blocks and backups may be larger: JSON swells as it is parsed.
    */
   private static final int MOST_QUERY_BYTES = 12 << 20;
 
@@ -178,7 +177,7 @@ public final class HttpApi implements RequestHandler {
     if (BLOCK.matcher(target).matches() || BACKUP_STEP.matcher(target).matches()) {
       return Integer.MAX_VALUE;
     }
-    return isProgram(target) ? MOST_QUERY_BYTES : MOST_OTHER_BYTES;
+    return isProgram(target) || target.equals("/api/v1/loads") ? MOST_QUERY_BYTES : MOST_OTHER_BYTES;
   }
 
   private static boolean isProgram(String target) {

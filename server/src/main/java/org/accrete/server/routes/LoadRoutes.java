@@ -27,9 +27,6 @@ import org.accrete.workloads.GeneratorSpec;
 
 /** Loads: rows that clients send, and rows that this node reads or generates itself. */
 final class LoadRoutes {
-  /** A task numbers its blocks from its split's number times this. */
-  private static final int BLOCKS_PER_SPLIT = Integer.MAX_VALUE / LoadTaskPlanner.MAX_SPLITS;
-
   /** For compiling a schema, listing files, and a reply of some 100,000 tasks. */
   private static final int SOURCE_HEAP_BYTES = 36 << 20;
 
@@ -77,7 +74,7 @@ final class LoadRoutes {
   }
 
   private LoadApi begin(RouteRequest request) {
-    LoadApi.Begin begin = request.json(LoadApi.Begin.class);
+    LoadApi.Begin begin = request.longJson(LoadApi.Begin.class);
     cluster.mustHaveFormed();
     List<RelationSchema> schemas =
         begin.relations().stream().map(Schema::toRelationSchema).toList();
@@ -116,11 +113,11 @@ final class LoadRoutes {
     AtomicInteger blocks = new AtomicInteger();
     AtomicLong rows = new AtomicLong();
     split.read(block -> {
-      if (blocks.get() == BLOCKS_PER_SPLIT) {
+      if (blocks.get() == split.mostBlocks()) {
         throw Refusal.badRequest(
             "a file of " + split.relation() + " is too large to read in one piece; split it");
       }
-      int number = split.place().split() * BLOCKS_PER_SPLIT + blocks.getAndIncrement();
+      int number = split.place().split() * split.mostBlocks() + blocks.getAndIncrement();
       store(request, split.relation(), number, split.place(), block.requireShortSymbols());
       rows.addAndGet(block.rows());
     });
@@ -146,7 +143,7 @@ final class LoadRoutes {
     status
         .lostBlocks()
         .forEach((relation, numbers) ->
-            numbers.forEach(block -> lost.add(splitName(relation, block / BLOCKS_PER_SPLIT))));
+            numbers.forEach(block -> lost.add(splitName(relation, block / LoadTaskPlanner.BLOCKS_PER_SPLIT))));
     return new LoadApi.Clustering(status.ended(), List.copyOf(lost));
   }
 

@@ -42,7 +42,10 @@ import org.jspecify.annotations.Nullable;
  * client, so nothing in it is trusted.
  */
 final class LoadTaskPlanner {
-  static final int MAX_SPLITS = 1 << 20;
+  private static final int MAX_SPLITS = 1 << 20;
+
+  /** So that a block's number says which split to read again, if a clustered load loses it. */
+  static final int BLOCKS_PER_SPLIT = Integer.MAX_VALUE / MAX_SPLITS;
 
   /** A simulation has hundreds of snapshots, each of which is sampled. */
   private static final int SAMPLES_PER_SNAPSHOT = 4;
@@ -85,8 +88,12 @@ final class LoadTaskPlanner {
       int index,
       BlockOrigin place) {}
 
-  /** A task that is ready to be read. */
-  record Split(RowSource source, int index, BlockOrigin place) {
+  /**
+   * A task that is ready to be read.
+   *
+   * @param mostBlocks it numbers its blocks from its split's number times this
+   */
+  record Split(RowSource source, int index, BlockOrigin place, int mostBlocks) {
     String relation() {
       return source.schema().relation();
     }
@@ -228,7 +235,12 @@ final class LoadTaskPlanner {
             .findFirst()
             .filter(rows -> descriptor.index() >= 0 && descriptor.index() < rows.splits())
             .orElseThrow(LoadTaskPlanner::notATask);
-    return new Split(source, descriptor.index(), descriptor.place());
+    // A restore is never clustered, and nobody can cut a backup's files smaller.
+    int mostBlocks =
+        descriptor.origin() instanceof Backup
+            ? Integer.MAX_VALUE / descriptor.place().splits()
+            : BLOCKS_PER_SPLIT;
+    return new Split(source, descriptor.index(), descriptor.place(), mostBlocks);
   }
 
   private Opened open(Origin origin) {

@@ -15,11 +15,15 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.client.api.BackupApi;
+import org.accrete.client.api.Json;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.ProgramText;
+import org.accrete.client.api.Schema;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.server.security.AllowedFolders;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -138,6 +142,22 @@ class LoadTaskPlannerTest {
     open("filename=\"*.txt\", columns=\"@name[0]:0\"", "snapshot: number, x: number")
         .read(block -> snapshot.set(block.columns()[0][0]));
     assertEquals(99, snapshot.get());
+  }
+
+  @Test
+  void aBackupsFileMayGiveAnyNumberOfBlocks() throws IOException {
+    Schema schema = Schema.of(RelationSchema.ofNumbers("r", "x"));
+    BackupApi.Manifest manifest =
+        new BackupApi.Manifest(
+            1,
+            "id",
+            "sky",
+            List.of(new BackupApi.Relation(schema, 1)),
+            List.of(new BackupApi.DataFile("r", "r-000000.parquet", 1, 1, "0")));
+    Files.write(folder.resolve("backup.json"), Json.encode(manifest));
+    LoadTaskPlanner node = node("first:1");
+    LoadApi.Task task = node.plan(new BackupApi.Restore(folder.toString())).tasks().getFirst();
+    assertEquals(Integer.MAX_VALUE, node.open(task).mostBlocks());
   }
 
   private LoadTaskPlanner.Split open(String options, String columns) throws IOException {
