@@ -10,6 +10,8 @@ public final class ExpectedFailure {
   private ExpectedFailure() {}
 
   /**
+   * Runs a test that must fail.
+   *
    * @param bug the bug's file in the journal
    * @param symptom a part of the message with which the test fails
    */
