@@ -12,7 +12,10 @@ import org.accrete.core.wire.Codec;
 
 /** Refuses oversized requests where they enter, so that they never reach a coordinator. */
 final class RequestLimits {
-  /** For all that a request holds besides a program, facts, a load's relations or a block's statistics. */
+  /**
+   * For all that a request holds besides a program, facts, a load's relations or a block's
+   * statistics.
+   */
   private static final int MOST_OTHER_BYTES = 64 << 10;
 
   /** A tag and a length. */
@@ -49,11 +52,14 @@ final class RequestLimits {
     return checkId(query.requestId()) + query.bytes() + multibyteExtra;
   }
 
-  /** A restore brings all of a data set's relations at once, however many loads first brought them. */
+  /**
+   * A restore brings all of a data set's relations at once, however many loads first brought them.
+   */
   private static long check(LoadRequest load) {
     return checkId(load.requestId())
         + load.relations().stream()
-            .mapToLong(schema -> Codec.encode(RelationSchema.class, schema).length + RELATION_FRAMING_BYTES)
+            .mapToLong(schema ->
+                Codec.encode(RelationSchema.class, schema).length + RELATION_FRAMING_BYTES)
             .sum();
   }
 

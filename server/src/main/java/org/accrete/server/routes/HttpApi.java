@@ -26,7 +26,8 @@ public final class HttpApi implements RequestHandler {
   private static final Logger LOG = Logger.getLogger(HttpApi.class.getName());
 
   /**
-   * For a program and its facts, or a load's relations. Only blocks and backups may be larger: JSON swells as it is parsed.
+   * For a program and its facts, or a load's relations. Only blocks and backups may be larger: JSON
+   * swells as it is parsed.
    */
   private static final int MOST_QUERY_BYTES = 12 << 20;
 
@@ -177,7 +178,9 @@ public final class HttpApi implements RequestHandler {
     if (BLOCK.matcher(target).matches() || BACKUP_STEP.matcher(target).matches()) {
       return Integer.MAX_VALUE;
     }
-    return isProgram(target) || target.equals("/api/v1/loads") ? MOST_QUERY_BYTES : MOST_OTHER_BYTES;
+    return isProgram(target) || target.equals("/api/v1/loads")
+        ? MOST_QUERY_BYTES
+        : MOST_OTHER_BYTES;
   }
 
   private static boolean isProgram(String target) {

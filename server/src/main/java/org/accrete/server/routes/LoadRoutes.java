@@ -143,7 +143,8 @@ final class LoadRoutes {
     status
         .lostBlocks()
         .forEach((relation, numbers) ->
-            numbers.forEach(block -> lost.add(splitName(relation, block / LoadTaskPlanner.BLOCKS_PER_SPLIT))));
+            numbers.forEach(
+                block -> lost.add(splitName(relation, block / LoadTaskPlanner.BLOCKS_PER_SPLIT))));
     return new LoadApi.Clustering(status.ended(), List.copyOf(lost));
   }
 

@@ -23,7 +23,9 @@ class BackupRoutesTest {
         RelationSchema.ofNumbers(
             "r", IntStream.range(0, COLUMNS).mapToObj(i -> "c" + i).toArray(String[]::new));
     List<Part> parts =
-        IntStream.range(0, ROWS / partRows).mapToObj(i -> new Part(1, i, 0, partRows, 1, 0)).toList();
+        IntStream.range(0, ROWS / partRows)
+            .mapToObj(i -> new Part(1, i, 0, partRows, 1, 0))
+            .toList();
     long rows = 0;
     for (BackupRoutes.FileTask file :
         BackupRoutes.cutIntoFiles(new QueryResult.Relation(schema, ROWS, 0, parts), ROWS)) {
