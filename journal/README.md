@@ -119,6 +119,20 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [a drop acted again after a pause of half an hour](bug-request-outlives-its-receipt.md) | fixed |
 | [a refused drop deleted a later load](bug-refused-drop-acts-later.md) | fixed |
 | **The replicated state and fair shares** | |
+| [the replicated state outgrew its snapshot, and the cluster never started again](bug-state-outgrows-snapshot.md) | fixed |
+| [a decision that was too long for the log, or a state that was too long for a frame, ended each leader](bug-large-log-entries.md) | fixed |
+| [long reasons and names made replies that ended the leader](bug-long-replies.md) | fixed |
+| [one query with a long constant in many rules ended every leader](bug-large-plan.md) | fixed |
+| [one analyst's queries deleted another's answers](bug-others-queries-delete-answers.md) | fixed |
+| [a dozen snapshots, or a dozen running queries, ended a coordinator](bug-samples-fill-coordinators.md) | fixed |
+| [snapshots filled the disks, and the query was failed for it](bug-snapshots-fill-disks.md) | fixed |
+| [one analyst could fill the disks](bug-one-analyst-fills-disks.md) | fixed |
+| [a lookup waited behind another analyst's endless stage](bug-lookup-behind-index-build.md) | fixed |
+| [a program of 14,000 short rules ended nodes](bug-many-small-rules.md) | fixed |
+| [plans of generated data filled the heap](bug-generator-plans.md) | fixed |
+| [one ordinary load slowed every query](bug-uncountable-relation.md) | fixed |
+| [an endless large query holds up other analysts' large queries](bug-endless-large-query.md) | open |
+| [the leader's planner had no bound on its heap](bug-planner-heap.md) | fixed |
 | **The compiler and the planner** | |
 | [a second query split the first one's components](bug-components-over-a-rebuilt-view.md) | fixed |
 | [each append started a running components query again](bug-appends-restart-a-query.md) | fixed |

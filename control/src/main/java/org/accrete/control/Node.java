@@ -247,6 +247,9 @@ public final class Node implements Network.Receiver {
           treeNode.update(update);
         }
       }
+      case ControlMessage.UpdatePiece piece ->
+          treeNode.assemble(from, piece).ifPresent(update -> handle(from, update));
+      case ControlMessage.PieceRequest request -> treeNode.pieceRequested(from, request);
       case ControlMessage.Probe _ ->
           sender.send(
               from,

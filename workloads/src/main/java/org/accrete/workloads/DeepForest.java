@@ -17,7 +17,7 @@ import org.accrete.workloads.direct.OutputDigest;
  * megabytes whatever the size of the graph.
  */
 final class DeepForest {
-  private static final int TILE_EDGES = 1 << 19;
+  static final int TILE_EDGES = 1 << 19;
   private static final int MOST_BRANCHES = 256;
   private static final double BRANCHES_SLOPE = 0.7;
   private static final int HEAVY_ONE_IN = 25;

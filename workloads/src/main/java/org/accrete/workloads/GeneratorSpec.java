@@ -34,6 +34,16 @@ public record GeneratorSpec(String kind, long seed, long rows, Map<String, Strin
     return chosen.sources(this);
   }
 
+  /** About what its {@link #sources} keep on the heap. Making them takes twice as much. */
+  public long heapBytes() {
+    return switch (GeneratorKind.labelled(kind)) {
+      case UNIVERSE -> MergerHistory.heapBytes(this, ParticleMembership.ROWS_PER_CELL);
+      case HALO_GRAPH -> MergerHistory.heapBytes(this, HaloGraph.TRIAL_ROWS_PER_CELL);
+      case DEEP_FOREST -> 2L * Integer.BYTES * Math.clamp(rows, 0, DeepForest.TILE_EDGES);
+      case GRAPH, PATH, FAMILIES, CITATIONS, POINTERS -> 0;
+    };
+  }
+
   long number(GeneratorOption option, long least, long most) {
     String text = text(option);
     String remedy = "Give a whole number from " + least + " to " + most + ".";

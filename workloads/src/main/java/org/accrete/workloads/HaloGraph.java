@@ -9,13 +9,15 @@ import org.accrete.core.rows.RowSource;
  * it. There is one component for each halo of the last snapshot.
  */
 final class HaloGraph {
+  static final double TRIAL_ROWS_PER_CELL = 0.5;
+
   private static final int SNAPSHOTS_AS_SATELLITE = 50;
 
   private final MergerHistory history;
 
   HaloGraph(GeneratorSpec spec) {
     // How long haloes live depends on how large they grow, so measure a first try.
-    MergerHistory trial = new MergerHistory(spec, 0.5);
+    MergerHistory trial = new MergerHistory(spec, TRIAL_ROWS_PER_CELL);
     double edges = 0;
     for (int cell = 0; cell < trial.period(); cell++) {
       int life = trial.mergesAt(cell);

@@ -65,6 +65,12 @@ final class MergerHistory {
     }
   }
 
+  /** The most that a history for the spec keeps, if a cell makes at least so many rows. */
+  static long heapBytes(GeneratorSpec spec, double rowsPerCell) {
+    double cells = spec.rows() / rowsPerCell / spec.number(SNAPSHOTS, 2, 100_000);
+    return Integer.BYTES * (long) Math.clamp(cells, FEWEST_CELLS, LONGEST_PERIOD);
+  }
+
   /** The first snapshot in which this cell no longer begins a halo; {@link #snapshots} if none. */
   int mergesAt(int cell) {
     return mergesAt[cell % period()];

@@ -19,13 +19,15 @@ final class ParticleMembership {
   private static final int VISITORS_ONE_IN = 50;
   private static final int SNAPSHOTS_PER_VISIT = 8;
 
+  static final double ROWS_PER_CELL = 0.98 * (PARTICLES_PER_CELL + FOUNDERS_PER_CELL) / 2;
+
   private final MergerHistory history;
   private final StatelessRandom infalls;
   private final StatelessRandom visits;
   private final StatelessRandom ids;
 
   ParticleMembership(GeneratorSpec spec) {
-    history = new MergerHistory(spec, 0.98 * (PARTICLES_PER_CELL + FOUNDERS_PER_CELL) / 2);
+    history = new MergerHistory(spec, ROWS_PER_CELL);
     infalls = spec.random("infalls");
     visits = spec.random("visits");
     ids = spec.random("particles");

@@ -190,8 +190,14 @@ final class BodyFlattener {
   private Argument rewrite(Argument argument) {
     budget.spend(argument.span());
     return switch (argument) {
-      case Variable variable -> resolve(variable);
-      case Argument.Constant constant -> constant;
+      case Variable variable -> {
+        budget.spendText(variable.name(), variable.span());
+        yield resolve(variable);
+      }
+      case Argument.Constant constant -> {
+        budget.spendText(constant.text(), constant.span());
+        yield constant;
+      }
       case Argument.Apply(
               ScalarOperator operator,
               String spelling,

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.accrete.compiler.program.Assertion;
+import org.accrete.compiler.program.ProgramLimits;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Relation.Mark;
 import org.accrete.compiler.syntax.Formula;
@@ -30,6 +31,7 @@ final class Declarations {
   private final Set<String> only = new HashSet<>();
 
   Declarations(List<Statement> statements, ErrorCollector errors) {
+    checkSize(statements);
     types = new TypeDeclarations(statements, errors);
     for (Statement statement : statements) {
       if (statement instanceof Statement.Declaration declaration) {
@@ -105,6 +107,30 @@ final class Declarations {
       throw NameSuggestions.unknown("relation", name, written.keySet(), ".decl");
     }
     return declaration;
+  }
+
+  /** One {@code .decl} gives all its columns to each of its relations, so they multiply. */
+  private static void checkSize(List<Statement> statements) {
+    long columns = 0;
+    long characters = 0;
+    for (Statement statement : statements) {
+      if (statement instanceof Statement.Declaration declaration) {
+        columns += declaration.columns().size();
+        characters +=
+            declaration.columns().stream().mapToLong(each -> each.name().text().length()).sum();
+        if (columns > ProgramLimits.MAX_COLUMNS
+            || characters > ProgramLimits.MAX_COLUMN_CHARACTERS) {
+          throw declaration
+              .name()
+              .span()
+              .error(
+                  "the program's relations have more than %d columns, or %d MiB of their names"
+                      .formatted(
+                          ProgramLimits.MAX_COLUMNS, ProgramLimits.MAX_COLUMN_CHARACTERS >> 20),
+                  "declare fewer relations, or fewer columns with shorter names");
+        }
+      }
+    }
   }
 
   private void declare(Statement.Declaration declaration) {

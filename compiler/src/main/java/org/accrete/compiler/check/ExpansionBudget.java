@@ -9,6 +9,7 @@ final class ExpansionBudget {
 
   private int inProgram;
   private int inRule;
+  private long characters;
 
   void startRule() {
     inRule = 0;
@@ -26,6 +27,17 @@ final class ExpansionBudget {
       throw span.error(
           "the program has more than " + ProgramLimits.MAX_PARTS + " parts",
           "move its facts to `.input` files, and give each `;` group a relation of its own");
+    }
+  }
+
+  /** Counts the text of a constant or a variable, which plans repeat wherever it is mentioned. */
+  void spendText(String text, SourceSpan span) {
+    characters += text.length();
+    if (characters > ProgramLimits.MAX_EXPANDED_CHARACTERS) {
+      throw span.error(
+          "the constants and variables in the program's rules take more than %d MiB"
+              .formatted(ProgramLimits.MAX_EXPANDED_CHARACTERS >> 20),
+          "put a long symbol in a fact, and join with its relation");
     }
   }
 }

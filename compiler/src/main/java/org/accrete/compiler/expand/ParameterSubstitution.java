@@ -15,7 +15,10 @@ import org.accrete.compiler.syntax.Token;
  * value is that of the last statement that sets it, or else the default.
  */
 final class ParameterSubstitution extends ClauseRewriter {
+  private static final int MOST_SHOWN_CHARACTERS = 2 << 20;
+
   private final Map<String, Statement.Parameter> parameters = new LinkedHashMap<>();
+  private long shownCharacters;
 
   private ParameterSubstitution() {}
 
@@ -58,10 +61,22 @@ final class ParameterSubstitution extends ClauseRewriter {
             .replaceAll(found -> {
               String name = found.group(1);
               return Matcher.quoteReplacement(
-                  name.startsWith("$")
-                      ? named(message.renamed(name.substring(1))).value().text()
-                      : found.group());
+                  name.startsWith("$") ? shown(message.renamed(name.substring(1))) : found.group());
             }));
+  }
+
+  /** A parameter's value for a message. Each mention is a copy, so they are counted. */
+  private String shown(Token name) {
+    String text = named(name).value().text();
+    shownCharacters += text.length();
+    if (shownCharacters > MOST_SHOWN_CHARACTERS) {
+      throw name.span()
+          .error(
+              "the parameters that messages show take more than %d MiB"
+                  .formatted(MOST_SHOWN_CHARACTERS >> 20),
+              "leave long parameters out of the messages");
+    }
+    return text;
   }
 
   private void declare(Statement.Parameter written) {

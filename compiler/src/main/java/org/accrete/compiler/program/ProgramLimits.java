@@ -19,6 +19,11 @@ public final class ProgramLimits {
 
   public static final int MAX_PARTS = 500_000;
 
+  /** Of all declared relations together. */
+  public static final int MAX_COLUMNS = 200_000;
+
+  public static final int MAX_COLUMN_CHARACTERS = 2 << 20;
+
   /** How many errors are reported at once, and how many warnings. */
   public static final int MAX_DIAGNOSTICS = 20;
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 import org.accrete.storage.download.PartLease;
 
@@ -66,6 +67,9 @@ public interface ClusterService {
 
   CompletableFuture<List<DatasetStatus>> datasets();
 
+  /** The relations of one data set. Unlike a listing, this counts no rows. */
+  CompletableFuture<List<RelationSchema>> schemas(String dataset);
+
   /** Queries that already use the data set go on. */
   CompletableFuture<Void> drop(Caller caller, String requestId, String dataset);
 
@@ -116,7 +120,12 @@ public interface ClusterService {
   CompletableFuture<Void> forget(Caller caller, long query);
 
   /** The outputs so far, or the final ones if the query is complete. */
-  CompletableFuture<QueryResult> snapshot(long query);
+  CompletableFuture<QueryResult> snapshot(Caller caller, long query);
+
+  /** A snapshot that the operator takes. */
+  default CompletableFuture<QueryResult> snapshot(long query) {
+    return snapshot(Caller.OPERATOR, query);
+  }
 
   /** A snapshot that was taken in the last two minutes, or the final one. */
   CompletableFuture<QueryResult> snapshot(long query, long sequence);

@@ -12,4 +12,14 @@ public final class NameLimit {
       throw Refusal.badRequest(what + " may have at most " + MAX_LENGTH + " characters");
     }
   }
+
+  /** The text, or its beginning if it is longer than this. */
+  public static String shortened(String text, int length) {
+    if (text.length() <= length) {
+      return text;
+    }
+    int end = length - 3;
+    return text.substring(0, Character.isHighSurrogate(text.charAt(end - 1)) ? end - 1 : end)
+        + "...";
+  }
 }

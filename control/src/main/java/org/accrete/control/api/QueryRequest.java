@@ -87,9 +87,9 @@ public record QueryRequest(
     }
   }
 
-  /** What the program and the facts take. */
+  /** What the program and the facts take when they are sent. */
   public long bytes() {
-    return program.length()
+    return program.getBytes(UTF_8).length
         + facts.values().stream().flatMap(List::stream).mapToLong(block -> block.length).sum();
   }
 

@@ -1,11 +1,15 @@
 package org.accrete.control.data;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
@@ -23,17 +27,22 @@ import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
 import org.accrete.control.state.TimelineEntry;
+import org.accrete.core.query.FairShare;
 
 /**
  * Deletes what is no longer wanted. A table lives for as long as a data set, a load, a query, a
  * stage or a snapshot names it, so nothing has to count references or free in the right order.
  *
- * <p>A result is kept for a week. Beyond {@value #MOST_RESULTS} results, those of queries that took
- * under ten seconds go first, oldest first, once they are a minute old.
+ * <p>A result is kept for a week, unless its analyst has too many. Then those that took under ten
+ * seconds go first, oldest first, once they are a minute old.
  */
 public final class CatalogueGc {
   private static final long RESULT_MILLIS = Duration.ofDays(7).toMillis();
-  private static final int MOST_RESULTS = 1000;
+  private static final int MOST_RESULTS_EACH = 1000;
+
+  /** Beyond this many, the analysts who have most may keep fewer. */
+  private static final int MOST_RESULTS = 5000;
+
   private static final long SURPLUS_RESULT_MILLIS = 60_000;
   private static final long SNAPSHOT_MILLIS = 120_000;
   private static final long RECEIPT_MILLIS = 30 * 60_000;
@@ -89,10 +98,10 @@ public final class CatalogueGc {
   }
 
   /**
-   * Deletes an analyst's ended queries until so many bytes of programs are freed, cheap ones first
-   * and then the oldest. Each has had a minute to be fetched.
+   * Deletes an analyst's ended queries until so many bytes are freed, cheap ones first and then the
+   * oldest. Each has had a minute to be fetched.
    */
-  public void freeProgramBytes(String analyst, long bytes) {
+  public void freeResults(String analyst, long bytes, LongUnaryOperator bytesOfQuery) {
     List<QueryOutcome> candidates =
         state.all(QueryOutcome.class).stream()
             .filter(outcome -> workingState.millis() - outcome.atMillis() > SURPLUS_RESULT_MILLIS)
@@ -104,7 +113,7 @@ public final class CatalogueGc {
             .toList();
     long freed = 0;
     for (int i = 0; i < candidates.size() && freed < bytes; i++) {
-      freed += state.recordBytes(candidates.get(i).query());
+      freed += bytesOfQuery.applyAsLong(candidates.get(i).query());
       forget(candidates.get(i));
     }
   }
@@ -114,11 +123,22 @@ public final class CatalogueGc {
   }
 
   private void expireResults(long now) {
-    List<QueryOutcome> outcomes = state.all(QueryOutcome.class);
-    int surplus = outcomes.size() - MOST_RESULTS;
+    Map<String, List<QueryOutcome>> byAnalyst = new TreeMap<>();
+    for (QueryOutcome outcome : state.all(QueryOutcome.class)) {
+      byAnalyst
+          .computeIfAbsent(submission(outcome).caller().analyst(), _ -> new ArrayList<>())
+          .add(outcome);
+    }
+    List<Long> counts = byAnalyst.values().stream().map(own -> (long) own.size()).toList();
+    long kept = Math.min(MOST_RESULTS_EACH, FairShare.level(counts, MOST_RESULTS));
+    byAnalyst.values().forEach(own -> expire(own, kept, now));
+  }
+
+  private void expire(List<QueryOutcome> outcomes, long kept, long now) {
+    long surplus = outcomes.size() - kept;
     for (QueryOutcome outcome : outcomes) {
       long age = now - outcome.atMillis();
-      long took = outcome.atMillis() - state.get(SubmissionEntry.class, outcome.query()).atMillis();
+      long took = outcome.atMillis() - submission(outcome).atMillis();
       if (age > RESULT_MILLIS
           || (surplus > 0 && took < RunningStage.LONG_MILLIS && age > SURPLUS_RESULT_MILLIS)) {
         forget(outcome);

@@ -17,7 +17,7 @@ import org.accrete.core.table.Statistics;
  * anything is refused.
  */
 final class DatasetBudget {
-  /** Every node is sent the names of all parts, in one frame. */
+  /** Every node is sent the names of all parts. */
   private static final long MOST_BYTES = 128 << 20;
 
   private static final long LEAST_SAMPLE_BYTES = 4 << 10;
@@ -97,12 +97,15 @@ final class DatasetBudget {
     bytesByAnalyst.clear();
     openByAnalyst.clear();
     for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
-      charge(dataset.owner(), dataset.tables().stream().mapToLong(state::tableBytes).sum());
+      charge(
+          dataset.owner(),
+          state.bytesOf(dataset) + dataset.tables().stream().mapToLong(state::tableBytes).sum());
     }
     for (LoadEntry load : state.all(LoadEntry.class)) {
       chargeOpen(
           load.caller().analyst(),
-          load.tables().stream().mapToLong(table -> bytesOf(load, table)).sum());
+          (load.phase() == LoadEntry.Phase.COMMITTED ? 0 : state.bytesOf(load))
+              + load.tables().stream().mapToLong(table -> bytesOf(load, table)).sum());
     }
   }
 

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -19,7 +21,10 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.Page;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
@@ -30,6 +35,7 @@ import org.accrete.core.plan.Table;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
+import org.accrete.core.wire.Footprint;
 
 /**
  * Data sets. One changes only by gaining or losing whole tables, in one commit. A table that it has
@@ -42,11 +48,15 @@ public final class DatasetManager {
   /** A larger relation takes more than a second or so to count, which is for a query to do. */
   private static final long MOST_COUNTED_VALUES = 16 << 20;
 
+  private static final long MOST_ENTRY_BYTES = 8 << 20;
+
   private final WorkingState workingState;
   private final Catalogue state;
   private final DatasetBudget budget;
+  private final DiskShares diskShares;
 
-  public DatasetManager(WorkingState workingState) {
+  public DatasetManager(WorkingState workingState, ReplicaTracker replicaTracker) {
+    diskShares = new DiskShares(workingState, replicaTracker);
     this.workingState = workingState;
     this.state = workingState.state();
     state.all(DatasetEntry.class).forEach(each -> each.relations().forEach(this::restoreIfEmpty));
@@ -67,6 +77,10 @@ public final class DatasetManager {
     }
   }
 
+  public DiskShares diskShares() {
+    return diskShares;
+  }
+
   DatasetBudget budget() {
     return budget;
   }
@@ -83,6 +97,7 @@ public final class DatasetManager {
           "'" + name + "' cannot name a data set; use up to 128 letters, digits, '_', '.' and '-'");
     }
 
+    checkSize(name, relations);
     if (!append && state.find(DatasetEntry.class, name).isEmpty()) {
       return;
     }
@@ -96,6 +111,23 @@ public final class DatasetManager {
                 .formatted(name, schema.relation()));
       }
       stored.ifPresent(relation -> checkSchema(name, relation.schema(), schema));
+    }
+  }
+
+  /** A data set's entry is logged whole at each change, and listed in one reply. */
+  private void checkSize(String name, List<RelationSchema> added) {
+    Optional<DatasetEntry> dataset = state.find(DatasetEntry.class, name);
+    Set<String> known = new TreeSet<>();
+    dataset.ifPresent(
+        found -> found.relations().forEach(each -> known.add(each.schema().relation())));
+    List<RelationSchema> fresh =
+        added.stream().filter(schema -> !known.contains(schema.relation())).toList();
+    long mostBytes = Math.min(MOST_ENTRY_BYTES, state.view().catalogueBytes() / 8);
+    if (!fresh.isEmpty()
+        && dataset.map(state::bytesOf).orElse(0L) + Footprint.upTo(mostBytes, fresh) > mostBytes) {
+      throw Refusal.badRequest(
+          "the names and columns of data set %s would take more than %d MiB; use another data set"
+              .formatted(name, mostBytes >> 20));
     }
   }
 
@@ -184,6 +216,7 @@ public final class DatasetManager {
           .forEach(workingState::remove);
       List<Long> more = Stream.concat(old.tables().stream(), Stream.of(tables.get(i))).toList();
       chargeFor(dataset.owner(), tables.get(i), more);
+      budget.charge(dataset.owner(), old.tables().isEmpty() ? Footprint.of(schema) : 0);
       byName.put(schema.relation(), new DatasetEntry.StoredRelation(old.schema(), more));
     }
     workingState.logAfterCommit(caller.analyst() + " added to data set " + name);
@@ -232,8 +265,17 @@ public final class DatasetManager {
         stored.schema(), parts.stream().mapToLong(Part::rows).sum(), 0, parts);
   }
 
-  public List<DatasetStatus> statuses() {
-    return state.all(DatasetEntry.class).stream().map(this::status).toList();
+  public LeaderReply list(String after) {
+    Page<DatasetStatus> page =
+        Page.firstOf(
+            state.all(DatasetEntry.class).stream()
+                .filter(dataset -> dataset.name().compareTo(after) > 0)
+                .map(this::status));
+    return new LeaderReply.Datasets(page.items(), page.more());
+  }
+
+  public List<RelationSchema> schemas(String name) {
+    return named(name).relations().stream().map(DatasetEntry.StoredRelation::schema).toList();
   }
 
   DatasetStatus status(DatasetEntry dataset) {

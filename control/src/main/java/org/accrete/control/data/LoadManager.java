@@ -89,6 +89,7 @@ public final class LoadManager {
 
     datasets.checkAddition(caller, request.dataset(), request.relations(), request.append());
     datasets.budget().checkRoomToLoad(caller.analyst());
+    datasets.diskShares().checkRoomToStore(caller);
     List<LoadEntry> open =
         state.all(LoadEntry.class).stream()
             .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED)
@@ -123,6 +124,7 @@ public final class LoadManager {
     boolean staged = load.stagedTables().contains(table);
     if (!has(load, table, request.block())) {
       datasets.budget().checkRoomToLoad(load.caller().analyst());
+      datasets.diskShares().checkRoomToStore(load.caller());
       return loadingTable(table).slot(request, gateway, staged, state.view());
     }
     return staged && load.phase() == LoadEntry.Phase.CLOSING
@@ -152,6 +154,7 @@ public final class LoadManager {
       LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned));
       workingState.put(block);
       datasets.budget().chargeOpen(analyst, block.heapBytes());
+      datasets.diskShares().chargeBlock(analyst, part);
       // A holder that has restarted since may have come back without the block.
       boolean isDoubtful =
           !state.view().isWherePlaced(part, request.holders())

@@ -13,7 +13,9 @@ import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.table.CorruptBlock;
@@ -32,6 +34,8 @@ import org.accrete.storage.download.PartLease;
 public final class DistinctRowCounter {
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
+  private static final Duration PAUSE = Duration.ofMinutes(10);
+
   private final LeaderClient leaderClient;
   private final Scheduler scheduler;
   private final Memory memory;
@@ -39,6 +43,7 @@ public final class DistinctRowCounter {
   private final Storage storage;
   private final Map<List<Part>, CompletableFuture<Long>> counts = new HashMap<>();
   private CompletableFuture<?> last = CompletableFuture.completedFuture(null);
+  private long countedAtNanos;
 
   public DistinctRowCounter(
       LeaderClient leaderClient,
@@ -81,12 +86,23 @@ public final class DistinctRowCounter {
 
   private CompletableFuture<Long> countOf(DatasetStatus.Relation relation) {
     CompletableFuture<Long> count = counts.get(relation.uncounted());
-    if (count == null || count.isCompletedExceptionally()) {
+    if (count == null || isWorthRepeating(count)) {
       count = last.handle((_, _) -> relation).thenCompose(this::readAndCount);
       counts.put(relation.uncounted(), count);
       last = count;
+      countedAtNanos = scheduler.nanos();
     }
     return count;
+  }
+
+  /** A count that ran out of memory took the room of other requests first, and would again. */
+  private boolean isWorthRepeating(CompletableFuture<Long> count) {
+    if (!count.isCompletedExceptionally()) {
+      return false;
+    }
+    Throwable cause = count.exceptionNow();
+    return !(cause instanceof LimitExceeded || cause instanceof MemoryExhausted)
+        || scheduler.nanos() - countedAtNanos > PAUSE.toNanos();
   }
 
   private CompletableFuture<Long> readAndCount(DatasetStatus.Relation relation) {

@@ -31,6 +31,7 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.storage.Replicas;
 import org.accrete.core.table.Part;
 import org.accrete.storage.Storage;
@@ -161,11 +162,15 @@ public final class Gateway implements ClusterService {
 
   @Override
   public CompletableFuture<List<DatasetStatus>> datasets() {
+    return datasetsAfter("").thenCompose(rowCounter::count);
+  }
+
+  @Override
+  public CompletableFuture<List<RelationSchema>> schemas(String dataset) {
     return ask(
-            new LeaderRequest.ListDatasets(),
-            LeaderReply.Datasets.class,
-            LeaderReply.Datasets::statuses)
-        .thenCompose(rowCounter::count);
+        new LeaderRequest.FindSchemas(dataset),
+        LeaderReply.Schemas.class,
+        LeaderReply.Schemas::relations);
   }
 
   @Override
@@ -251,8 +256,7 @@ public final class Gateway implements ClusterService {
 
   @Override
   public CompletableFuture<List<QueryReport>> queries() {
-    return ask(
-        new LeaderRequest.ListQueries(), LeaderReply.Queries.class, LeaderReply.Queries::statuses);
+    return queriesAfter(0);
   }
 
   @Override
@@ -266,8 +270,8 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<QueryResult> snapshot(long query) {
-    return askAnswer(new LeaderRequest.TakeSnapshot(query));
+  public CompletableFuture<QueryResult> snapshot(Caller caller, long query) {
+    return askAnswer(new LeaderRequest.TakeSnapshot(caller, query));
   }
 
   @Override
@@ -310,6 +314,27 @@ public final class Gateway implements ClusterService {
     }
     Replicas replicas = placement.get(part.partitionAmong(placement.size()));
     return Stream.concat(Stream.of(replicas.owner()), replicas.backups().stream()).toList();
+  }
+
+  private CompletableFuture<List<DatasetStatus>> datasetsAfter(String name) {
+    return ask(new LeaderRequest.ListDatasets(name), LeaderReply.Datasets.class, page -> page)
+        .thenCompose(
+            page -> withRest(page.statuses(), page.more(), last -> datasetsAfter(last.name())));
+  }
+
+  private CompletableFuture<List<QueryReport>> queriesAfter(long id) {
+    return ask(new LeaderRequest.ListQueries(id), LeaderReply.Queries.class, page -> page)
+        .thenCompose(
+            page -> withRest(page.statuses(), page.more(), last -> queriesAfter(last.id())));
+  }
+
+  private static <T> CompletableFuture<List<T>> withRest(
+      List<T> page, boolean more, Function<T, CompletableFuture<List<T>>> after) {
+    return more
+        ? after
+            .apply(page.getLast())
+            .thenApply(rest -> Stream.concat(page.stream(), rest.stream()).toList())
+        : CompletableFuture.completedFuture(page);
   }
 
   private Refusal whyUnreadable(Part part, Throwable failure) {

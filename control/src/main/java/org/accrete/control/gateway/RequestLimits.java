@@ -1,7 +1,5 @@
 package org.accrete.control.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryRequest;
@@ -48,8 +46,7 @@ final class RequestLimits {
           "a query's program and facts may take %d MiB; load larger relations into a data set"
               .formatted(QueryRequest.MAX_BYTES >> 20));
     }
-    int multibyteExtra = query.program().getBytes(UTF_8).length - query.program().length();
-    return checkId(query.requestId()) + query.bytes() + multibyteExtra;
+    return checkId(query.requestId()) + query.bytes();
   }
 
   /**

@@ -72,7 +72,7 @@ public final class Leader {
     workingState = new WorkingState(context, author, publisher);
     replicaTracker = new ReplicaTracker(workingState.state());
     rebalancer = new Rebalancer(context, workingState, replicaTracker);
-    datasets = new DatasetManager(workingState);
+    datasets = new DatasetManager(workingState, replicaTracker);
 
     queries = new QueryManager(context, workingState, replicaTracker, rebalancer, datasets);
     catalogueGc = new CatalogueGc(workingState);
@@ -132,7 +132,7 @@ public final class Leader {
     requests.step();
     loads.step();
     catalogueGc.step();
-    queries.reclaimProgramBytes(catalogueGc::freeProgramBytes);
+    queries.enforceBudget(catalogueGc);
     long now = context.scheduler().nanos();
     flushBy = Math.min(flushBy, now + PLANNING_GRACE_NANOS);
     if (!queries.arePlanning() || now >= flushBy) {
@@ -203,8 +203,9 @@ public final class Leader {
       case LeaderRequest.CloseLoad r -> loads.awaitClustering(r.caller(), r.load(), r.blocks());
       case LeaderRequest.CommitLoad r -> loads.commit(r.caller(), r.load(), r.blocks());
       case LeaderRequest.AbortLoad r -> done(() -> loads.abort(r.caller(), r.load()));
-      case LeaderRequest.ListDatasets _ ->
-          DeferredReply.of(new LeaderReply.Datasets(datasets.statuses()));
+      case LeaderRequest.ListDatasets r -> DeferredReply.of(datasets.list(r.after()));
+      case LeaderRequest.FindSchemas r ->
+          DeferredReply.of(new LeaderReply.Schemas(datasets.schemas(r.dataset())));
       case LeaderRequest.Drop r -> done(() -> datasets.drop(r.caller(), r.dataset(), r.relation()));
       case LeaderRequest.DropViews r ->
           done(() -> datasets.dropViews(r.caller(), r.dataset(), r.id()));
@@ -221,11 +222,11 @@ public final class Leader {
       case LeaderRequest.FindPolicy _ ->
           DeferredReply.of(new LeaderReply.Policy(workingState.state().policy()));
       case LeaderRequest.ChangePolicy r -> DeferredReply.of(changePolicy(r.caller(), r.change()));
-      case LeaderRequest.ListQueries _ -> DeferredReply.of(queries.list());
+      case LeaderRequest.ListQueries r -> DeferredReply.of(queries.list(r.after()));
       case LeaderRequest.Cancel r -> DeferredReply.of(queries.cancel(r.caller(), r.query()));
       case LeaderRequest.Forget r ->
           done(() -> queries.toForget(r.caller(), r.query()).ifPresent(catalogueGc::forget));
-      case LeaderRequest.TakeSnapshot r -> queries.snapshot(r.query());
+      case LeaderRequest.TakeSnapshot r -> queries.snapshot(r.caller(), r.query());
       case LeaderRequest.FindSnapshot r ->
           DeferredReply.of(queries.snapshot(r.query(), r.sequence()));
       case LeaderRequest.FindResult r -> DeferredReply.of(queries.result(r.query()));

@@ -108,7 +108,7 @@ final class PendingRequests {
   }
 
   private void tell(RequestKey key, LeaderReply reply) {
-    sender.send(key.gateway, new ControlMessage.CallReply(key.id, reply));
+    sender.reply(key.gateway, key.id, reply, workingState.state().view().catalogueBytes() / 4);
   }
 
   private static LeaderReply refused(Refusal refusal) {

@@ -2,6 +2,7 @@ package org.accrete.control.leadership;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,6 @@ import org.accrete.control.state.TableParts;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Part;
-import org.accrete.core.wire.StoredCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,7 +120,8 @@ public final class WorkingState {
               published.query(),
               published.sequence(),
               published.atMillis() + skipped,
-              published.tables()));
+              published.tables(),
+              published.analyst()));
     }
   }
 
@@ -212,7 +213,7 @@ public final class WorkingState {
       CatalogueEdits shared =
           (published == ControlMessage.Update.ANY ? state.everything() : edits).shared();
       LogEntry logEntry = new LogEntry(++version, author, time.now(), edits);
-      begin(true, shared, consensus.propose(StoredCodec.encode(LogEntry.class, logEntry)));
+      begin(true, shared, propose(logEntry.encode()));
     } else if (round == null && !waiting.isEmpty()) {
       begin(false, CatalogueEdits.NONE, consensus.confirm());
     }
@@ -226,6 +227,13 @@ public final class WorkingState {
     state.all(RunningStage.class).forEach(this::remove);
     state.all(CachedIndex.class).forEach(this::remove);
     state.all(SealedWork.class).forEach(work -> put(SealedWork.none(work.query())));
+  }
+
+  private CompletableFuture<Void> propose(Iterator<byte[]> entries) {
+    CompletableFuture<Void> applied = consensus.propose(entries.next());
+    return entries.hasNext()
+        ? applied.thenComposeAsync(_ -> propose(entries), controlThread)
+        : applied;
   }
 
   private void begin(boolean commits, CatalogueEdits shared, CompletableFuture<Void> outcome) {

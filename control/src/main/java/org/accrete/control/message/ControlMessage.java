@@ -43,6 +43,12 @@ public sealed interface ControlMessage {
     public static final long ANY = -1;
   }
 
+  /** One of the pieces of an update that is too large to send at once. They are sent in turn. */
+  record UpdatePiece(int index, int count, Update part) implements ControlMessage {}
+
+  /** Asks for a piece of the update to this version. After the last, it says that all have come. */
+  record PieceRequest(long version, int index) implements ControlMessage {}
+
   /**
    * From a node that is not a member or has lost touch.
    *

@@ -5,19 +5,28 @@ import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Ticket;
 import org.accrete.control.api.Timeline;
+import org.accrete.core.rows.RelationSchema;
 
 /** The leader's answer to a {@link LeaderRequest}. */
 public sealed interface LeaderReply {
   /** The leader has the request, so keep waiting. */
   record Working() implements LeaderReply {}
 
-  record Refused(Refusal.Kind kind, String message) implements LeaderReply {}
+  /** A message may quote a program, whose author would then choose its length. */
+  record Refused(Refusal.Kind kind, String message) implements LeaderReply {
+    private static final int LONGEST_MESSAGE = 64 << 10;
+
+    public Refused {
+      message = NameLimit.shortened(message, LONGEST_MESSAGE);
+    }
+  }
 
   record Done() implements LeaderReply {}
 
@@ -38,9 +47,21 @@ public sealed interface LeaderReply {
 
   record Clustering(ClusteringStatus status) implements LeaderReply {}
 
-  record Datasets(List<DatasetStatus> statuses) implements LeaderReply {}
+  /** With {@code more}, a page of a listing that goes on. */
+  record Datasets(List<DatasetStatus> statuses, boolean more) implements LeaderReply {
+    public Datasets(List<DatasetStatus> statuses) {
+      this(statuses, false);
+    }
+  }
 
-  record Queries(List<QueryReport> statuses) implements LeaderReply {}
+  record Schemas(List<RelationSchema> relations) implements LeaderReply {}
+
+  /** With {@code more}, a page of a listing that goes on. */
+  record Queries(List<QueryReport> statuses, boolean more) implements LeaderReply {
+    public Queries(List<QueryReport> statuses) {
+      this(statuses, false);
+    }
+  }
 
   record Text(String text) implements LeaderReply {}
 

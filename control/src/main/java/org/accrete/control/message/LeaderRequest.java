@@ -46,7 +46,14 @@ public sealed interface LeaderRequest {
 
   record AbortLoad(Caller caller, long load) implements LeaderRequest {}
 
-  record ListDatasets() implements LeaderRequest {}
+  /** Asks for a page of the data sets whose names come after this one. */
+  record ListDatasets(String after) implements LeaderRequest {
+    public ListDatasets() {
+      this("");
+    }
+  }
+
+  record FindSchemas(String dataset) implements LeaderRequest {}
 
   record DropViews(Caller caller, String requestId, String dataset, Optional<Long> id)
       implements LeaderRequest {}
@@ -68,13 +75,14 @@ public sealed interface LeaderRequest {
 
   record FindProgram(long query) implements LeaderRequest {}
 
-  record ListQueries() implements LeaderRequest {}
+  /** Asks for a page of the queries with higher ids. */
+  record ListQueries(long after) implements LeaderRequest {}
 
   record Cancel(Caller caller, long query) implements LeaderRequest {}
 
   record Forget(Caller caller, long query) implements LeaderRequest {}
 
-  record TakeSnapshot(long query) implements LeaderRequest {}
+  record TakeSnapshot(Caller caller, long query) implements LeaderRequest {}
 
   record FindSnapshot(long query, long sequence) implements LeaderRequest {}
 

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.accrete.control.api.Refusal;
@@ -39,6 +40,7 @@ public final class PlanningPool {
   private final Scheduler scheduler;
   private final Executor controlThread;
   private final List<PlannerThread> threads = new ArrayList<>();
+  private final HeapReserve reserve = new HeapReserve();
 
   /** For each level, the waiting tasks by analyst. Bounded by the leader's requests and queries. */
   private final List<SequencedMap<String, Deque<Task<?>>>> queues = new ArrayList<>();
@@ -133,6 +135,7 @@ public final class PlanningPool {
     volatile boolean abandoned;
     int level;
     private LongAdder checks = new LongAdder();
+    private @Nullable BooleanSupplier isHeapFull;
     private long usedNanos;
     private long checkedAtNanos;
 
@@ -143,6 +146,7 @@ public final class PlanningPool {
 
     void run(LongAdder threadChecks) {
       checks = threadChecks;
+      isHeapFull = null;
       usedNanos = 0;
       checkedAtNanos = scheduler.nanos();
       try {
@@ -163,8 +167,13 @@ public final class PlanningPool {
       long now = scheduler.nanos();
       usedNanos += Math.min(now - checkedAtNanos, LONGEST_GAP_NANOS);
       checkedAtNanos = now;
+      if (isHeapFull == null && usedNanos > LEVEL_NANOS[0]) {
+        isHeapFull = reserve.watch();
+      }
       if (abandoned || result.isDone()) {
         throw new Stopped();
+      } else if (isHeapFull != null && isHeapFull.getAsBoolean()) {
+        throw tooComplex("more memory than the leader has");
       } else if (usedNanos <= LEVEL_NANOS[level]) {
         return;
       } else if (level == LEVEL_NANOS.length - 1) {

@@ -1,5 +1,8 @@
 package org.accrete.control.port;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -16,11 +19,11 @@ public interface Consensus {
     /** Applies the next committed entry. */
     void apply(byte[] entry);
 
-    /** Everything applied so far. */
-    byte[] snapshot();
+    /** Writes everything applied so far, which may be too much to copy on the heap. */
+    void snapshot(OutputStream out) throws IOException;
 
     /** Replaces everything applied so far. */
-    void restore(byte[] snapshot);
+    void restore(InputStream snapshot) throws IOException;
   }
 
   /**

@@ -11,6 +11,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
+import org.accrete.core.wire.Footprint;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader remembers of an unfinished query. Its successor works all of it out again. */
@@ -50,10 +51,10 @@ final class ActiveQuery {
   @Nullable TimelineSampler sampler;
 
   /** The size of its running stage's plan, or 0. */
-  int stageBytes;
+  long stageBytes;
 
   private @Nullable StagePlan measuredPlan;
-  private int measuredBytes;
+  private long measuredBytes;
   private @Nullable StageSize measuredSize;
   private long compiledBytes;
 
@@ -122,21 +123,21 @@ final class ActiveQuery {
   }
 
   /**
-   * The size of a plan for its next stage. A queued query asks at every step, so it is remembered.
+   * The size of a plan for its next stage, or something over the limit. A queued query asks at
+   * every step, so it is remembered.
    */
   @SuppressWarnings("ReferenceEquality")
-  int planBytes(StagePlan plan) {
+  long planBytes(StagePlan plan, long limit) {
     if (plan != measuredPlan) {
       measuredPlan = plan;
       measuredSize = null;
-      measuredBytes = StageLifecycle.bytes(plan);
+      measuredBytes = Footprint.upTo(limit, StageLifecycle.withoutSamples(plan));
     }
     return measuredBytes;
   }
 
-  /** What that plan will store, remembered likewise. */
+  /** What the plan that was measured last will store, remembered likewise. */
   StageSize sizeOf(NextAction.Run next, Catalogue state) {
-    planBytes(next.stage());
     if (measuredSize == null) {
       measuredSize = StageSize.of(next, state);
     }

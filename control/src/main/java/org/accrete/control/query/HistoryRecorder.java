@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.accrete.compiler.program.Rule;
+import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.Timeline;
@@ -194,7 +195,7 @@ final class HistoryRecorder {
   }
 
   private static String shortened(String text) {
-    return text.length() <= LONGEST_TEXT ? text : text.substring(0, LONGEST_TEXT - 3) + "...";
+    return NameLimit.shortened(text, LONGEST_TEXT);
   }
 
   Timeline timeline(ActiveQuery run) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.compiler.program.EmptyOutputs;
+import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.data.DatasetManager;
@@ -116,7 +117,9 @@ final class QueryFinisher {
                 run.id(),
                 run.analyst(),
                 workingState.millis() - run.submission.atMillis(),
-                reason.isEmpty() ? "complete" : reason));
+                reason.isEmpty()
+                    ? "complete"
+                    : NameLimit.shortened(reason, QueryOutcome.LONGEST_REASON)));
     workingState.remove(watermark);
     workingState.remove(state.get(SealedWork.class, run.id()));
     workingState.put(run.submission.ended());

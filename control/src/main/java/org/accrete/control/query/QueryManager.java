@@ -4,11 +4,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.ObjLongConsumer;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Timeline;
+import org.accrete.control.data.CatalogueGc;
 import org.accrete.control.data.ClusteringQueries;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.leadership.DeferredReply;
@@ -18,6 +19,7 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.membership.MembershipManager;
 import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.Page;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.QueryHistoryEntry;
@@ -61,9 +63,10 @@ public final class QueryManager implements ClusteringQueries {
     this.state = workingState.state();
     this.datasets = datasets;
     historyRecorder = new HistoryRecorder(context, workingState);
-    stages = new StageLifecycle(workingState, historyRecorder);
-    QueryFinisher finisher = new QueryFinisher(workingState, datasets, stages, historyRecorder);
     budget = new SubmissionBudget(workingState);
+    stages = new StageLifecycle(workingState, historyRecorder, budget);
+    QueryFinisher finisher = new QueryFinisher(workingState, datasets, stages, historyRecorder);
+
     queryScheduler =
         new QueryScheduler(
             context,
@@ -76,7 +79,9 @@ public final class QueryManager implements ClusteringQueries {
             budget);
     intake = new SubmissionIntake(context, workingState, budget, queryScheduler);
     lostTables = new LostTableHandler(workingState, replicaTracker, stages, historyRecorder);
-    snapshots = new SnapshotManager(workingState, replicaTracker, stages);
+    snapshots =
+        new SnapshotManager(
+            workingState, replicaTracker, stages, queryScheduler::checkRoomForSnapshot);
     statusReporter = new StatusReporter(workingState, queryScheduler, historyRecorder, lostTables);
   }
 
@@ -85,12 +90,15 @@ public final class QueryManager implements ClusteringQueries {
     queryScheduler.step();
   }
 
-  /** Now and then counts what queries hold, and names an analyst who must free so many bytes. */
-  public void reclaimProgramBytes(ObjLongConsumer<String> free) {
+  /** Now and then counts what queries hold, and takes any excess from those who hold most. */
+  public void enforceBudget(CatalogueGc catalogueGc) {
     if (workingState.millis() >= recountAtMillis) {
       recountAtMillis = workingState.millis() + RECOUNT_MILLIS;
       budget.recount(queryScheduler.all());
-      budget.reclaim(free);
+      budget.reclaim((analyst, bytes) -> catalogueGc.freeResults(analyst, bytes, budget::bytesOf));
+      budget
+          .toFail(queryScheduler.all())
+          .ifPresent(run -> queryScheduler.stop(run, QueryState.FAILED, budget.whyFailed(run)));
     }
   }
 
@@ -163,11 +171,13 @@ public final class QueryManager implements ClusteringQueries {
     return ended.within(workingState, millis, () -> status(query));
   }
 
-  public LeaderReply list() {
-    return new LeaderReply.Queries(
-        state.all(SubmissionEntry.class).stream()
-            .map(query -> statusReporter.of(query, false))
-            .toList());
+  public LeaderReply list(long after) {
+    Page<QueryReport> page =
+        Page.firstOf(
+            state.all(SubmissionEntry.class).stream()
+                .filter(query -> query.query() > after)
+                .map(query -> statusReporter.of(query, false)));
+    return new LeaderReply.Queries(page.items(), page.more());
   }
 
   public LeaderReply cancel(Caller caller, long query) {
@@ -204,9 +214,11 @@ public final class QueryManager implements ClusteringQueries {
     return new LeaderReply.Samples(live.orElseGet(() -> historyRecorder.savedTimeline(query)));
   }
 
-  public DeferredReply snapshot(long query) {
+  public DeferredReply snapshot(Caller caller, long query) {
     return snapshots.take(
-        submission(query), () -> queryScheduler.find(query).flatMap(lostTables::stallReason));
+        caller,
+        submission(query),
+        () -> queryScheduler.find(query).flatMap(lostTables::stallReason));
   }
 
   public LeaderReply snapshot(long query, long sequence) {
@@ -229,6 +241,8 @@ public final class QueryManager implements ClusteringQueries {
     request
         .saveAs()
         .ifPresent(name -> datasets.checkSave(caller, name, compiled.outputs(), request.replace()));
+    request.saveAs().ifPresent(_ -> datasets.diskShares().checkRoomToStore(caller));
+    datasets.diskShares().checkRoomForAnswer(caller);
     QueryLimitPolicy.check(caller, request, stored, state);
     return add(caller, request, compiled, stored, atMillis);
   }

@@ -13,7 +13,7 @@ import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlanningContext;
-import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -41,8 +41,7 @@ import org.accrete.runtime.port.StageProgress;
  * planner says so and two live hosts have every part of its answer.
  */
 final class QueryScheduler {
-  /** A stage's plan enters the log, whose entries have a limit, and goes to every node. */
-  private static final int MOST_PLAN_BYTES = QueryRequest.MAX_BYTES + (2 << 20);
+  private static final int LONGEST_TITLE = 400;
 
   /** A plan that has taken longer is not worth holding a commit for. */
   private static final long PROMPT_PLAN_MILLIS = 100;
@@ -90,7 +89,7 @@ final class QueryScheduler {
                       submission.caller().analyst(), () -> CompiledQuery.of(submission.request())));
       Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
       run.admitted = stage.isPresent();
-      run.stageBytes = stage.map(running -> StageLifecycle.bytes(running.plan())).orElse(0);
+      run.stageBytes = stage.map(state::bytesOf).orElse(0L);
       runs.put(run.id(), run);
     }
   }
@@ -127,6 +126,12 @@ final class QueryScheduler {
             r.pendingPlan != null
                 && !r.pendingPlan.next().isDone()
                 && workingState.millis() - r.pendingPlan.askedAtMillis() < PROMPT_PLAN_MILLIS);
+  }
+
+  /** Refuses unless the coordinators and the disks have room for the analyst's next snapshot. */
+  void checkRoomForSnapshot(String analyst, long query) {
+    budget.checkRoom(analyst, 0);
+    space.checkRoomForSnapshot(analyst, query);
   }
 
   /** As {@link SpaceManager#mayRecover}. */
@@ -325,7 +330,7 @@ final class QueryScheduler {
 
   private void start(ActiveQuery run, NextAction.Run next, PlanningContext planned) {
     Optional<RunningStage> builder = stages.building(next.stage());
-    int bytes = run.planBytes(next.stage());
+    long bytes = run.planBytes(next.stage(), budget.mostPlanBytes());
     if (run.repeats.isGoingInCircles(next.stage())) {
       stop(
           run,
@@ -333,13 +338,19 @@ final class QueryScheduler {
           ("the query makes no progress: it derives %s again and again. That is a defect of the"
                   + " planner, so please report it; splitting the query may avoid it")
               .formatted(next.stage().title()));
-    } else if (bytes > MOST_PLAN_BYTES) {
+    } else if (bytes > budget.mostPlanBytes()) {
       stop(
           run,
           QueryState.FAILED,
-          ("the plan of %s takes %d MiB, and the limit is %d; load its facts into a data set, or"
-                  + " split its rules")
-              .formatted(next.stage().title(), bytes >> 20, MOST_PLAN_BYTES >> 20));
+          ("the plan of %s takes more than %d MiB; load its facts and long constants into a data"
+                  + " set, or split its rules")
+              .formatted(
+                  NameLimit.shortened(next.stage().title(), LONGEST_TITLE),
+                  budget.mostPlanBytes() >> 20));
+    } else if (!run.space.running && budget.isAwaitingDeletion(run.analyst())) {
+      run.admitted = false;
+      run.waitReason =
+          "your ended queries fill your share of the coordinators; drop some, or wait a minute";
     } else if (!budget.hasRoomForStage(run.analyst(), bytes, runs.values())) {
       run.waitReason = "other queries with large plans or many facts are running";
     } else if (builder.isPresent()) {

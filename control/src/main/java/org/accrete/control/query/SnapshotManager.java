@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.DeferredReply;
@@ -51,9 +53,16 @@ final class SnapshotManager {
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
   private final StageLifecycle stages;
+  private final ObjLongConsumer<String> checkRoom;
   private final Map<Long, String> refusals = new HashMap<>();
 
-  SnapshotManager(WorkingState workingState, ReplicaTracker replicaTracker, StageLifecycle stages) {
+  /** {@code checkRoom} refuses an analyst another snapshot of a query, if that would not fit. */
+  SnapshotManager(
+      WorkingState workingState,
+      ReplicaTracker replicaTracker,
+      StageLifecycle stages,
+      ObjLongConsumer<String> checkRoom) {
+    this.checkRoom = checkRoom;
     this.workingState = workingState;
     this.state = workingState.state();
     this.replicaTracker = replicaTracker;
@@ -61,8 +70,11 @@ final class SnapshotManager {
   }
 
   /** Has the running stage write its outputs, if it has any, and then serves them. */
-  DeferredReply take(SubmissionEntry submission, Supplier<Optional<String>> stall) {
+  DeferredReply take(Caller caller, SubmissionEntry submission, Supplier<Optional<String>> stall) {
     long query = submission.query();
+    if (state.find(SealedWork.class, query).isPresent()) {
+      checkRoom.accept(caller.analyst(), query);
+    }
     Optional<Long> ordered = state.find(RunningStage.class, query).flatMap(this::order);
     long orderedAtMillis = workingState.millis();
     long served =
@@ -88,7 +100,7 @@ final class SnapshotManager {
       if (refusal != null) {
         throw Refusal.unavailable("no snapshot can be taken now: " + refusal);
       }
-      return Optional.of(serve(submission, served));
+      return Optional.of(serve(caller.analyst(), submission, served));
     };
   }
 
@@ -96,7 +108,13 @@ final class SnapshotManager {
       RunningStage stage, long firstTable, Map<Integer, StageDecisions.WrittenTable> stores) {
     if (pendingSnapshotTable(stage).equals(Optional.of(firstTable))) {
       new TreeMap<>(stores)
-          .forEach((index, written) -> stages.commit(stage, index, firstTable + index, written));
+          .forEach((index, written) ->
+              stages.commit(
+                  stage,
+                  index,
+                  firstTable + index,
+                  written,
+                  StageLifecycle.brief(written.statistics())));
       workingState.put(stage.withSnapshot(Optional.empty()));
     }
   }
@@ -187,35 +205,45 @@ final class SnapshotManager {
    *
    * @param served the last sequence when the request came
    */
-  private LeaderReply serve(SubmissionEntry submission, long served) {
+  private LeaderReply serve(String analyst, SubmissionEntry submission, long served) {
     long query = submission.query();
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, query);
     Map<String, Long> tables = watermark.tables();
-    if (!tables.values().stream().allMatch(this::isAtHand)) {
+    if (!tables.values().stream().allMatch(state::hasTable)) {
+      throw Refusal.unavailable(
+          "rows that snapshots may have shown were lost, or deleted to make room; ask again once"
+              + " the relation is complete");
+    } else if (!tables.values().stream().allMatch(this::isAtHand)) {
       throw Refusal.unavailable(
           "rows that snapshots may have shown are on no live node (%s); ask again later"
               .formatted(replicaTracker.describeDownNodes()));
     }
-    if (state.all(PublishedSnapshot.class, query).stream()
-        .anyMatch(published ->
-            published.sequence() == watermark.sequence()
-                && published.sequence() > served
-                && published.tables().equals(tables))) {
-      return answer(submission, false, watermark.sequence(), tables);
+    Optional<PublishedSnapshot> shared =
+        newestFirst(analyst, query).stream()
+            .findFirst()
+            .filter(
+                published -> published.sequence() > served && published.tables().equals(tables));
+    if (shared.isPresent()) {
+      return answer(submission, false, shared.get().sequence(), tables);
     }
     long sequence = watermark.sequence() + 1;
     workingState.put(new SnapshotWatermark(query, sequence, watermark.latest()));
-    workingState.put(new PublishedSnapshot(query, sequence, workingState.millis(), tables));
-    forgetOldest(query);
+    workingState.put(
+        new PublishedSnapshot(query, sequence, workingState.millis(), tables, analyst));
+    forgetOldest(newestFirst(analyst, query));
     return answer(submission, false, sequence, tables);
   }
 
+  /** Each analyst's snapshots push out only their own. */
+  private List<PublishedSnapshot> newestFirst(String analyst, long query) {
+    return state.all(PublishedSnapshot.class, query).stream()
+        .filter(published -> published.analyst().equals(analyst))
+        .sorted(Comparator.comparingLong(PublishedSnapshot::sequence).reversed())
+        .toList();
+  }
+
   /** One that shows the same tables as a later one takes no room, and so pushes none out. */
-  private void forgetOldest(long query) {
-    List<PublishedSnapshot> newestFirst =
-        state.all(PublishedSnapshot.class, query).stream()
-            .sorted(Comparator.comparingLong(PublishedSnapshot::sequence).reversed())
-            .toList();
+  private void forgetOldest(List<PublishedSnapshot> newestFirst) {
     Set<Map<String, Long>> different = new HashSet<>();
     for (int newer = 0; newer < newestFirst.size(); newer++) {
       different.add(newestFirst.get(newer).tables());

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -22,10 +23,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps queries within the disks and the memory, whatever their estimates said.
  *
- * <p>As the fullest disk fills, three things give way in turn. First the {@link IndexCache} is
- * evicted. Then, if several large queries are running, the youngest <i>yields</i>: it drops its
- * work, and waits for the others to end. Last, if a disk still refuses writes, the one large query
- * fails. The oldest never yields, so some query always gets to its end; and no partition moves.
+ * <p>As the fullest disk fills, four things give way in turn. First the {@link IndexCache} is
+ * evicted, and next snapshots are left to expire. Then, if several large queries are running, the
+ * youngest <i>yields</i>: it drops its work, and waits for the others to end. Last, if a disk still
+ * refuses writes, the one large query fails. The oldest never yields, so some query always gets to
+ * its end; and no partition moves.
  */
 final class SpaceManager {
   private static final long PERIOD_MILLIS = 250;
@@ -61,6 +63,7 @@ final class SpaceManager {
   private final Rebalancer rebalancer;
   private final StageLifecycle stages;
   private final IndexCache cache;
+  private final SnapshotSpace snapshots;
   private final Collection<ActiveQuery> runs;
   private @Nullable ClusterSpace measured;
   private long measuredAtMillis;
@@ -68,6 +71,7 @@ final class SpaceManager {
   private long roomAtMillis;
   private long tableBytes;
   private long stateBytes;
+
   private long releasedAtMillis = Long.MIN_VALUE;
 
   /** What the free space will be once the last release has taken effect. */
@@ -89,6 +93,7 @@ final class SpaceManager {
     this.stages = stages;
     this.runs = runs;
     cache = new IndexCache(workingState);
+    snapshots = new SnapshotSpace(workingState);
     roomAtMillis = workingState.millis();
   }
 
@@ -110,6 +115,10 @@ final class SpaceManager {
       run.space.runningSinceMillis = workingState.millis();
       run.space.yieldedTo = Set.of();
     }
+  }
+
+  void checkRoomForSnapshot(String analyst, long query) {
+    snapshots.checkRoom(analyst, query, space());
   }
 
   /** Notes that a worker has lost its state, and says whether there is room by now to recover. */
@@ -142,6 +151,13 @@ final class SpaceManager {
     long freed = wanted > 0 ? cache.evict(wanted, isShort, runs) : 0;
     List<ActiveQuery> large = largeOnesOldestFirst();
     List<ActiveQuery> rivals = isShort ? large : rivalsForMemory(space);
+    if (freed == 0 && (refused || (isShort && large.size() > 1))) {
+      OptionalLong ofSnapshots = snapshots.giveWay(space);
+      if (ofSnapshots.isEmpty()) {
+        return Optional.empty();
+      }
+      freed = ofSnapshots.getAsLong();
+    }
     if (freed > 0) {
       released(free + freed);
     } else if (rivals.size() > 1) {

@@ -21,11 +21,11 @@ import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Statistics;
-import org.accrete.core.wire.Codec;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageDecisions;
 
@@ -35,8 +35,11 @@ final class StageLifecycle {
   private final WorkingState workingState;
   private final Catalogue state;
   private final HistoryRecorder historyRecorder;
+  private final SubmissionBudget budget;
 
-  StageLifecycle(WorkingState workingState, HistoryRecorder historyRecorder) {
+  StageLifecycle(
+      WorkingState workingState, HistoryRecorder historyRecorder, SubmissionBudget budget) {
+    this.budget = budget;
     this.workingState = workingState;
     this.state = workingState.state();
     this.historyRecorder = historyRecorder;
@@ -50,15 +53,35 @@ final class StageLifecycle {
   }
 
   /**
-   * A running stage that will keep a table that this plan would keep too. A recursion may never
-   * end, so it is not one to wait for.
+   * A running stage that will keep a table that this plan would keep too, and that is worth waiting
+   * for. One with other work may never end, and a small query waits only for work that it needs.
    */
   Optional<RunningStage> building(StagePlan plan) {
     List<String> wanted = keptNames(plan);
     return state.all(RunningStage.class).stream()
         .filter(stage -> !stage.plan().recursive())
         .filter(stage -> !Collections.disjoint(keptNames(stage.plan()), wanted))
+        .filter(stage ->
+            sealsOnly(stage.plan(), wanted)
+                || (ServiceClass.isHeavy(plan) && joinsNothing(stage.plan())))
         .findFirst();
+  }
+
+  private static boolean sealsOnly(StagePlan plan, List<String> keptNames) {
+    return plan.stores().stream()
+        .flatMap(store -> store.seal().stream())
+        .allMatch(seal -> seal.role() instanceof Seal.Cached && keptNames.contains(seal.name()));
+  }
+
+  /** Whether its work is in proportion to its input, as in an index build. */
+  private static boolean joinsNothing(StagePlan plan) {
+    return plan.pipelines().stream()
+        .flatMap(pipeline -> pipeline.steps().stream())
+        .allMatch(step ->
+            step instanceof Step.Filter
+                || step instanceof Step.Compute
+                || step instanceof Step.Exchange
+                || step instanceof Step.Emit);
   }
 
   static List<String> keptNames(StagePlan plan) {
@@ -130,13 +153,15 @@ final class StageLifecycle {
     Map<String, Long> tables = new TreeMap<>();
     Map<String, Long> cached = new TreeMap<>();
     long mostRows = 0;
+    long sampleBytes = sampleBytes(stage);
     for (int index = 0; index < stage.plan().stores().size(); index++) {
       Optional<Seal> seal = stage.plan().stores().get(index).seal();
       if (seal.isEmpty()) {
         continue;
       }
       long table = stage.id() + index;
-      commit(stage, index, table, Objects.requireNonNull(written.get(index)));
+      StageDecisions.WrittenTable sealed = Objects.requireNonNull(written.get(index));
+      commit(stage, index, table, sealed, sealed.statistics().withSampleOf(sampleBytes));
       if (seal.get().role() instanceof Seal.Cached role) {
         cached.put(seal.get().name(), cache(seal.get().name(), table, role));
       } else {
@@ -166,19 +191,19 @@ final class StageLifecycle {
    * Commits a store's table, as its snapshot watermark if it is an output's. If a part's holders
    * have changed since it was written, every node is asked again what it has.
    */
-  void commit(RunningStage stage, int index, long table, StageDecisions.WrittenTable written) {
+  void commit(
+      RunningStage stage,
+      int index,
+      long table,
+      StageDecisions.WrittenTable written,
+      Statistics kept) {
     Store store = stage.plan().stores().get(index);
     Seal seal = store.seal().orElseThrow();
 
     boolean isGathered = store.mayBeGathered() && written.parts().size() == 1;
     Route route = isGathered ? new Route.Anywhere() : store.route();
     workingState.putTable(
-        new Table(
-            table,
-            store.sealedTypes(),
-            route,
-            seal.key(),
-            written.statistics().withSampleOf(sampleBytes(stage))),
+        new Table(table, store.sealedTypes(), route, seal.key(), kept),
         written.parts().stream().map(DurablePart::part).toList());
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, stage.query());
     // A sealed preview was not merged with its snapshots, and may be behind them.
@@ -217,24 +242,26 @@ final class StageLifecycle {
 
   /** The table as those need it who do not plan: they are spared up to a megabyte. */
   static Table withoutSample(Table table) {
-    Statistics full = table.statistics();
-    Statistics brief = new Statistics(full.rows(), full.digest(), List.of(), List.of());
-    return new Table(table.id(), table.types(), table.route(), table.key(), brief);
+    return new Table(
+        table.id(), table.types(), table.route(), table.key(), brief(table.statistics()));
+  }
+
+  static Statistics brief(Statistics full) {
+    return new Statistics(full.rows(), full.digest(), List.of(), List.of());
   }
 
   /** A query with very many tables keeps a smaller sample of each. */
   private long sampleBytes(RunningStage stage) {
     int earlier = state.get(SealedWork.class, stage.query()).tables().size();
-    long sealed = stage.plan().stores().stream().filter(store -> store.seal().isPresent()).count();
-    return Statistics.STAGE_SAMPLE_BYTES / (sealed + earlier / 2);
+    long sealed =
+        Math.max(
+            1, stage.plan().stores().stream().filter(store -> store.seal().isPresent()).count());
+    return Math.min(
+        Statistics.STAGE_SAMPLE_BYTES / (sealed + earlier / 2),
+        budget.sampleBytes(stage.analyst(), sealed));
   }
 
-  /** About what the plan takes in the log. */
-  static int bytes(StagePlan plan) {
-    return Codec.encode(StagePlan.class, withoutSamples(plan)).length;
-  }
-
-  private static StagePlan withoutSamples(StagePlan plan) {
+  static StagePlan withoutSamples(StagePlan plan) {
     List<Table> inputs = plan.inputs().stream().map(StageLifecycle::withoutSample).toList();
     return new StagePlan(
         plan.title(), inputs, plan.stores(), plan.pipelines(), plan.recovery(), plan.bases());

@@ -3,73 +3,160 @@ package org.accrete.control.query;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.CachedIndex;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.PublishedSnapshot;
+import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RequestReceipt;
+import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.FairShare;
+import org.accrete.core.wire.Footprint;
 
 /**
  * Bounds the bytes that queries put on the coordinators' heaps, and shares them between analysts. A
- * request that does not fit is told to try again, and a stage waits.
+ * request that does not fit is told to try again, and a stage waits. What grows after that is held
+ * back in turn: samples shrink, ended queries are deleted, and last a running query fails.
  */
 final class SubmissionBudget {
 
-  /** Every node is sent all running stages, in one frame. */
-  private static final long RUNNING_STAGE_BYTES = 24 << 20;
+  /** Every node is sent all running stages, and holds them decoded. */
+  private static final long RUNNING_STAGE_BYTES = 128 << 20;
 
-  private static final long BYTES_PER_COLUMN = 64;
+  private static final long LEAST_SAMPLE_BYTES = 4 << 10;
 
-  private final WorkingState workingState;
-
-  private final Map<String, Long> bytesByAnalyst = new HashMap<>();
-
-  private long endedBytes;
+  private final Catalogue state;
+  private final Map<String, Long> bytesByAnalyst = new TreeMap<>();
+  private final Map<String, Long> endedByAnalyst = new TreeMap<>();
+  private final Map<Long, Long> bytesByQuery = new HashMap<>();
 
   SubmissionBudget(WorkingState workingState) {
-    this.workingState = workingState;
+
+    this.state = workingState.state();
   }
 
-  /** Counts again what each analyst's queries hold, ended or not, and their loads and receipts. */
+  /**
+   * Counts again what each analyst's queries hold, ended or not, and their snapshots, loads and
+   * receipts. A table that no other budget covers is charged to the first that names it.
+   */
   void recount(Collection<ActiveQuery> unfinished) {
     bytesByAnalyst.clear();
-    for (SubmissionEntry each : workingState.state().all(SubmissionEntry.class)) {
-      charge(each.caller().analyst(), workingState.state().recordBytes(each.query()));
+    endedByAnalyst.clear();
+    bytesByQuery.clear();
+    Set<Long> charged = new HashSet<>();
+    state.all(DatasetEntry.class).forEach(dataset -> charged.addAll(dataset.tables()));
+    state.all(CachedIndex.class).forEach(index -> charged.add(index.table()));
+    state.all(LoadEntry.class).stream()
+        .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED)
+        .forEach(load -> charged.addAll(load.tables()));
+    for (SubmissionEntry each : state.all(SubmissionEntry.class)) {
+      String analyst = each.caller().analyst();
+      long bytes = state.queryBytes(each.query()) + newBytes(tablesOf(each.query()), charged);
+      bytesByQuery.put(each.query(), bytes);
+      charge(analyst, bytes + newBytes(each.storedTables(), charged));
+      if (state.find(QueryOutcome.class, each.query()).isPresent()) {
+        endedByAnalyst.merge(analyst, bytes, Long::sum);
+      }
     }
-    endedBytes =
-        total()
-            - unfinished.stream()
-                .mapToLong(query -> workingState.state().recordBytes(query.id()))
-                .sum();
-    for (RequestReceipt receipt : workingState.state().all(RequestReceipt.class)) {
+    for (SnapshotWatermark watermark : state.all(SnapshotWatermark.class)) {
+      Set<Long> unpublished = new HashSet<>(watermark.tables().values());
+      state
+          .all(PublishedSnapshot.class, watermark.query())
+          .forEach(published -> unpublished.removeAll(Set.copyOf(published.tables().values())));
+      charge(
+          state.get(SubmissionEntry.class, watermark.query()).caller().analyst(),
+          newBytes(unpublished, charged));
+    }
+    for (PublishedSnapshot each : state.all(PublishedSnapshot.class)) {
+      charge(each.analyst(), state.bytesOf(each) + newBytes(each.tables().values(), charged));
+    }
+    for (RequestReceipt receipt : state.all(RequestReceipt.class)) {
       charge(receipt.analyst(), receipt.heapBytes());
     }
-    for (LoadEntry load : workingState.state().all(LoadEntry.class)) {
-      charge(
-          load.caller().analyst(),
-          load.request().relations().stream()
-              .flatMap(schema -> schema.columns().stream())
-              .mapToLong(column -> BYTES_PER_COLUMN + column.length())
-              .sum());
+    for (LoadEntry load : state.all(LoadEntry.class)) {
+      charge(load.caller().analyst(), state.bytesOf(load));
     }
     unfinished.forEach(query -> charge(query.analyst(), query.compiledBytes()));
   }
 
+  /** As of the last count. */
+  long bytesOf(long query) {
+    return bytesByQuery.getOrDefault(query, 0L);
+  }
+
   /**
-   * Has the analyst who holds most free whatever is kept of ended queries beyond half the capacity.
+   * Has those whose ended queries take most free what all of them take beyond half the capacity.
    */
   void reclaim(ObjLongConsumer<String> free) {
-    long excess = endedBytes - capacityBytes() / 2;
-    if (excess > 0) {
-      bytesByAnalyst.keySet().stream()
-          .sorted()
-          .max(Comparator.comparingLong(this::held))
-          .ifPresent(analyst -> free.accept(analyst, excess));
+    long level = FairShare.level(endedByAnalyst.values(), capacityBytes() / 2);
+    endedByAnalyst.forEach((analyst, bytes) -> {
+      if (bytes > level) {
+        free.accept(analyst, bytes - level);
+      }
+    });
+  }
+
+  /** Whether the analyst's queries are ending faster than they can be deleted. None may begin. */
+  boolean isAwaitingDeletion(String analyst) {
+    return endedByAnalyst.getOrDefault(analyst, 0L)
+        > FairShare.level(endedByAnalyst.values(), capacityBytes() * 3 / 4);
+  }
+
+  /** If running queries have overdrawn the capacity, the largest of the analyst who holds most. */
+  Optional<ActiveQuery> toFail(Collection<ActiveQuery> unfinished) {
+    Map<String, Long> running = new TreeMap<>();
+    unfinished.forEach(query -> running.merge(query.analyst(), bytesOf(query.id()), Long::sum));
+    if (total() <= capacityBytes() * 5 / 4 || sum(running) <= capacityBytes() / 2) {
+      return Optional.empty();
     }
+    return unfinished.stream()
+        .max(
+            Comparator.comparingLong(
+                    (ActiveQuery query) -> running.getOrDefault(query.analyst(), 0L))
+                .thenComparingLong(query -> bytesOf(query.id())));
+  }
+
+  String whyFailed(ActiveQuery query) {
+    return ("the coordinators have no room for what they know of your queries' tables, %d MiB for"
+            + " this one; run fewer at once, derive fewer relations, or give the nodes more"
+            + " --memory")
+        .formatted(bytesOf(query.id()) >> 20);
+  }
+
+  /**
+   * What the sample of each of so many tables that are sealed together may take. Unfinished
+   * queries' tables stay within half the capacity, and one analyst's within half of that.
+   */
+  long sampleBytes(String analyst, long tables) {
+    Set<Long> charged = new HashSet<>();
+    long cached =
+        newBytes(state.all(CachedIndex.class).stream().map(CachedIndex::table).toList(), charged);
+    // Indexes that queries are using can outgrow their own budget.
+    long free = capacityBytes() / 2 - Math.max(0, cached - capacityBytes() / 4);
+    for (SealedWork work : state.all(SealedWork.class)) {
+      long bytes = newBytes(work.heldTables(), charged);
+      boolean isOwn =
+          state.get(SubmissionEntry.class, work.query()).caller().analyst().equals(analyst);
+      free -= isOwn ? 2 * bytes : bytes;
+    }
+    return Math.max(LEAST_SAMPLE_BYTES, free / 2 / tables);
+  }
+
+  /** What the entries of a query that is being submitted will take. */
+  long bytesOf(QueryRequest request, CompiledQuery compiled) {
+    return Footprint.of(request) + Footprint.upTo(capacityBytes(), compiled.outputs());
   }
 
   void charge(String analyst, long bytes) {
@@ -94,6 +181,11 @@ final class SubmissionBudget {
     }
   }
 
+  /** What one stage's plan may take on the heap of every node. */
+  long mostPlanBytes() {
+    return Math.min(RUNNING_STAGE_BYTES, capacityBytes() / 2);
+  }
+
   /** Whether a stage with a plan of this size may run beside the others. */
   boolean hasRoomForStage(String analyst, long planBytes, Collection<ActiveQuery> queries) {
     long own = 0;
@@ -103,7 +195,8 @@ final class SubmissionBudget {
       total += query.stageBytes;
     }
     return planBytes < WorkingState.SMALL_BYTES
-        || FairShare.allows(own, total, Math.min(RUNNING_STAGE_BYTES, capacityBytes() / 2));
+        || total == planBytes
+        || FairShare.allows(own, total, mostPlanBytes());
   }
 
   /**
@@ -118,8 +211,24 @@ final class SubmissionBudget {
     }
   }
 
+  private Collection<Long> tablesOf(long query) {
+    Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, query);
+    return outcome.isPresent()
+        ? outcome.get().answers().values()
+        : state.get(SealedWork.class, query).heldTables();
+  }
+
+  /** What those tables take that are not charged yet, as they then are. */
+  private long newBytes(Collection<Long> tables, Set<Long> charged) {
+    long bytes = 0;
+    for (long table : tables) {
+      bytes += charged.add(table) ? state.tableBytes(table) : 0;
+    }
+    return bytes;
+  }
+
   private long capacityBytes() {
-    return workingState.state().view().catalogueBytes();
+    return state.view().catalogueBytes();
   }
 
   private long held(String analyst) {
@@ -127,6 +236,10 @@ final class SubmissionBudget {
   }
 
   private long total() {
-    return bytesByAnalyst.values().stream().mapToLong(Long::longValue).sum();
+    return sum(bytesByAnalyst);
+  }
+
+  private static long sum(Map<String, Long> bytes) {
+    return bytes.values().stream().mapToLong(Long::longValue).sum();
   }
 }

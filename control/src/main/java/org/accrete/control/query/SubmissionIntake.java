@@ -55,17 +55,19 @@ final class SubmissionIntake {
     return whileCompiling(
         caller,
         request,
-        compiled ->
-            () -> {
-              long bytes = request.bytes() + compiled.heapBytes();
-              checkRoom(caller.analyst(), bytes);
-              if (!workingState.tryReserveLog(request.bytes())) {
-                return Optional.empty();
-              }
-              LeaderReply reply = accept.apply(compiled);
-              budget.charge(caller.analyst(), bytes);
-              return Optional.of(reply);
-            });
+        compiled -> {
+          long loggedBytes = budget.bytesOf(request, compiled);
+          long bytes = loggedBytes + compiled.heapBytes();
+          return () -> {
+            checkRoom(caller.analyst(), bytes);
+            if (!workingState.tryReserveLog(loggedBytes)) {
+              return Optional.empty();
+            }
+            LeaderReply reply = accept.apply(compiled);
+            budget.charge(caller.analyst(), bytes);
+            return Optional.of(reply);
+          };
+        });
   }
 
   DeferredReply explain(

@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.control.api.ClusterPolicy;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class Catalogue {
   private final Map<EntryKind, NavigableMap<EntryKey, CatalogueEntry>> byKind =
       new EnumMap<>(EntryKind.class);
+
+  /** A tree, because users choose the names in keys, and so could make their hashes collide. */
+  private final Map<EntryKey, Long> bytesByKey = new TreeMap<>();
+
   private @Nullable ClusterView view;
   private long heapBytes;
 
@@ -25,13 +30,19 @@ public final class Catalogue {
 
   public void put(CatalogueEntry entry) {
     EntryKey key = entry.key();
-    CatalogueEntry old = changing(key).put(key, entry);
-    heapBytes += entry.heapBytes() - (old == null ? 0 : old.heapBytes());
+    changing(key).put(key, entry);
+    long bytes = entry.heapBytes();
+    heapBytes += bytes - Objects.requireNonNullElse(bytesByKey.put(key, bytes), 0L);
   }
 
   public void remove(EntryKey key) {
-    CatalogueEntry old = changing(key).remove(key);
-    heapBytes -= old == null ? 0 : old.heapBytes();
+    changing(key).remove(key);
+    heapBytes -= Objects.requireNonNullElse(bytesByKey.remove(key), 0L);
+  }
+
+  /** What one of its entries takes on the heap. */
+  public long bytesOf(CatalogueEntry entry) {
+    return bytesByKey.getOrDefault(entry.key(), 0L);
   }
 
   /** Roughly what all its entries take on the heap. */
@@ -98,20 +109,31 @@ public final class Catalogue {
     return find(PolicyEntry.class, 0).map(PolicyEntry::policy).orElse(ClusterPolicy.DEFAULT);
   }
 
-  /** Roughly what is kept of a query on the heap, with its answers. */
-  public long recordBytes(long query) {
-    return get(SubmissionEntry.class, query).heapBytes()
-        + get(QueryHistoryEntry.class, query).heapBytes()
-        + find(QueryOutcome.class, query).stream()
-            .flatMap(outcome -> outcome.answers().values().stream())
-            .mapToLong(table -> get(TableParts.class, table).heapBytes())
-            .sum();
+  /**
+   * What a query's own entries take on the heap, without its stage, its tables and its snapshots.
+   */
+  public long queryBytes(long query) {
+    return bytesOf(
+        query,
+        EntryKind.SUBMISSION,
+        EntryKind.WORK,
+        EntryKind.HISTORY,
+        EntryKind.OUTCOME,
+        EntryKind.TIMELINE,
+        EntryKind.SNAPSHOT_WATERMARK);
   }
 
-  /** Roughly what a table's entries take on a coordinator's heap. */
+  /** What a table's entries take on a coordinator's heap. */
   public long tableBytes(long table) {
-    return get(TableParts.class, table).heapBytes()
-        + get(TableDescription.class, table).heapBytes();
+    return bytesOf(table, EntryKind.TABLE_PARTS, EntryKind.DESCRIPTION);
+  }
+
+  private long bytesOf(long number, EntryKind... kinds) {
+    long bytes = 0;
+    for (EntryKind kind : kinds) {
+      bytes += bytesByKey.getOrDefault(EntryKey.of(kind, number), 0L);
+    }
+    return bytes;
   }
 
   public boolean hasTable(long table) {

@@ -1,5 +1,6 @@
 package org.accrete.control.state;
 
+import org.accrete.core.wire.Footprint;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -34,8 +35,10 @@ public sealed interface CatalogueEntry
   /** Putting an entry replaces the one with the same key. */
   EntryKey key();
 
-  /** Roughly what it takes on the heap. Entries that a user cannot make large count as nothing. */
+  /**
+   * Roughly what it takes on the heap, and at most in the log. {@link Catalogue} remembers this.
+   */
   default long heapBytes() {
-    return 0;
+    return Footprint.of(this);
   }
 }

@@ -1,5 +1,10 @@
 package org.accrete.control.state;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.HistoryPosition;
@@ -16,6 +21,10 @@ import org.accrete.core.wire.StoredCodec;
  */
 public final class CommittedState implements Consensus.StateMachine {
   private final Scheduler clock;
+
+  /** Those that have come of the next change. It takes effect with its last. */
+  private final List<LogEntry.Piece> pieces = new ArrayList<>();
+
   private Catalogue catalogue = new Catalogue();
   private long version;
   private long author;
@@ -31,29 +40,34 @@ public final class CommittedState implements Consensus.StateMachine {
   public void apply(byte[] entry) {
     LogEntry logEntry = StoredCodec.decode(LogEntry.class, entry);
     synchronized (this) {
-      if (logEntry.version() == version + 1) {
+      if (logEntry.version() != version + 1) {
+        return;
+      } else if (logEntry.pieces().isEmpty()) {
         accept(logEntry);
+      } else {
+        logEntry.pieces().forEach(this::collect);
       }
     }
   }
 
   @Override
-  public byte[] snapshot() {
-    return StoredCodec.encode(LogEntry.class, asLogEntry());
+  public void snapshot(OutputStream out) throws IOException {
+    StoredCodec.write(LogEntry.class, asLogEntry(), out);
   }
 
   @Override
-  public void restore(byte[] snapshot) {
-    LogEntry whole = StoredCodec.decode(LogEntry.class, snapshot);
+  public void restore(InputStream snapshot) throws IOException {
+    LogEntry whole = StoredCodec.read(LogEntry.class, snapshot);
     synchronized (this) {
       catalogue = new Catalogue();
       accept(whole);
+      pieces.addAll(whole.pieces());
     }
   }
 
   /** The change that makes the present state out of nothing. */
   public synchronized LogEntry asLogEntry() {
-    return new LogEntry(version, author, time, catalogue.everything());
+    return new LogEntry(version, author, time, catalogue.everything(), List.copyOf(pieces));
   }
 
   /** Why a node whose folder is at this position may not lead from this state, if that is so. */
@@ -77,7 +91,21 @@ public final class CommittedState implements Consensus.StateMachine {
     return clock.nanos() - changedAt;
   }
 
+  private void collect(LogEntry.Piece piece) {
+    boolean isSameChange = !pieces.isEmpty() && pieces.getFirst().author() == piece.author();
+    if (!isSameChange && piece.index() == 0) {
+      pieces.clear();
+    } else if (!isSameChange || piece.index() != pieces.size()) {
+      return;
+    }
+    pieces.add(piece);
+    if (pieces.size() == piece.count()) {
+      accept(LogEntry.join(pieces));
+    }
+  }
+
   private void accept(LogEntry logEntry) {
+    pieces.clear();
     catalogue.apply(logEntry.edits());
     version = logEntry.version();
     author = logEntry.author();

@@ -65,15 +65,6 @@ public record QueryHistoryEntry(
         profile.plus(busyNanos, costs));
   }
 
-  @Override
-  public long heapBytes() {
-    long items = (long) profile.rules().size() + recoveries.size();
-    for (QueryReport.Stage stage : stages) {
-      items += 1L + stage.joinedByRule().size() + stage.rowsByRelation().size();
-    }
-    return 150 * items;
-  }
-
   public QueryHistoryEntry withRecoveries(List<Recovery> replacement) {
     return new QueryHistoryEntry(
         query, joined, bytesSent, stages, List.copyOf(replacement), profile);

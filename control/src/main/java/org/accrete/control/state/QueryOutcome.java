@@ -2,6 +2,7 @@ package org.accrete.control.state;
 
 import java.util.List;
 import java.util.Map;
+import org.accrete.control.api.NameLimit;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.wire.Tag;
 
@@ -22,6 +23,14 @@ public record QueryOutcome(
     @Tag(6) long sequence,
     @Tag(7) List<String> notes)
     implements CatalogueEntry {
+  /** Every listing has the reason, and programs choose what is quoted in it. */
+  public static final int LONGEST_REASON = 4000;
+
+  /** Also shortens what an earlier build has stored. */
+  public QueryOutcome {
+    reason = NameLimit.shortened(reason, LONGEST_REASON);
+    notes = notes.stream().map(note -> NameLimit.shortened(note, LONGEST_REASON)).toList();
+  }
 
   @Override
   public EntryKey key() {

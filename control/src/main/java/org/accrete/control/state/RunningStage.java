@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
 import org.accrete.core.wire.Tag;
@@ -41,8 +40,6 @@ public record RunningStage(
   /** A stage that has run for this long will probably go on, and is costly to start again. */
   public static final long LONG_MILLIS = 10_000;
 
-  private static final int BYTES_PER_STEP = 200;
-
   public boolean isLong(long nowMillis) {
     return nowMillis - startedAtMillis >= LONG_MILLIS;
   }
@@ -67,17 +64,6 @@ public record RunningStage(
     return LongStream.concat(
             LongStream.of(id), snapshot.stream().mapToLong(PendingSnapshot::firstTable))
         .flatMap(first -> LongStream.range(first, first + plan.stores().size()));
-  }
-
-  @Override
-  public long heapBytes() {
-    return plan.pipelines().stream()
-        .mapToLong(pipeline ->
-            BYTES_PER_STEP * (1L + pipeline.steps().size())
-                + (pipeline.source() instanceof Source.Literal literal
-                    ? literal.block().length
-                    : 0))
-        .sum();
   }
 
   @Override

@@ -36,11 +36,6 @@ public record SubmissionEntry(
   }
 
   @Override
-  public long heapBytes() {
-    return request.bytes();
-  }
-
-  @Override
   public EntryKey key() {
     return EntryKey.of(EntryKind.SUBMISSION, query);
   }

@@ -1,6 +1,8 @@
 package org.accrete.control.state;
 
+import java.util.List;
 import org.accrete.core.plan.Table;
+import org.accrete.core.wire.Footprint;
 import org.accrete.core.wire.Tag;
 
 /** A finished table as the planner sees it. It goes with the {@link TableParts}. */
@@ -8,7 +10,8 @@ import org.accrete.core.wire.Tag;
 public record TableDescription(@Tag(1) Table table) implements CatalogueEntry {
   @Override
   public long heapBytes() {
-    return table.statistics().heapBytes();
+    return Footprint.of(List.of(table.types(), table.route(), table.key()))
+        + table.statistics().heapBytes();
   }
 
   @Override

@@ -43,6 +43,7 @@ public final class TreeNode {
   private final PeerMonitor peerMonitor;
   private final Consumer<FileReport> reported;
   private final SharedStateCopy sharedState;
+  private final UpdateTransfers transfers;
   private final Map<NodeId, Child> children = new LinkedHashMap<>();
   private Optional<NodeId> parent = Optional.empty();
   private List<NodeId> ancestors = List.of();
@@ -71,6 +72,7 @@ public final class TreeNode {
     this.timings = timings;
     this.clock = clock;
     this.sender = sender;
+    this.transfers = new UpdateTransfers(sender);
     this.peerMonitor = peerMonitor;
     this.reported = reported;
   }
@@ -123,7 +125,16 @@ public final class TreeNode {
     if (view.epoch().reportVersion() != reportVersion) {
       joinTree(view);
     }
-    applied.forEach(next -> sender.send(children.keySet(), next));
+    applied.forEach(next -> transfers.send(children.keySet(), next));
+  }
+
+  /** Takes a piece of an update, and returns the update once it is whole. */
+  public Optional<ControlMessage.Update> assemble(NodeId from, ControlMessage.UpdatePiece piece) {
+    return transfers.receive(from, piece, sharedState.version());
+  }
+
+  public void pieceRequested(NodeId from, ControlMessage.PieceRequest request) {
+    transfers.requested(from, request);
   }
 
   /** Refers a node to the coordinators, if its request has missed the leader. */
@@ -162,7 +173,9 @@ public final class TreeNode {
     }
     if (pong.behind() && clock.nanos() >= child.catchUpAt) {
       child.catchUpAt = clock.nanos() + HEARTBEATS_BETWEEN_CATCH_UPS * timings.heartbeatNanos();
-      sharedState.since(pong.version()).forEach(update -> sender.send(from, update));
+      if (!transfers.resend(from)) {
+        sharedState.since(pong.version()).forEach(update -> transfers.send(List.of(from), update));
+      }
     }
   }
 
@@ -187,6 +200,7 @@ public final class TreeNode {
     reportVersion = view.epoch().reportVersion();
     reportBuffer = new ReportBuffer();
     children.clear();
+    transfers.forgetChildren();
     parent = Optional.empty();
     detour = List.of();
     if (view.isLive(self.id(), self.incarnation())) {

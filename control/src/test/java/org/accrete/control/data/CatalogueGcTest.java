@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.api.Caller;
@@ -90,17 +91,39 @@ class CatalogueGcTest {
     assertFalse(state.find(TableParts.class, 2L).isPresent());
   }
 
+  @Test
+  void anAnalystLosesNoResultToTheNumberOfAnothers() {
+    List<Long> veras = complete("vera", 900, CHEAP);
+    complete("bob", 1010, CHEAP);
+    sweepAfter(Duration.ofMinutes(2));
+    assertEquals(1900, results().size());
+    assertEquals(veras, results().subList(0, 900));
+  }
+
+  @Test
+  void beyondFiveThousandOnlyThoseWhoHaveMostLoseAny() {
+    List<Long> veras = complete("vera", 200, CHEAP);
+    IntStream.range(0, 6).forEach(analyst -> complete("busy" + analyst, 900, CHEAP));
+    sweepAfter(Duration.ofMinutes(2));
+    assertEquals(5000, results().size());
+    assertEquals(veras, results().subList(0, 200));
+  }
+
   /** Records queries that start together and take this long. Each answer has its query's id. */
   private List<Long> complete(int count, Duration took) {
+    return complete("ada", count, took);
+  }
+
+  private List<Long> complete(String analyst, int count, Duration took) {
     long began = workingState.millis();
     clock.advance(took.toMillis());
     List<Long> queries =
         LongStream.generate(workingState::issueQuery).limit(count).boxed().toList();
-    Caller ada = new Caller("ada", false);
+    Caller caller = new Caller(analyst, false);
     for (long query : queries) {
       QueryRequest request = QueryRequest.of("request" + query, "", "sky");
       Map<String, Long> answers = Map.of("answer", query);
-      workingState.put(new SubmissionEntry(query, ada, request, began, 0, Map.of(), List.of()));
+      workingState.put(new SubmissionEntry(query, caller, request, began, 0, Map.of(), List.of()));
       workingState.put(QueryHistoryEntry.empty(query));
       workingState.put(new TableParts(query, List.of()));
       workingState.put(

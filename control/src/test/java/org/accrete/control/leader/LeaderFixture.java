@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -38,6 +39,7 @@ import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.LoadedBlock;
+import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
@@ -82,6 +84,15 @@ final class LeaderFixture implements Consensus {
 
   final Set<Long> unavailable = new TreeSet<>();
 
+  /** What every node says of its disk. */
+  DiskUsage disk = DiskUsage.UNLIMITED;
+
+  /** Of each part that is loaded or written. */
+  long partBytes = 100;
+
+  /** The statistics of a table that a stage writes, by its rows. */
+  LongFunction<Statistics> statistics = Statistics::counted;
+
   /** By how much the leader's wall clock is wrong. */
   long wallErrorMillis;
 
@@ -108,6 +119,8 @@ final class LeaderFixture implements Consensus {
 
   private Leader leader;
   private long serial;
+  private Catalogue copy = new Catalogue();
+  private long copiedVersion;
 
   LeaderFixture() {
     leader = nextLeader();
@@ -136,9 +149,13 @@ final class LeaderFixture implements Consensus {
 
   /** The committed state. */
   Catalogue state() {
-    Catalogue state = new Catalogue();
-    state.apply(committedState.asLogEntry().edits());
-    return state;
+    LogEntry whole = committedState.asLogEntry();
+    if (whole.version() != copiedVersion) {
+      copiedVersion = whole.version();
+      copy = new Catalogue();
+      copy.apply(whole.edits());
+    }
+    return copy;
   }
 
   /** How many nodes own a partition. */
@@ -224,7 +241,7 @@ final class LeaderFixture implements Consensus {
     LeaderRequest place =
         new LeaderRequest.PlaceBlock(ADA, load, "edge", block, origin, EDGE.types(), rows);
     if (ask(place, LeaderReply.class) instanceof LeaderReply.BlockPlacement placement) {
-      Part part = new Part(placement.table(), placement.partition(), block, rows, 100, 0);
+      Part part = new Part(placement.table(), placement.partition(), block, rows, partBytes, 0);
       List<NodeId> holders =
           state()
               .view()
@@ -257,11 +274,11 @@ final class LeaderFixture implements Consensus {
     Map<Integer, StageDecisions.WrittenTable> stores = new TreeMap<>();
     for (int store = 0; store < stage.plan().stores().size(); store++) {
       if (stage.plan().stores().get(store).seal().filter(wanted).isPresent()) {
-        Part part = new Part(firstTable + store, 0, 0, rows, 100, 0);
+        Part part = new Part(firstTable + store, 0, 0, rows, partBytes, 0);
         stores.put(
             store,
             new StageDecisions.WrittenTable(
-                List.of(new DurablePart(part, holders)), Statistics.counted(rows)));
+                List.of(new DurablePart(part, holders)), statistics.apply(rows)));
       }
     }
     return stores;
@@ -334,7 +351,7 @@ final class LeaderFixture implements Consensus {
               all,
               Set.copyOf(unavailable),
               Set.copyOf(uncheckpointed),
-              DiskUsage.UNLIMITED));
+              disk));
     }
   }
 }

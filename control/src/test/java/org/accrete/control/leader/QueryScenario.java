@@ -42,7 +42,11 @@ abstract class QueryScenario {
   private int requests;
 
   QueryResult snapshot(long query, List<Long> previous) {
-    var reply = cluster.send(new LeaderRequest.TakeSnapshot(query));
+    return snapshot(LeaderFixture.ADA, query, previous);
+  }
+
+  QueryResult snapshot(Caller caller, long query, List<Long> previous) {
+    var reply = cluster.send(new LeaderRequest.TakeSnapshot(caller, query));
     RunningStage stage = stage(query);
     RunningStage.PendingSnapshot order = stage.snapshot().orElseThrow();
     assertEquals(previous, List.copyOf(order.previous().values()));

@@ -31,10 +31,11 @@ class SnapshottingTest extends QueryScenario {
     cluster.unavailable.add(shownTable(second));
     cluster.pass(50);
     assertEquals(
-        Refusal.Kind.UNAVAILABLE, cluster.refusal(new LeaderRequest.TakeSnapshot(query)).kind());
+        Refusal.Kind.UNAVAILABLE,
+        cluster.refusal(new LeaderRequest.TakeSnapshot(ADA, query)).kind());
     finish(query);
     QueryResult last =
-        cluster.ask(new LeaderRequest.TakeSnapshot(query), LeaderReply.Outputs.class).result();
+        cluster.ask(new LeaderRequest.TakeSnapshot(ADA, query), LeaderReply.Outputs.class).result();
     assertTrue(last.complete() && last.sequence() > second.sequence());
   }
 
@@ -90,7 +91,7 @@ class SnapshottingTest extends QueryScenario {
     outputStage(query);
     var repeats =
         IntStream.range(0, 20)
-            .mapToObj(_ -> cluster.send(new LeaderRequest.TakeSnapshot(query)))
+            .mapToObj(_ -> cluster.send(new LeaderRequest.TakeSnapshot(ADA, query)))
             .toList();
     LeaderReply last = new LeaderReply.Outputs(snapshot(query, List.of()));
 
@@ -100,7 +101,7 @@ class SnapshottingTest extends QueryScenario {
   @Test
   void onlyNewRowsPushASnapshotOut() {
     long query = submit(ADA, request(REACH));
-    LeaderRequest take = new LeaderRequest.TakeSnapshot(query);
+    LeaderRequest take = new LeaderRequest.TakeSnapshot(ADA, query);
     LeaderRequest findFirst = new LeaderRequest.FindSnapshot(query, 1);
     IntStream.range(0, 40).forEach(_ -> cluster.ask(take, LeaderReply.Outputs.class));
     outputStage(query);

@@ -1,9 +1,12 @@
 package org.accrete.control.planning;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +86,43 @@ class PlanningPoolTest implements Scheduler {
           return spend(1);
         };
     assertEquals(1, pool.submit("ada", paused).join());
+  }
+
+  @Test
+  void aPlanThatFillsTheHeapIsStoppedBeforeAnyAllocationFails()
+      throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx96m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                GreedyPlan.class.getName())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertEquals(0, process.waitFor(), output);
+    assertTrue(output.contains("more memory than the leader has"), output);
+  }
+
+  /** Runs in a process of its own. */
+  static final class GreedyPlan {
+    private GreedyPlan() {}
+
+    static void main() {
+      PlanningPoolTest test = new PlanningPoolTest();
+      Supplier<Integer> greedy =
+          () -> {
+            test.spend(1);
+            List<byte[]> kept = new ArrayList<>();
+            while (kept.add(new byte[4096])) {
+              Cancellation.check();
+            }
+            return kept.size();
+          };
+      System.out.println(test.pool.submit("eve", greedy).handle((_, failure) -> failure).join());
+    }
   }
 
   private int spend(int seconds) {

@@ -1,5 +1,7 @@
 package org.accrete.core.wire;
 
+import java.util.Optional;
+
 /**
  * Turns values into compact bytes and back, with their declarations as the only schema.
  *
@@ -17,6 +19,17 @@ public final class Codec {
     WireWriter out = new WireWriter();
     ValueFormats.of(type).write(out, value);
     return out.toBytes();
+  }
+
+  /** Gives up as soon as the bytes come within a few of the limit. */
+  public static <T> Optional<byte[]> encodeWithin(long limit, Class<T> type, T value) {
+    WireWriter out = new WireWriter(limit);
+    try {
+      ValueFormats.of(type).write(out, value);
+    } catch (WireWriter.TooLong _) {
+      return Optional.empty();
+    }
+    return Optional.of(out.toBytes());
   }
 
   /**

@@ -1,5 +1,8 @@
 package org.accrete.core.wire;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -25,6 +28,17 @@ public final class StoredCodec {
    */
   public static <T extends Record> T decode(Class<T> type, byte[] bytes) {
     return type.cast(StoredTypes.record(type).decode(new WireReader(bytes, 0, bytes.length)));
+  }
+
+  /** Writes what {@link #encode} returns, for a record that is too large to copy on the heap. */
+  public static <T extends Record> void write(Class<T> type, T value, OutputStream out)
+      throws IOException {
+    StoredStreams.write(StoredTypes.record(type), value, out);
+  }
+
+  /** Like {@link #decode}, for a record that takes the rest of the stream. */
+  public static <T extends Record> T read(Class<T> type, InputStream in) throws IOException {
+    return type.cast(StoredStreams.read(StoredTypes.record(type), in));
   }
 
   /** The {@code .proto} definitions of the record and of all that it contains, by name. */

@@ -61,6 +61,11 @@ record StoredMessage(
         found.computeIfAbsent(tag, _ -> new ArrayList<>()).add(typeOf(tag, wireType).read(in));
       }
     }
+    return assemble(found);
+  }
+
+  /** The value that has these occurrences, by tag. */
+  Object assemble(Map<Integer, List<Object>> found) {
     List<Object> values = new ArrayList<>(fields.size());
     for (StoredField field : fields) {
       values.add(field.fromOccurrences().apply(found.getOrDefault(field.tag(), List.of())));
@@ -106,7 +111,7 @@ record StoredMessage(
     fields.forEach(field -> field.type().define(definitions));
   }
 
-  private StoredType typeOf(int tag, int wireType) {
+  StoredType typeOf(int tag, int wireType) {
     for (StoredField field : fields) {
       if (field.tag() == tag && field.type().wireType() == wireType) {
         return field.type();

@@ -1,11 +1,31 @@
 package org.accrete.core.wire;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Arrays;
 
 /** Bytes being written. */
 final class WireWriter {
+  /** The value takes more than the writer's limit. */
+  static final class TooLong extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    TooLong() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final long limit;
   private byte[] bytes = new byte[128];
   private int size;
+
+  WireWriter() {
+    this(Long.MAX_VALUE);
+  }
+
+  WireWriter(long limit) {
+    this.limit = limit;
+  }
 
   /** Seven bits a byte, lowest first. */
   void unsigned(long value) {
@@ -37,12 +57,20 @@ final class WireWriter {
     size += value.length;
   }
 
+  /** Returns how many bytes there are. */
+  int writeTo(OutputStream out) throws IOException {
+    out.write(bytes, 0, size);
+    return size;
+  }
+
   byte[] toBytes() {
     return Arrays.copyOf(bytes, size);
   }
 
   private void reserve(int length) {
-    if (bytes.length - size < length) {
+    if ((long) size + length > limit) {
+      throw new TooLong();
+    } else if (bytes.length - size < length) {
       bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, length), size * 2));
     }
   }

@@ -60,6 +60,11 @@ final class ExpressionCompiler {
     };
   }
 
+  /** What the buffers of the expressions compiled so far take. */
+  long heapBytes() {
+    return (long) (stack.size() + constants.size()) * maxRows * Long.BYTES;
+  }
+
   private Operand operand(Expression expression, int slot) {
     long[] buffer =
         switch (expression) {

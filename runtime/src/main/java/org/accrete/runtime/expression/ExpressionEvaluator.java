@@ -15,9 +15,12 @@ public final class ExpressionEvaluator {
   private final SymbolDictionary symbols;
   private final TextCost cost;
   private final int[] read;
+  private final long heapBytes;
 
   private ExpressionEvaluator(Expression expression, SymbolDictionary symbols, int maxRows) {
-    vector = new ExpressionCompiler(symbols, maxRows).of(expression, 0);
+    ExpressionCompiler compiler = new ExpressionCompiler(symbols, maxRows);
+    vector = compiler.of(expression, 0);
+    heapBytes = compiler.heapBytes();
     errors = new RowErrors(maxRows);
     this.symbols = symbols;
     cost = TextCost.of(expression);
@@ -27,6 +30,11 @@ public final class ExpressionEvaluator {
   public static ExpressionEvaluator of(
       Expression expression, SymbolDictionary symbols, int maxRows) {
     return new ExpressionEvaluator(expression, symbols, maxRows);
+  }
+
+  /** Each constant and each level of nesting has a vector. */
+  public long heapBytes() {
+    return heapBytes;
   }
 
   /** How many rows can be computed at once without keeping the worker from its other duties. */

@@ -39,6 +39,7 @@ public final class FragmentedPlan {
   }
 
   private static final int BYTES_PER_STORE = 2048;
+  private static final int BYTES_PER_SOURCE = 256;
 
   private final StagePlan plan;
   private final Set<Long> probedTables;
@@ -114,11 +115,15 @@ public final class FragmentedPlan {
     return fragmentsByExchange;
   }
 
-  /** Roughly what a worker takes of the heap for every channel, before any row has flowed. */
+  /**
+   * Roughly what a worker takes of the heap for every channel and source, before any row has
+   * flowed.
+   */
   public long heapBytes(int vectorRows, int partitions) {
     long columns = channels.stream().mapToLong(channel -> channel.types().size()).sum();
     return columns * vectorRows * Long.BYTES
-        + (long) channels.size() * partitions * BYTES_PER_STORE;
+        + (long) channels.size() * partitions * BYTES_PER_STORE
+        + (long) firingSources.size() * partitions * BYTES_PER_SOURCE;
   }
 
   public List<FiringSource> firingSources() {

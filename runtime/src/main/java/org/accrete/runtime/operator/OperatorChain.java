@@ -322,6 +322,7 @@ public final class OperatorChain {
       boolean isTest,
       NavigableSet<Integer> live) {
     ExpressionEvaluator evaluator = ExpressionEvaluator.of(expression, symbols, vector.capacity);
+    beforeGrowth.accept(evaluator.heapBytes());
     return new ExpressionOperator(
         vector, evaluator, result, isTest, fragment.pipeline().rule(), live);
   }

@@ -87,6 +87,10 @@ public final class DeltaScheduler {
 
   private final List<SourceState> stores = new ArrayList<>();
   private final List<FiringQueue> windowedQueues = new ArrayList<>();
+
+  /** Holds the facts of the one firing that is under way, whichever source they are from. */
+  private final List<long[]> vectors = new ArrayList<>();
+
   private int turn;
   private @Nullable Firing firing;
   private long fired;
@@ -112,15 +116,14 @@ public final class DeltaScheduler {
       int number = parkedRows.size() + inputs.size() + stores.size();
       List<PlanFragment> started = firingSource.fragments();
       if (source instanceof Source.Fired parked && fragmentedPlan.isIntermediate(parked.store())) {
-        parkedRows.addFirst(
-            new SourceState(number, started, new long[parked.bindings().size()][vectorRows]));
+        parkedRows.addFirst(new SourceState(number, started, vectors(parked.bindings().size())));
         if (started.getFirst().listsPieces(parked.store())) {
           // A piece that was parked again whole would be taken for one that has been fired.
           parkedRows.getFirst().mostAtOnce = 1;
         }
       } else if (source instanceof Source.Fired fromStore) {
         List<Type> types = fragmentedPlan.plan().stores().get(fromStore.store()).readTypes();
-        stores.add(new SourceState(number, started, new long[types.size()][vectorRows]));
+        stores.add(new SourceState(number, started, vectors(types.size())));
         stores.getLast().debouncer =
             HubDetector.of(fragmentedPlan.plan(), firingSource, types, vectorRows)
                 .map(detector -> new HotKeyDebouncer(detector, partitions.size(), clock))
@@ -137,9 +140,16 @@ public final class DeltaScheduler {
         }
       } else {
         int width = source.bindings().stream().mapToInt(Binding::column).max().orElse(-1) + 1;
-        inputs.add(new SourceState(number, started, new long[width][vectorRows]));
+        inputs.add(new SourceState(number, started, vectors(width)));
       }
     }
+  }
+
+  private long[][] vectors(int width) {
+    while (vectors.size() < width) {
+      vectors.add(new long[vectorRows]);
+    }
+    return vectors.subList(0, width).toArray(long[][]::new);
   }
 
   /** Facts that are pending, or half fired. */

@@ -93,7 +93,9 @@ final class PlannedQueriesTest {
               sealed,
               errors,
               List.of(),
-              Map.of(), 0, thresholds);
+              Map.of(),
+              0,
+              thresholds);
       switch (Planner.next(program, context)) {
         case NextAction.Run next -> {
           cluster.coordinators.start(next.stage(), Long.MAX_VALUE);

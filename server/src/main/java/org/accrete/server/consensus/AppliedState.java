@@ -1,8 +1,11 @@
 package org.accrete.server.consensus;
 
-import java.util.Optional;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
 import org.accrete.control.port.Consensus;
 import org.accrete.core.wire.MalformedMessage;
+import org.accrete.server.process.ChecksummedFile;
 import org.accrete.server.process.FatalExit;
 
 /**
@@ -19,15 +22,23 @@ final class AppliedState {
 
   synchronized void apply(long at, byte[] entry) {
     if (at > index) {
-      guarded(() -> machine.apply(entry));
+      try {
+        machine.apply(entry);
+      } catch (RuntimeException e) {
+        exit(e);
+      }
       index = at;
     }
   }
 
-  synchronized void restore(long at, byte[] snapshot) {
-    if (at > index) {
-      guarded(() -> machine.restore(snapshot));
-      index = at;
+  synchronized void restore(long at, Path snapshot) throws IOException {
+    try (InputStream in = ChecksummedFile.open(snapshot)) {
+      if (at > index) {
+        machine.restore(in);
+        index = at;
+      }
+    } catch (RuntimeException e) {
+      exit(e);
     }
   }
 
@@ -35,19 +46,20 @@ final class AppliedState {
     return index < 0;
   }
 
-  /** The state as of an index; nothing if the machine is already past it. */
-  synchronized Optional<byte[]> snapshot(long at) {
-    return at < index ? Optional.empty() : Optional.of(machine.snapshot());
+  /** Writes the state as of an index; false if the machine is already past it. */
+  synchronized boolean snapshot(long at, Path file) throws IOException {
+    if (at >= index) {
+      ChecksummedFile.write(file, machine::snapshot);
+    }
+    return at >= index;
   }
 
   /** Ratis would log the failure and carry on with the entry left out. */
-  private static void guarded(Runnable change) {
-    try {
-      change.run();
-    } catch (MalformedMessage e) {
-      FatalExit.withUnreadableLog(e);
-    } catch (RuntimeException e) {
-      FatalExit.because("the coordinators' state machine", e);
+  private static void exit(RuntimeException failure) {
+    if (failure instanceof MalformedMessage malformed) {
+      FatalExit.withUnreadableLog(malformed);
+    } else {
+      FatalExit.because("the coordinators' state machine", failure);
     }
   }
 }

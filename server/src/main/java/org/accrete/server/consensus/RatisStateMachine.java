@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.accrete.server.process.ChecksummedFile;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -95,12 +94,10 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public long takeSnapshot() throws IOException {
     TermIndex last = getLastAppliedTermIndex();
-    Optional<byte[]> state = applied.snapshot(last.getIndex());
-    if (state.isEmpty()) {
+    File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
+    if (!applied.snapshot(last.getIndex(), file.toPath())) {
       return RaftLog.INVALID_LOG_INDEX;
     }
-    File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
-    ChecksummedFile.write(file.toPath(), state.get());
     MD5FileUtil.computeAndSaveMd5ForFile(file);
     snapshots.loadLatestSnapshot();
     return last.getIndex();
@@ -116,7 +113,7 @@ final class RatisStateMachine extends BaseStateMachine {
   public void reinitialize() throws IOException {
     SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
     if (snapshot != null) {
-      applied.restore(snapshot.getIndex(), ChecksummedFile.read(snapshot.getFile().getPath()));
+      applied.restore(snapshot.getIndex(), snapshot.getFile().getPath());
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
     if (paused) {

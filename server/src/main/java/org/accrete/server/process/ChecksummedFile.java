@@ -1,25 +1,46 @@
 package org.accrete.server.process;
 
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 
-/** A small file: its CRC-32C and then its bytes, there whole or not at all. */
+/** A file of a CRC-32C and then the bytes that it covers, there whole or not at all. */
 public final class ChecksummedFile {
+  /** Writes the bytes of a file. */
+  public interface Contents {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
   private ChecksummedFile() {}
 
-  public static void write(Path file, byte[] state) throws IOException {
-    ByteBuffer contents = ByteBuffer.allocate(Integer.BYTES + state.length);
-    contents.putInt(checksum(state)).put(state);
+  public static void write(Path file, byte[] contents) throws IOException {
+    write(file, out -> out.write(contents));
+  }
+
+  public static void write(Path file, Contents contents) throws IOException {
     Path draft = file.resolveSibling("draft");
-    try (FileOutputStream out = new FileOutputStream(draft.toFile())) {
-      out.write(contents.array());
+    try (RandomAccessFile out = new RandomAccessFile(draft.toFile(), "rw")) {
+      out.setLength(0);
+      out.writeInt(0);
+      CRC32C checksum = new CRC32C();
+      OutputStream buffered =
+          new BufferedOutputStream(
+              new CheckedOutputStream(new FileOutputStream(out.getFD()), checksum));
+      contents.writeTo(buffered);
+      buffered.flush();
+      out.seek(0);
+      out.writeInt((int) checksum.getValue());
       out.getFD().sync();
     }
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
@@ -30,19 +51,24 @@ public final class ChecksummedFile {
   }
 
   public static byte[] read(Path file) throws IOException {
-    byte[] contents = Files.readAllBytes(file);
-    if (contents.length >= Integer.BYTES) {
-      byte[] state = Arrays.copyOfRange(contents, Integer.BYTES, contents.length);
-      if (ByteBuffer.wrap(contents).getInt() == checksum(state)) {
-        return state;
-      }
+    try (InputStream in = open(file)) {
+      return in.readAllBytes();
     }
-    throw new IOException(file + " does not match its checksum");
   }
 
-  private static int checksum(byte[] state) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(state);
-    return (int) checksum.getValue();
+  /** The contents, all of which have been checked. */
+  public static InputStream open(Path file) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      byte[] expected = in.readNBytes(Integer.BYTES);
+      CRC32C checksum = new CRC32C();
+      in.transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+      if (expected.length < Integer.BYTES
+          || ByteBuffer.wrap(expected).getInt() != (int) checksum.getValue()) {
+        throw new IOException(file + " does not match its checksum");
+      }
+    }
+    InputStream in = new BufferedInputStream(Files.newInputStream(file));
+    in.skipNBytes(Integer.BYTES);
+    return in;
   }
 }

@@ -56,7 +56,7 @@ final class LoadRoutes {
     routeTable.add("POST", "/api/v1/loads/{load}/close", this::close);
     routeTable.add("POST", "/api/v1/loads/{load}/commit", this::commit);
     routeTable.add("DELETE", "/api/v1/loads/{load}", this::abort);
-    addSource(routeTable, "generated", request -> tasks.plan(request.json(GeneratorSpec.class)));
+    addSource(routeTable, "generated", this::planGenerator);
     addSource(routeTable, "files", request -> tasks.plan(request.json(LoadApi.ServerFiles.class)));
     addSource(
         routeTable, "simulation", request -> tasks.plan(request.json(LoadApi.Simulation.class)));
@@ -71,6 +71,12 @@ final class LoadRoutes {
           request.room().await(SOURCE_HEAP_BYTES);
           return plan.run(request);
         });
+  }
+
+  private LoadApi.Source planGenerator(RouteRequest request) {
+    GeneratorSpec spec = request.json(GeneratorSpec.class);
+    request.room().await(SOURCE_HEAP_BYTES + 2 * spec.heapBytes());
+    return tasks.plan(spec);
   }
 
   private LoadApi begin(RouteRequest request) {
@@ -104,8 +110,11 @@ final class LoadRoutes {
   }
 
   private LoadApi.Receipt runTask(RouteRequest request) {
-    LoadTaskPlanner.Split split = tasks.open(request.json(LoadApi.Task.class));
-    request.room().await(measuring.run(request.caller(), split::heapBytes));
+    LoadApi.Task task = request.json(LoadApi.Task.class);
+    long generatorBytes = LoadTaskPlanner.generatorBytes(task);
+    request.room().await(Math.max(request.room().bytes(), 2 * generatorBytes));
+    LoadTaskPlanner.Split split = tasks.open(task);
+    request.room().await(measuring.run(request.caller(), split::heapBytes) + generatorBytes);
     return limit.runInBackground(request.caller(), () -> read(request, split));
   }
 

@@ -52,6 +52,8 @@ final class LoadTaskPlanner {
 
   private static final int SAMPLES_PER_INPUT = 64;
 
+  private static final long MOST_GENERATOR_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   /** Where the rows of one or more relations come from. */
   sealed interface Origin {}
 
@@ -140,6 +142,10 @@ final class LoadTaskPlanner {
   private final AllowedFolders allowed;
   private final LruCache<Origin, LazySource> lazySources = new LruCache<>();
 
+  /** A large generator keeps tens of megabytes, for as long as it is here. */
+  private final LruCache<GeneratorSpec, LazySource> generators =
+      new LruCache<>(GeneratorSpec::heapBytes, MOST_GENERATOR_BYTES);
+
   LoadTaskPlanner(NodeId self, AllowedFolders allowed) {
     this.self = self;
     this.allowed = allowed;
@@ -223,6 +229,13 @@ final class LoadTaskPlanner {
     return new LoadApi.Source(totals.keySet().stream().map(Schema::of).toList(), tasks);
   }
 
+  /** What a generator's task holds while it runs, even if the cache has let go of it. */
+  static long generatorBytes(LoadApi.Task task) {
+    return descriptor(task).origin() instanceof Generator(GeneratorSpec spec)
+        ? spec.heapBytes()
+        : 0;
+  }
+
   Split open(LoadApi.Task task) {
     TaskDescriptor descriptor = descriptor(task);
     Opened found = open(descriptor.origin());
@@ -248,7 +261,9 @@ final class LoadTaskPlanner {
   }
 
   private synchronized LazySource lazySource(Origin origin) {
-    return lazySources.get(origin, LazySource::new);
+    return origin instanceof Generator(GeneratorSpec spec)
+        ? generators.get(spec, LazySource::new)
+        : lazySources.get(origin, LazySource::new);
   }
 
   private Opened openFiles(Input input) {

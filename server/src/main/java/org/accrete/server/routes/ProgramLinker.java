@@ -21,9 +21,7 @@ import org.accrete.compiler.link.LinkOptions;
 import org.accrete.compiler.link.Linker;
 import org.accrete.compiler.program.Program;
 import org.accrete.control.api.ClusterService;
-import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.QueryRequest;
-import org.accrete.control.api.Refusal;
 import org.accrete.core.rows.RelationSchema;
 
 /** Links the programs that requests bring, against the data sets as they are now. */
@@ -85,20 +83,9 @@ final class ProgramLinker {
   }
 
   private Linked link(ProgramText source, LinkOptions options) {
-    Map<String, DatasetStatus> datasets = new HashMap<>();
+    Map<String, List<RelationSchema>> known = new HashMap<>();
     return link(
-        source,
-        options,
-        name -> {
-          if (datasets.isEmpty()) {
-            await(service.datasets()).forEach(dataset -> datasets.put(dataset.name(), dataset));
-          }
-          DatasetStatus found = datasets.get(name);
-          if (found == null) {
-            throw Refusal.notFound("unknown data set '" + name + "'; see datasets");
-          }
-          return found.relations().stream().map(DatasetStatus.Relation::schema).toList();
-        });
+        source, options, name -> known.computeIfAbsent(name, _ -> await(service.schemas(name))));
   }
 
   private static Linked link(

@@ -86,7 +86,8 @@ final class ResultCache {
   }
 
   CachedResult takeSnapshot(RouteRequest request, long query) {
-    return describe(request, await(service.from(request.origin()).snapshot(query)));
+    return describe(
+        request, await(service.from(request.origin()).snapshot(request.caller(), query)));
   }
 
   private CachedResult describe(RouteRequest request, QueryResult result) {

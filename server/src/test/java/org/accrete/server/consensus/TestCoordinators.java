@@ -3,6 +3,9 @@ package org.accrete.server.consensus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,15 +46,15 @@ final class TestCoordinators implements AutoCloseable {
     }
 
     @Override
-    public byte[] snapshot() {
-      return String.join(",", applied).getBytes(UTF_8);
+    public void snapshot(OutputStream out) throws IOException {
+      out.write(String.join(",", applied).getBytes(UTF_8));
     }
 
     @Override
-    public void restore(byte[] snapshot) {
+    public void restore(InputStream snapshot) throws IOException {
       beforeRestore.run();
       applied.clear();
-      applied.addAll(List.of(new String(snapshot, UTF_8).split(",")));
+      applied.addAll(List.of(new String(snapshot.readAllBytes(), UTF_8).split(",")));
     }
   }
 

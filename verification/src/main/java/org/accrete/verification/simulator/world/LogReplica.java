@@ -1,5 +1,9 @@
 package org.accrete.verification.simulator.world;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,7 +45,11 @@ public final class LogReplica implements Consensus {
   public void drive(StateMachine stateMachine) {
     machine = stateMachine;
     if (log.voters().contains(node) && log.compaction().isPresent() && log.random.chance(0.5)) {
-      stateMachine.restore(log.compaction().get().state());
+      try {
+        stateMachine.restore(new ByteArrayInputStream(log.compaction().get().state()));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
       applied = log.compaction().get().entries();
     }
   }
@@ -137,13 +145,23 @@ public final class LogReplica implements Consensus {
     while (machine != null && applied < stop) {
       machine.apply(log.entries().get(applied++));
       if (applied % 16 == 0) {
-        compare(new Compaction(applied, machine.snapshot()));
+        compare(new Compaction(applied, snapshotOf(machine)));
       }
     }
     List<Waiter> served = waiters.stream().filter(waiter -> waiter.entries() <= applied).toList();
     waiters.removeAll(served);
     served.forEach(waiter -> waiter.future().complete(null));
     catchUpSoon();
+  }
+
+  private static byte[] snapshotOf(StateMachine machine) {
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    try {
+      machine.snapshot(snapshot);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return snapshot.toByteArray();
   }
 
   private void compare(Compaction mine) {

@@ -1,0 +1,9 @@
+# One analyst could fill the disks
+
+**How it showed.** One analyst loaded data until loads failed. Another, who held nothing, could then not load 5 MB.
+
+**Cause.** Data sets and answers had a share of the coordinators' memory, but none of the disks.
+
+**Fix.** `DiskShares` applies the usual rule: an analyst's data sets may take twice what is still free, and so may her answers. Past that her loads, or her new queries, are refused. A lone analyst can therefore load only two thirds of the disks. The operator is exempt.
+
+**Test.** `DiskSharingTest`: `oneAnalystsDataSetsGetTwoThirdsOfTheDisks` and `soDoTheirAnswers`.
