@@ -142,6 +142,8 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | **Stores, spills and memory** | |
 | [One crash split components that have self-loops](bug-self-loops-split-components.md) | fixed |
 | [A sum of over 2^31 values wrapped round](bug-sum-of-billions-wraps.md) | fixed |
+| [A damaged spill gave a wrong answer, and an unreadable one failed the query](bug-damaged-spills.md) | fixed |
+| [Many relations in many partitions outgrew `--memory`](bug-small-blocks-pass-the-memory-bound.md) | fixed |
 | **Recovery** | |
 | **Backups and the nodes' files** | |
 | [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |

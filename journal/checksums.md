@@ -91,5 +91,5 @@ It only just earns its place. The main job's indexes are too large to be copied,
 ## What is still open
 
 - Spilled memory has no checksums. Stores change it in place and the kernel writes it back when it likes, so there is no moment at which to
-  compute one. It would take a pager that never lets a store touch a block on disk, and a partition would then have to fit in memory. We treat it as swap.
+  compute one. It would take a pager that never lets a store touch a block on disk, and a partition would then have to fit in memory. We treat it as swap. (That was wrong: [spills are now verified](bug-damaged-spills.md).)
 - If both copies of a file are damaged, in different blocks, neither is used to mend the other.

@@ -64,6 +64,18 @@ class PublishTest {
   }
 
   @Test
+  void bytesThatWereDamagedInASpillAreNoCopy() throws IOException {
+    StorageCluster cluster = new StorageCluster(folder, 1, "a", "b");
+    Part part = cluster.invent(500);
+    cluster.staged.add(part.table());
+    cluster.announce();
+    MemorySegment damaged = MemorySegment.ofArray(new byte[500]);
+    CompletableFuture<DurablePart> published = cluster.node(0).storage.publish(part, damaged);
+    Exception failure = assertThrows(CompletionException.class, () -> cluster.await(published));
+    assertInstanceOf(CorruptBlock.class, failure.getCause());
+  }
+
+  @Test
   void itFollowsAChangeOfBackup() throws IOException {
     StorageCluster cluster = new StorageCluster(folder, 1, "a", "b", "c");
     Part part = cluster.invent(50_000);

@@ -1,5 +1,7 @@
 package org.accrete.control.api;
 
+import org.accrete.core.table.CorruptBlock;
+import org.accrete.core.memory.CorruptSpill;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.accrete.core.memory.MemoryExhausted;
@@ -66,7 +68,7 @@ public final class Refusal extends RuntimeException {
 
   /**
    * The refusal that a future failed with. Any other failure counts as {@code FAILED}, unless
-   * another node may have the room that this one lacks.
+   * another node may have the room, or the sound disk, that this one lacks.
    */
   public static Refusal of(Throwable failure) {
     Throwable cause = failure.getCause();
@@ -76,8 +78,14 @@ public final class Refusal extends RuntimeException {
     return failure instanceof Refusal refusal
         ? refusal
         : new Refusal(
-            MemoryExhausted.isForDisk(failure) ? Kind.UNAVAILABLE : Kind.FAILED,
+            isForLocalDisk(failure) ? Kind.UNAVAILABLE : Kind.FAILED,
             Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+  }
+
+  private static boolean isForLocalDisk(Throwable failure) {
+    return MemoryExhausted.isForDisk(failure)
+        || failure instanceof CorruptSpill
+        || failure instanceof CorruptBlock;
   }
 
   public Kind kind() {

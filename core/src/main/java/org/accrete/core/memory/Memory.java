@@ -1,6 +1,6 @@
 package org.accrete.core.memory;
 
-import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
 
 /** Where everything that grows with the data lives: off the heap, counted, and freed by hand. */
 public interface Memory {
@@ -10,10 +10,22 @@ public interface Memory {
    *
    * @throws MemoryExhausted if there is room neither in memory nor on disk
    */
-  MemorySegment allocate(long bytes);
+  MemoryBlock allocate(long bytes);
 
-  /** Gives back a segment that {@link #allocate} returned. It must not be used afterwards. */
-  void free(MemorySegment segment);
+  /** Allocates a block and fills it. If that fails, the block is freed. */
+  default MemoryBlock allocate(long bytes, Consumer<MemoryBlock> fill) {
+    MemoryBlock block = allocate(bytes);
+    try {
+      fill.accept(block);
+    } catch (RuntimeException e) {
+      free(block);
+      throw e;
+    }
+    return block;
+  }
+
+  /** Gives back a block that {@link #allocate(long)} returned. It must not be used afterwards. */
+  void free(MemoryBlock block);
 
   default Pager pager() {
     return Pager.NONE;

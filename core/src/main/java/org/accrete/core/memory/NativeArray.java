@@ -2,16 +2,16 @@ package org.accrete.core.memory;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** One zero-filled stretch of memory off the heap, read as longs or as twice as many ints. */
 public final class NativeArray implements AutoCloseable {
   /** An array of this size grows in smaller steps, since its spare room is no longer trifling. */
   private static final int LARGE_LONGS = 1 << 22;
 
+  private static final MemoryBlock NONE = new MemoryBlock(MemorySegment.NULL);
+
   private final Memory memory;
-  private @Nullable MemorySegment segment;
-  private long address;
+  private MemoryBlock block = NONE;
   private int longs;
 
   /**
@@ -25,55 +25,57 @@ public final class NativeArray implements AutoCloseable {
   }
 
   public long get(int index) {
-    return NativeAccess.getLong(address + (long) Objects.checkIndex(index, longs) * Long.BYTES);
+    return block.getLong((long) Objects.checkIndex(index, longs) * Long.BYTES);
   }
 
   public void set(int index, long value) {
-    NativeAccess.putLong(address + (long) Objects.checkIndex(index, longs) * Long.BYTES, value);
+    block.putLong((long) Objects.checkIndex(index, longs) * Long.BYTES, value);
   }
 
   public int getInt(int index) {
-    return NativeAccess.getInt(
-        address + (long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES);
+    return block.getInt((long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES);
   }
 
   /** The int at {@code index} in the low half, and the next in the high half. */
   public long getTwoInts(int index) {
-    return NativeAccess.getLong(
-        address + (long) Objects.checkIndex(index, 2 * longs - 1) * Integer.BYTES);
+    return block.getLong((long) Objects.checkIndex(index, 2 * longs - 1) * Integer.BYTES);
   }
 
   public void setInt(int index, int value) {
-    NativeAccess.putInt(
-        address + (long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES, value);
+    block.putInt((long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES, value);
   }
 
   /** Copies {@code values[from..from + count)} to the longs from {@code index} on. */
   public void write(int index, long[] values, int from, int count) {
-    NativeAccess.putLongs(addressOf(index, count), values, from, count);
+    block.putLongs(offsetOf(index, count), Long.BYTES, values, from, count);
   }
 
   /** Copies the longs from {@code index} on to {@code values[from..from + count)}. */
   public void read(int index, int count, long[] values, int from) {
-    NativeAccess.getLongs(addressOf(index, count), values, from, count);
+    block.getLongs(offsetOf(index, count), Long.BYTES, values, from, count);
   }
 
   /** Begins to bring the first longs into the processor's cache. */
   public void prefetch(int count) {
-    touched = NativeAccess.touch(addressOf(0, count), (long) count * Long.BYTES);
+    touched = block.touch(offsetOf(0, count), (long) count * Long.BYTES);
   }
 
   /** Begins to bring the ints {@code indexes[chosen[0..count)]} into the processor's cache. */
   public void prefetchInts(int[] indexes, int[] chosen, int count) {
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += getInt(indexes[chosen[i]]);
+      sum += touchInt(indexes[chosen[i]]);
     }
     touched = sum;
   }
 
-  private long addressOf(int index, int count) {
-    return address + (long) Objects.checkFromIndexSize(index, count, longs) * Long.BYTES;
+  /** Begins to bring one int into the cache. The result means nothing, but must be kept. */
+  public int touchInt(int index) {
+    return block.touch((long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES);
+  }
+
+  private long offsetOf(int index, int count) {
+    return (long) Objects.checkFromIndexSize(index, count, longs) * Long.BYTES;
   }
 
   /** Adds one to an int, and returns what it was. */
@@ -87,13 +89,9 @@ public final class NativeArray implements AutoCloseable {
   public void reserve(int needed) {
     if (needed > longs) {
       int size = Math.max(needed, longs + longs / (longs < LARGE_LONGS ? 2 : 8));
-      MemorySegment grown = memory.allocate((long) size * Long.BYTES);
-      if (segment != null) {
-        grown.copyFrom(segment);
-      }
+      MemoryBlock grown = memory.allocate((long) size * Long.BYTES, fresh -> fresh.copyFrom(block));
       close();
-      segment = grown;
-      address = grown.address();
+      block = grown;
       longs = size;
     }
   }
@@ -105,8 +103,8 @@ public final class NativeArray implements AutoCloseable {
 
   /** Makes room for this many ints, all zero. */
   public void clearInts(int needed) {
-    if (segment != null && needed <= 2 * longs) {
-      segment.asSlice(0, (long) needed * Integer.BYTES).fill((byte) 0);
+    if (needed <= 2 * longs) {
+      block.clear((needed + 1) / 2);
     } else {
       close();
       reserveInts(needed);
@@ -115,19 +113,19 @@ public final class NativeArray implements AutoCloseable {
 
   /** If the array is on disk, brings it into memory in exchange for those rows. */
   public void pageInInsteadOf(Rows rows) {
-    if (segment != null && memory.pager().isSpilled(segment)) {
+    if (longs > 0 && memory.pager().isSpilled(block)) {
       rows.pageOut();
-      memory.pager().pageIn(segment);
+      memory.pager().pageIn(block);
     }
   }
 
   /** Frees the memory and leaves the array empty. */
   @Override
   public void close() {
-    longs = 0;
-    if (segment != null) {
-      memory.free(segment);
-      segment = null;
+    if (longs > 0) {
+      longs = 0;
+      memory.free(block);
+      block = NONE;
     }
   }
 }

@@ -1,7 +1,5 @@
 package org.accrete.core.memory;
 
-import java.lang.foreign.MemorySegment;
-
 /**
  * Moves a {@link Memory}'s blocks between memory and disk. A block keeps its address and contents,
  * and can be used wherever it is, so only speed depends on these calls. Safe for any thread.
@@ -24,13 +22,13 @@ public interface Pager {
         }
 
         @Override
-        public void pageIn(MemorySegment block) {}
+        public void pageIn(MemoryBlock block) {}
 
         @Override
-        public void pageOut(MemorySegment block) {}
+        public void pageOut(MemoryBlock block) {}
 
         @Override
-        public void prefetch(MemorySegment block) {}
+        public void prefetch(MemoryBlock block) {}
       };
 
   /** Whether the machine cannot cache what the node is using, so that random access is ruinous. */
@@ -46,8 +44,8 @@ public interface Pager {
     return false;
   }
 
-  /** Whether the block is known to be on disk. */
-  default boolean isSpilled(MemorySegment block) {
+  /** Whether the block is on disk, and could be paged in. */
+  default boolean isSpilled(MemoryBlock block) {
     return false;
   }
 
@@ -57,13 +55,13 @@ public interface Pager {
   /**
    * Brings a block into memory, if there is room. No other thread may use it meanwhile.
    *
-   * @throws MemoryExhausted if the disk fails, and the contents are lost
+   * @throws CorruptSpill if the disk fails or has changed the contents
    */
-  void pageIn(MemorySegment block);
+  void pageIn(MemoryBlock block);
 
-  /** Moves a block to disk, if there is room. No other thread may write to it meanwhile. */
-  void pageOut(MemorySegment block);
+  /** Moves a block to disk, if there is room. No other thread may use it meanwhile. */
+  void pageOut(MemoryBlock block);
 
   /** Says that a block is about to be read through, where it lies. */
-  void prefetch(MemorySegment block);
+  void prefetch(MemoryBlock block);
 }

@@ -42,7 +42,7 @@ public interface RowList {
     Rows copy = new Rows(into, width());
     try {
       forEachBlock(0, copy::append);
-    } catch (MemoryExhausted e) {
+    } catch (RuntimeException e) {
       copy.close();
       throw e;
     }

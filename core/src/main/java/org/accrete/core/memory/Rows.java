@@ -1,9 +1,6 @@
 package org.accrete.core.memory;
 
-import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 
 /**
@@ -22,8 +19,8 @@ public final class Rows implements RowList, AutoCloseable {
   private final Memory memory;
   private final int width;
   private final long rowBytes;
-  private final List<MemorySegment> pages = new ArrayList<>();
-  private long[] addresses = new long[1];
+  private MemoryBlock[] pages = new MemoryBlock[1];
+  private int pageCount;
   private int capacity;
   private int size;
 
@@ -49,11 +46,11 @@ public final class Rows implements RowList, AutoCloseable {
   }
 
   public long get(int row, int column) {
-    return NativeAccess.getLong(address(row) + offset(column));
+    return page(row).getLong(start(row) + offset(column));
   }
 
   public void set(int row, int column, long value) {
-    NativeAccess.putLong(address(row) + offset(column), value);
+    page(row).putLong(start(row) + offset(column), value);
   }
 
   /** Adds rows for the caller to fill, and returns the number of the first. */
@@ -71,11 +68,8 @@ public final class Rows implements RowList, AutoCloseable {
     for (int done = 0, run; done < count; done += run) {
       run = Math.min(count - done, leftInPage(first + done));
       for (int column = 0; column < width; column++) {
-        long[] values = columns[column];
-        long at = address(first + done) + offset(column);
-        for (int i = done; i < done + run; i++, at += rowBytes) {
-          NativeAccess.putLong(at, values[i]);
-        }
+        long at = start(first + done) + offset(column);
+        page(first + done).putLongs(at, rowBytes, columns[column], done, run);
       }
     }
   }
@@ -85,10 +79,8 @@ public final class Rows implements RowList, AutoCloseable {
     Objects.checkFromIndexSize(firstRow, count, size);
     for (int done = 0, run; done < count; done += run) {
       run = Math.min(count - done, leftInPage(firstRow + done));
-      long at = address(firstRow + done) + offset(column);
-      for (int i = done; i < done + run; i++, at += rowBytes) {
-        out[i] = NativeAccess.getLong(at);
-      }
+      long at = start(firstRow + done) + offset(column);
+      page(firstRow + done).getLongs(at, rowBytes, out, done, run);
     }
   }
 
@@ -96,7 +88,7 @@ public final class Rows implements RowList, AutoCloseable {
   public void gather(int column, int[] rows, int count, long[] out) {
     long offset = offset(column);
     for (int i = 0; i < count; i++) {
-      out[i] = NativeAccess.getLong(address(rows[i]) + offset);
+      out[i] = page(rows[i]).getLong(start(rows[i]) + offset);
     }
   }
 
@@ -104,7 +96,7 @@ public final class Rows implements RowList, AutoCloseable {
   public void write(int column, int firstRow, long[] values, int[] chosen, int count) {
     long offset = offset(column);
     for (int i = 0; i < count; i++) {
-      NativeAccess.putLong(address(firstRow + i) + offset, values[chosen[i]]);
+      page(firstRow + i).putLong(start(firstRow + i) + offset, values[chosen[i]]);
     }
   }
 
@@ -114,7 +106,7 @@ public final class Rows implements RowList, AutoCloseable {
   }
 
   void pageOut() {
-    pages.forEach(memory.pager()::pageOut);
+    Arrays.stream(pages, 0, pageCount).forEach(memory.pager()::pageOut);
   }
 
   /** Frees the memory and leaves no rows. */
@@ -124,9 +116,13 @@ public final class Rows implements RowList, AutoCloseable {
     freePages();
   }
 
-  private long address(int row) {
-    Objects.checkIndex(row, capacity);
-    return addresses[row >>> PAGE_BITS] + (row & (PAGE_ROWS - 1)) * rowBytes;
+  private MemoryBlock page(int row) {
+    return pages[Objects.checkIndex(row, capacity) >>> PAGE_BITS];
+  }
+
+  /** Where the row is in its page. */
+  private long start(int row) {
+    return (row & (PAGE_ROWS - 1)) * rowBytes;
   }
 
   private long offset(int column) {
@@ -144,34 +140,33 @@ public final class Rows implements RowList, AutoCloseable {
     int needed = size + more;
     if (capacity < PAGE_ROWS) {
       int rows = Math.clamp(Integer.highestOneBit(needed) * 4L, 8, PAGE_ROWS);
-      MemorySegment first = allocate(rows);
-      if (!pages.isEmpty()) {
-        first.copyFrom(pages.getFirst());
-      }
+      MemoryBlock first =
+          pageCount == 0
+              ? memory.allocate(bytesOf(rows))
+              : memory.allocate(bytesOf(rows), fresh -> fresh.copyFrom(pages[0]));
       freePages();
       add(first, rows);
     }
     while (capacity < needed) {
-      add(allocate(PAGE_ROWS), PAGE_ROWS);
+      add(memory.allocate(bytesOf(PAGE_ROWS)), PAGE_ROWS);
     }
   }
 
-  private MemorySegment allocate(int rows) {
-    return memory.allocate(Math.max(Long.BYTES, rows * rowBytes));
+  private long bytesOf(int rows) {
+    return Math.max(Long.BYTES, rows * rowBytes);
   }
 
-  private void add(MemorySegment page, int rows) {
-    if (pages.size() == addresses.length) {
-      addresses = Arrays.copyOf(addresses, addresses.length * 2);
+  private void add(MemoryBlock page, int rows) {
+    if (pageCount == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * pageCount);
     }
-    addresses[pages.size()] = page.address();
-    pages.add(page);
+    pages[pageCount++] = page;
     capacity += rows;
   }
 
   private void freePages() {
     capacity = 0;
-    pages.forEach(memory::free);
-    pages.clear();
+    Arrays.stream(pages, 0, pageCount).forEach(memory::free);
+    pageCount = 0;
   }
 }

@@ -1,8 +1,8 @@
 package org.accrete.core.table;
 
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.RowList;
 
 /**
@@ -12,10 +12,10 @@ import org.accrete.core.memory.RowList;
 final class BinnedRun {
   static final int BIN_BITS = 9;
 
-  /** So that a full run is never among the small blocks that stay in memory whatever happens. */
+  /** So that a full run is never among the small blocks that are never paged out. */
   private static final int LEAST_ROW_BYTES = 2;
 
-  final MemorySegment bytes;
+  final MemoryBlock bytes;
   private final PackedField.Accessor[] columns;
   private final char[] starts = new char[(1 << BIN_BITS) + 1];
 
@@ -23,14 +23,20 @@ final class BinnedRun {
   BinnedRun(CountingSortBuffer sortBuffer, List<ValueRange> bounds, Memory memory) {
     int rows = sortBuffer.size();
     long rowBytes = bounds.stream().mapToInt(ValueRange::width).sum();
-    bytes = memory.allocate(rows * Math.max(LEAST_ROW_BYTES, rowBytes) + Long.BYTES);
     columns = new PackedField.Accessor[bounds.size()];
+    long size = rows * Math.max(LEAST_ROW_BYTES, rowBytes) + Long.BYTES;
+    bytes = memory.allocate(size, block -> pack(sortBuffer, bounds, block));
+    noteStarts(sortBuffer);
+  }
+
+  private void pack(CountingSortBuffer sortBuffer, List<ValueRange> bounds, MemoryBlock block) {
+    int rows = sortBuffer.size();
     long[] values = new long[RowList.BLOCK_ROWS];
     long offset = 0;
     for (int column = 0; column < columns.length; column++) {
       int width = bounds.get(column).width();
       columns[column] =
-          new PackedField.Accessor(bounds.get(column).field(offset, width, rows), bytes.address());
+          new PackedField.Accessor(bounds.get(column).field(offset, width, rows), block);
       offset += (long) width * rows;
       sortBuffer.prefetch(column);
       for (int first = 0; first < rows; first += values.length) {
@@ -39,7 +45,6 @@ final class BinnedRun {
         columns[column].write(first, values, count);
       }
     }
-    noteStarts(sortBuffer);
   }
 
   private void noteStarts(CountingSortBuffer sortBuffer) {

@@ -1,10 +1,13 @@
 package org.accrete.core.table;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
 import org.accrete.core.columns.Hashing;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.NativeAccess;
 
 /**
@@ -33,6 +36,8 @@ public final class BlockChecksums {
   private static final long[] WORD_MASKS =
       LongStream.rangeClosed(0, WORDS).map(word -> Hashing.extend(Hashing.SEED, word)).toArray();
 
+  private static final int WINDOW_BLOCKS = 128;
+
   static final int FOOTER_BYTES = Long.BYTES + 3 * Integer.BYTES;
   static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -47,19 +52,42 @@ public final class BlockChecksums {
   }
 
   /** Fills in all that follows the body, and returns the checksum for the file's name. */
-  public static int write(MemorySegment file, long bodyBytes) {
-    int bodyCrc = Checksums.of(file.asSlice(0, bodyBytes));
-    for (long block = 0; block < blocks(bodyBytes); block++) {
-      file.set(INT, checksumOffset(bodyBytes, block), of(file.address(), block, bodyCrc));
-    }
+  static int write(MemoryBlock file, long bodyBytes) {
     long at = fileBytes(bodyBytes) - FOOTER_BYTES;
-    int crcSoFar = Checksums.extend(bodyCrc, file.asSlice(bodyBytes, at - bodyBytes));
-    MemorySegment footer = file.asSlice(at, FOOTER_BYTES);
+    int bodyCrc;
+    int crcSoFar;
+    // The file may have been spilled, so checksums are only ever made from verified copies of it.
+    try (Arena arena = Arena.ofConfined()) {
+      long windowBlocks = Math.min(WINDOW_BLOCKS, blocks(bodyBytes));
+      MemorySegment window = arena.allocate((windowBlocks << BLOCK_BITS) + Long.BYTES, Long.BYTES);
+      bodyCrc = crcOf(file, 0, bodyBytes, window);
+      for (long first = 0; first < blocks(bodyBytes); first += windowBlocks) {
+        long count = Math.min(windowBlocks, blocks(bodyBytes) - first);
+        file.read(first << BLOCK_BITS, window.asSlice(0, (count << BLOCK_BITS) + Long.BYTES));
+        for (long i = 0; i < count; i++) {
+          int checksum = of(window.address() + (i << BLOCK_BITS), first + i, bodyCrc);
+          file.putInt(checksumOffset(bodyBytes, first + i), checksum);
+        }
+      }
+      crcSoFar = Checksums.extend(bodyCrc, crcOf(file, bodyBytes, at, window), at - bodyBytes);
+    }
+    MemorySegment footer = MemorySegment.ofArray(new byte[FOOTER_BYTES]);
     footer.set(LONG, 0, bodyBytes);
     footer.set(INT, Long.BYTES, FORMAT_VERSION);
     footer.set(INT, Long.BYTES + Integer.BYTES, bodyCrc);
     footer.set(INT, Long.BYTES + 2 * Integer.BYTES, crcSoFar);
+    file.write(at, footer);
     return Checksums.extend(crcSoFar, footer);
+  }
+
+  private static int crcOf(MemoryBlock file, long from, long to, MemorySegment window) {
+    CRC32C crc = new CRC32C();
+    for (long at = from; at < to; at += window.byteSize()) {
+      MemorySegment some = window.asSlice(0, Math.min(window.byteSize(), to - at));
+      file.read(at, some);
+      crc.update(some.asByteBuffer());
+    }
+    return (int) crc.getValue();
   }
 
   /** The last block may be empty, so that the body's end lies in a block too. */
@@ -73,12 +101,11 @@ public final class BlockChecksums {
   }
 
   /**
-   * A block's checksum. It also covers the next block's first word, and so every value that starts
-   * in this block. Words are multiplied in pairs, as XXH3 does for short inputs, since the JDK's
-   * CRC takes longer to set up than this takes in all.
+   * The checksum of the block at an address. It also covers the next block's first word, and so
+   * every value that starts in this block. Words are multiplied in pairs, as XXH3 does for short
+   * inputs, since the JDK's CRC takes longer to set up than this takes in all.
    */
-  static int of(long fileAddress, long block, int bodyCrc) {
-    long start = fileAddress + (block << BLOCK_BITS);
+  static int of(long start, long block, int bodyCrc) {
     long sum =
         multiply(word(start, WORDS), Hashing.extend(Hashing.SEED + bodyCrc, block << Integer.SIZE));
     for (int word = 0; word < WORDS; word += 2) {

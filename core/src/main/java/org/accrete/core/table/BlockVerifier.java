@@ -76,7 +76,8 @@ final class BlockVerifier {
 
   /** The same for all values of up to eight bytes that start in one block. */
   void verifyBlock(long block) {
-    if (!isSound && BlockChecksums.of(address, block, bodyCrc) != checksum(block)) {
+    if (!isSound
+        && BlockChecksums.of(address + (block << BLOCK_BITS), block, bodyCrc) != checksum(block)) {
       throw new CorruptBlock(part, block << BLOCK_BITS);
     }
   }

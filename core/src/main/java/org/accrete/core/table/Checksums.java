@@ -28,7 +28,7 @@ public final class Checksums {
   }
 
   /** A checksum is a remainder, so appending n bytes multiplies it by x^8n and adds theirs. */
-  private static int extend(int checksum, int ofMore, long moreBytes) {
+  static int extend(int checksum, int ofMore, long moreBytes) {
     int shifted = checksum;
     int power = X_TO_THE_EIGHTH;
     for (long bytes = moreBytes; bytes != 0; bytes >>>= 1) {

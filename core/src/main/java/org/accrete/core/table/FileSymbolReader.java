@@ -32,7 +32,7 @@ final class FileSymbolReader {
       MemorySegment file, BlockVerifier verifier, PackedField starts, SymbolDictionary symbols) {
     this.file = file;
     this.verifier = verifier;
-    this.starts = new VerifiedField(starts, file.address(), verifier);
+    this.starts = new VerifiedField(starts, file, verifier);
     this.symbols = symbols;
     size = starts.count();
   }

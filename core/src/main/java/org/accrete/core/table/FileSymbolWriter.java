@@ -3,6 +3,7 @@ package org.accrete.core.table;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.memory.MemoryBlock;
 
 /** A table file's own list of symbols, in order of their first appearance. */
 final class FileSymbolWriter {
@@ -57,14 +58,14 @@ final class FileSymbolWriter {
   }
 
   /** Writes where each symbol starts, and the symbols after that. */
-  void write(PackedField field, MemorySegment file) {
+  void write(PackedField field, MemoryBlock file) {
     long[] starts = new long[field.count()];
     starts[0] = field.offset() + (long) field.stride() * field.count();
     for (int place = 0; place < size; place++) {
       byte[] bytes = symbols.bytes(ids[place]);
-      file.asSlice(starts[place]).copyFrom(MemorySegment.ofArray(bytes));
+      file.write(starts[place], MemorySegment.ofArray(bytes));
       starts[place + 1] = starts[place] + bytes.length;
     }
-    new PackedField.Accessor(field, file.address()).write(0, starts, starts.length);
+    new PackedField.Accessor(field, file).write(0, starts, starts.length);
   }
 }

@@ -2,7 +2,7 @@ package org.accrete.core.table;
 
 import java.util.Objects;
 import org.accrete.core.columns.ColumnCodec;
-import org.accrete.core.memory.NativeAccess;
+import org.accrete.core.memory.MemoryBlock;
 
 /**
  * A series of values in a table file, each stored less {@code base} in {@code width} bytes. Fields
@@ -16,7 +16,8 @@ record PackedField(long offset, int stride, int count, long base, int width) {
 
   /** A field in memory. More bytes must follow it, so that whole words can be read. */
   static final class Accessor {
-    private final long address;
+    private final MemoryBlock block;
+    private final long offset;
     private final long stride;
     private final long base;
     private final long mask;
@@ -29,8 +30,9 @@ record PackedField(long offset, int stride, int count, long base, int width) {
     @SuppressWarnings("unused")
     private long touched;
 
-    Accessor(PackedField field, long fileAddress) {
-      address = fileAddress + field.offset;
+    Accessor(PackedField field, MemoryBlock block) {
+      this.block = block;
+      offset = field.offset;
       stride = field.stride;
       base = field.base;
       mask = ColumnCodec.mask(field.width);
@@ -39,27 +41,25 @@ record PackedField(long offset, int stride, int count, long base, int width) {
     }
 
     long get(int index) {
-      return base
-          + (NativeAccess.getLong(address + Objects.checkIndex(index, count) * stride) & mask);
+      return base + (block.getLong(offset + Objects.checkIndex(index, count) * stride) & mask);
     }
 
     /** Reads consecutive values. */
     void read(int from, int length, long[] out, int outStart) {
-      long at = address + Objects.checkFromIndexSize(from, length, count) * stride;
-      if (isPlain()) {
-        NativeAccess.getLongs(at, out, outStart, length);
-        return;
-      }
-      for (int i = outStart; i < outStart + length; i++, at += stride) {
-        out[i] = base + (NativeAccess.getLong(at) & mask);
+      long at = offset + Objects.checkFromIndexSize(from, length, count) * stride;
+      block.getLongs(at, stride, out, outStart, length);
+      if (!isPlain()) {
+        for (int i = outStart; i < outStart + length; i++) {
+          out[i] = base + (out[i] & mask);
+        }
       }
     }
 
     /** Writes consecutive values, in as few stores each as their width allows. */
     void write(int from, long[] values, int length) {
-      long start = address + Objects.checkFromIndexSize(from, length, count) * stride;
+      long start = offset + Objects.checkFromIndexSize(from, length, count) * stride;
       if (isPlain()) {
-        NativeAccess.putLongs(start, values, 0, length);
+        block.putLongs(start, stride, values, 0, length);
         return;
       }
       for (int done = 0, size = Long.BYTES; size > 0; done += width & size, size /= 2) {
@@ -71,8 +71,8 @@ record PackedField(long offset, int stride, int count, long base, int width) {
 
     /** Begins to bring consecutive values into the processor's cache. */
     void prefetch(int from, int length) {
-      long start = address + Objects.checkFromIndexSize(from, length, count) * stride;
-      touched = NativeAccess.touch(start, length * stride);
+      long start = offset + Objects.checkFromIndexSize(from, length, count) * stride;
+      touched = block.touch(start, length * stride);
     }
 
     private boolean isPlain() {
@@ -82,16 +82,7 @@ record PackedField(long offset, int stride, int count, long base, int width) {
     private void writeBytes(long start, long[] values, int length, int shift, int size) {
       long at = start;
       for (int i = 0; i < length; i++, at += stride) {
-        long bits = (values[i] - base) >>> shift;
-        if (size == Long.BYTES) {
-          NativeAccess.putLong(at, bits);
-        } else if (size == Integer.BYTES) {
-          NativeAccess.putInt(at, (int) bits);
-        } else if (size == Short.BYTES) {
-          NativeAccess.putShort(at, (short) bits);
-        } else {
-          NativeAccess.putByte(at, (byte) bits);
-        }
+        block.put(at, (values[i] - base) >>> shift, size);
       }
     }
   }

@@ -1,11 +1,11 @@
 package org.accrete.core.table;
 
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.RowList;
 
 /**
@@ -17,7 +17,7 @@ final class PackedRows implements RowList, AutoCloseable {
 
   private final Memory memory;
   private final int width;
-  private final List<MemorySegment> pages = new ArrayList<>();
+  private final List<MemoryBlock> pages = new ArrayList<>();
 
   /** The full blocks, each as one entry for each column. */
   private final List<PackedField.Accessor> packed = new ArrayList<>();
@@ -89,7 +89,7 @@ final class PackedRows implements RowList, AutoCloseable {
       pageUsed = 0;
     }
     PackedField field = range.field(pageUsed, range.width(), BLOCK_ROWS);
-    packed.add(new PackedField.Accessor(field, pages.getLast().address()));
+    packed.add(new PackedField.Accessor(field, pages.getLast()));
     packed.getLast().write(0, values, BLOCK_ROWS);
     pageUsed += bytes;
   }

@@ -1,11 +1,12 @@
 package org.accrete.core.table;
 
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.RowList;
 
 /**
@@ -52,15 +53,16 @@ final class SegmentWriter {
             offsets,
             offsets,
             layout.place(symbolWriter));
-    MemorySegment file = memory.allocate(BlockChecksums.fileBytes(layout.bodyBytes()));
-    header.write(file);
-    for (int column = 0; column < columns.size(); column++) {
-      write(encoded.get(column).values(), columns.get(column), file);
-      write(encoded.get(column).runEnds(), runEnds.get(column), file);
-    }
-    symbolWriter.write(header.symbolStarts(), file);
-    return new TableImage(
-        file, BlockChecksums.write(file, layout.bodyBytes()), statistics(), memory);
+    Consumer<MemoryBlock> writeBody =
+        file -> {
+          header.write(file);
+          for (int column = 0; column < columns.size(); column++) {
+            write(encoded.get(column).values(), columns.get(column), file);
+            write(encoded.get(column).runEnds(), runEnds.get(column), file);
+          }
+          symbolWriter.write(header.symbolStarts(), file);
+        };
+    return new TableImage(layout.bodyBytes(), writeBody, statistics(), memory);
   }
 
   private long[] stored(int column) {
@@ -94,8 +96,8 @@ final class SegmentWriter {
     return new Encoded(ofRuns, runs, ends);
   }
 
-  private static void write(long[] values, PackedField field, MemorySegment file) {
-    new PackedField.Accessor(field, file.address()).write(0, values, field.count());
+  private static void write(long[] values, PackedField field, MemoryBlock file) {
+    new PackedField.Accessor(field, file).write(0, values, field.count());
   }
 
   private Statistics statistics() {

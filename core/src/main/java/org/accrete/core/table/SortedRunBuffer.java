@@ -98,7 +98,7 @@ public final class SortedRunBuffer implements RowList, AutoCloseable {
     if (unsorted.size() > 0) {
       unsorted.sort();
       runs.add(new BinnedRun(unsorted, bounds, memory));
-      runBytes += runs.getLast().bytes.byteSize();
+      runBytes += runs.getLast().bytes.size();
       sortedRows += unsorted.size();
       unsorted.clear(0);
     }

@@ -49,21 +49,21 @@ public final class TableFile {
     isKey = new boolean[arity];
     isSymbol = new boolean[arity];
     for (int column = 0; column < arity; column++) {
-      columns[column] = new VerifiedField(header.columns().get(column), file.address(), verifier);
+      columns[column] = new VerifiedField(header.columns().get(column), file, verifier);
       PackedField runEnds = header.runEnds().get(column);
       if (runEnds.count() > 0) {
-        VerifiedField ends = new VerifiedField(runEnds, file.address(), verifier);
+        VerifiedField ends = new VerifiedField(runEnds, file, verifier);
         runs[column] = new RunLengthColumn(columns[column], ends, runEnds.count());
         // Only a scan can read runs, and any other way of reading must fail.
-        columns[column] = new VerifiedField(PackedField.EMPTY, file.address(), verifier);
+        columns[column] = new VerifiedField(PackedField.EMPTY, file, verifier);
       }
       isKey[column] = header.key().contains(column);
       isSymbol[column] = header.types().get(column) == Type.SYMBOL;
     }
     bucketLine = TableHeader.bucketLine(header.groups(), header.bucketBits());
     startLine = TableHeader.startLine(header.rows(), header.groups());
-    buckets = new VerifiedField(header.buckets(), file.address(), verifier);
-    starts = new VerifiedField(header.starts(), file.address(), verifier);
+    buckets = new VerifiedField(header.buckets(), file, verifier);
+    starts = new VerifiedField(header.starts(), file, verifier);
     listed = new FileSymbolReader(file, verifier, header.symbolStarts(), symbols);
     key = header.key().stream().mapToInt(Integer::intValue).toArray();
     oneRowEach = header.groups() == header.rows();

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.Type;
+import org.accrete.core.memory.MemoryBlock;
 
 /**
  * The start of a table file: where everything else in it is.
@@ -48,7 +49,7 @@ record TableHeader(
     return OffsetLine.of(rows, groups);
   }
 
-  void write(MemorySegment file) {
+  void write(MemoryBlock file) {
     ByteSink out = new ByteSink().putInt(MAGIC).putInt(bytes(types.size(), key.size()));
     out.putInt(rows).putInt(groups).putInt(bucketBits).putInt(types.size()).putInt(key.size());
     types.forEach(type -> out.putByte(type.ordinal()));
@@ -60,7 +61,7 @@ record TableHeader(
       out.putLong(field.offset()).putInt(field.stride()).putInt(field.count());
       out.putLong(field.base()).putInt(field.width());
     }
-    file.copyFrom(MemorySegment.ofArray(out.take()));
+    file.write(0, MemorySegment.ofArray(out.take()));
   }
 
   static TableHeader read(MemorySegment file, BlockVerifier verifier) {

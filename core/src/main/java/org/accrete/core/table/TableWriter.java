@@ -1,6 +1,5 @@
 package org.accrete.core.table;
 
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -11,6 +10,7 @@ import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.query.Cancellation;
 
@@ -139,18 +139,22 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
     listBuckets(bucketBits);
     TableLayout layout = new TableLayout(types.size(), key.size());
     TableHeader header = layOut(layout, bucketBits);
-    MemorySegment file = memory.allocate(BlockChecksums.fileBytes(layout.bodyBytes()));
-    long address = file.address();
+    return new TableImage(
+        layout.bodyBytes(),
+        file -> writeBody(header, payloadRows, file),
+        collector.result(),
+        memory);
+  }
+
+  private void writeBody(TableHeader header, RowList payloadRows, MemoryBlock file) {
     header.write(file);
-    TableHeader.bucketLine(groups.size(), bucketBits)
-        .write(buckets, new PackedField.Accessor(header.buckets(), address));
+    TableHeader.bucketLine(groups.size(), header.bucketBits())
+        .write(buckets, new PackedField.Accessor(header.buckets(), file));
     TableHeader.startLine(rows, groups.size())
-        .write(starts, new PackedField.Accessor(header.starts(), address));
-    writeColumns(groups, key, header, address);
-    writeColumns(payloadRows, payload, header, address);
+        .write(starts, new PackedField.Accessor(header.starts(), file));
+    writeColumns(groups, key, header, file);
+    writeColumns(payloadRows, payload, header, file);
     symbolWriter.write(header.symbolStarts(), file);
-    int checksum = BlockChecksums.write(file, layout.bodyBytes());
-    return new TableImage(file, checksum, collector.result(), memory);
   }
 
   private void listBuckets(int bucketBits) {
@@ -201,12 +205,13 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
         layout.place(symbolWriter));
   }
 
-  private void writeColumns(RowList from, List<Integer> columns, TableHeader header, long address) {
+  private void writeColumns(
+      RowList from, List<Integer> columns, TableHeader header, MemoryBlock file) {
     for (int first = 0; first < from.size(); first += numbers.length) {
       int count = Math.min(numbers.length, from.size() - first);
       for (int i = 0; i < columns.size(); i++) {
         from.read(i, first, count, numbers);
-        new PackedField.Accessor(header.columns().get(columns.get(i)), address)
+        new PackedField.Accessor(header.columns().get(columns.get(i)), file)
             .write(first, stored(columns.get(i), numbers, count), count);
       }
     }

@@ -1,6 +1,8 @@
 package org.accrete.core.table;
 
+import java.lang.foreign.MemorySegment;
 import java.util.Objects;
+import org.accrete.core.memory.MemoryBlock;
 
 /** Reads a {@link PackedField} of a file, and hands over no value that has not been verified. */
 final class VerifiedField {
@@ -20,9 +22,9 @@ final class VerifiedField {
   @SuppressWarnings("unused")
   private long touched;
 
-  VerifiedField(PackedField field, long fileAddress, BlockVerifier verifier) {
+  VerifiedField(PackedField field, MemorySegment file, BlockVerifier verifier) {
     this.verifier = verifier;
-    values = new PackedField.Accessor(field, fileAddress);
+    values = new PackedField.Accessor(field, new MemoryBlock(file));
     offset = field.offset();
     stride = field.stride();
     width = field.width();

@@ -114,11 +114,11 @@ class TableFileTest {
   void aCopyIsVerifiedWholeAndOutlivesDamageToTheFile() {
     TableImage image = image(numbers(0), List.of(0), 0);
     TableFile file = open(image);
-    TableFile copy = file.copyTo(memory.allocate(file.bytes()));
+    TableFile copy = file.copyTo(memory.allocate(file.bytes()).unverified());
     var rows = rowsOf(file.read(0, file.rows()));
     flip(image, file.bytes() / 2, 3);
     assertEquals(rows, rowsOf(copy.read(0, copy.rows())));
-    assertThrows(CorruptBlock.class, () -> file.copyTo(memory.allocate(file.bytes())));
+    assertThrows(CorruptBlock.class, () -> file.copyTo(memory.allocate(file.bytes()).unverified()));
   }
 
   @Test

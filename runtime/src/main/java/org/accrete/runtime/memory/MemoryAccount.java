@@ -1,6 +1,6 @@
 package org.accrete.runtime.memory;
 
-import java.lang.foreign.MemorySegment;
+import org.accrete.core.memory.MemoryBlock;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.Pager;
@@ -19,16 +19,16 @@ public final class MemoryAccount implements Memory {
   }
 
   @Override
-  public MemorySegment allocate(long size) {
-    MemorySegment segment = memory.allocate(size);
+  public MemoryBlock allocate(long size) {
+    MemoryBlock block = memory.allocate(size);
     bytes.addAndGet(size);
-    return segment;
+    return block;
   }
 
   @Override
-  public void free(MemorySegment segment) {
-    bytes.addAndGet(-segment.byteSize());
-    memory.free(segment);
+  public void free(MemoryBlock block) {
+    bytes.addAndGet(-block.size());
+    memory.free(block);
   }
 
   @Override

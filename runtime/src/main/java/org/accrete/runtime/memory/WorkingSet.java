@@ -1,5 +1,6 @@
 package org.accrete.runtime.memory;
 
+import org.accrete.core.memory.MemoryBlock;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -19,8 +20,8 @@ public final class WorkingSet implements Memory {
 
   private final Memory memory;
   private final List<MemorySegment> tables = new ArrayList<>();
-  private final SequencedSet<MemorySegment> inside = new LinkedHashSet<>();
-  private final SequencedSet<MemorySegment> outside = new LinkedHashSet<>();
+  private final SequencedSet<MemoryBlock> inside = new LinkedHashSet<>();
+  private final SequencedSet<MemoryBlock> outside = new LinkedHashSet<>();
   private long bytes;
   private int tablesRead;
   private long position;
@@ -44,18 +45,18 @@ public final class WorkingSet implements Memory {
   }
 
   @Override
-  public synchronized MemorySegment allocate(long size) {
-    MemorySegment block = memory.allocate(size);
+  public synchronized MemoryBlock allocate(long size) {
+    MemoryBlock block = memory.allocate(size);
     inside.add(block);
     bytes += size;
     return block;
   }
 
   @Override
-  public synchronized void free(MemorySegment block) {
+  public synchronized void free(MemoryBlock block) {
     inside.remove(block);
     outside.remove(block);
-    bytes -= block.byteSize();
+    bytes -= block.size();
     memory.free(block);
   }
 
@@ -89,13 +90,13 @@ public final class WorkingSet implements Memory {
   }
 
   private static boolean move(
-      SequencedSet<MemorySegment> from, Set<MemorySegment> to, Consumer<MemorySegment> how) {
+      SequencedSet<MemoryBlock> from, Set<MemoryBlock> to, Consumer<MemoryBlock> how) {
     boolean any = !from.isEmpty();
     for (long moved = 0; moved < STEP_BYTES && !from.isEmpty(); ) {
-      MemorySegment block = from.removeFirst();
+      MemoryBlock block = from.removeFirst();
       to.add(block);
       how.accept(block);
-      moved += block.byteSize();
+      moved += block.size();
     }
     return any;
   }

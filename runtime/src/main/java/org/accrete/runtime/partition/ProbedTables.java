@@ -1,5 +1,6 @@
 package org.accrete.runtime.partition;
 
+import org.accrete.core.memory.MemoryBlock;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +24,7 @@ final class ProbedTables implements AutoCloseable {
   private final Memory memory;
   private final Map<TableFile, Long> probes = new HashMap<>();
   private final Map<TableFile, TableFile> copies = new HashMap<>();
-  private final List<MemorySegment> blocks = new ArrayList<>();
+  private final List<MemoryBlock> blocks = new ArrayList<>();
 
   ProbedTables(Memory memory) {
     this.memory = memory;
@@ -36,10 +37,20 @@ final class ProbedTables implements AutoCloseable {
         && file.bytes() <= pager.capacityBytes() / MEMORY_TO_COPY
         && probes.merge(file, (long) keys, Long::sum) * BYTES_PER_PROBE > file.bytes()
         && pager.isKnownToBeAmple()) {
-      blocks.add(memory.allocate(file.bytes()));
-      copies.put(file, file.copyTo(blocks.getLast()));
+      copies.put(file, copy(file));
     }
     return copies.getOrDefault(file, file);
+  }
+
+  /** A copy that was spilled could change after it had been verified, so the file serves then. */
+  private TableFile copy(TableFile file) {
+    MemoryBlock block = memory.allocate(file.bytes());
+    if (block.hasChecksums()) {
+      memory.free(block);
+      return file;
+    }
+    blocks.add(block);
+    return file.copyTo(block.unverified());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.accrete.runtime.state;
 
+import org.accrete.core.memory.MemoryBlock;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.util.Objects.requireNonNull;
@@ -33,12 +34,12 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
 
   /** Whole batches, each after a header. */
   private static final class Chunk {
-    final MemorySegment block;
+    final MemoryBlock block;
     final long firstRow;
     long endRow;
     long written;
 
-    Chunk(MemorySegment block, long firstRow) {
+    Chunk(MemoryBlock block, long firstRow) {
       this.block = block;
       this.firstRow = firstRow;
       endRow = firstRow;
@@ -50,9 +51,11 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
     private @Nullable Chunk chunk;
     private long offset;
     long firstRow;
+    int rows;
+    private int length;
 
-    /** Moves to the batch that holds the row, and gives it with its header. */
-    MemorySegment seek(long row) {
+    /** Moves to the batch that holds the row, and gives its chunk. */
+    Chunk seek(long row) {
       Chunk at = chunk;
       if (at == null || row < firstRow || row >= at.endRow) {
         at = requireNonNull(chunks.floorEntry(row)).getValue();
@@ -62,22 +65,27 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
         firstRow = at.firstRow;
       }
       while (true) {
-        int length = HEADER_BYTES + at.block.get(JAVA_INT_UNALIGNED, offset + LENGTH);
-        MemorySegment batch = at.block.asSlice(offset, length);
-        if (row < firstRow + rowsOf(batch)) {
-          return batch;
+        rows = at.block.getInt(offset + ROWS);
+        length = at.block.getInt(offset + LENGTH);
+        if (row < firstRow + rows) {
+          return at;
         }
-        firstRow += rowsOf(batch);
-        offset += length;
+        firstRow += rows;
+        offset += HEADER_BYTES + length;
       }
+    }
+
+    /** Moves to the batch that holds the row, and gives it without its header. */
+    byte[] packed(long row) {
+      return seek(row).block.read(offset + HEADER_BYTES, length);
     }
 
     /** Copies rows from one batch into the columns, starting at {@code at}, and says how many. */
     int read(long from, long limit, long[][] columns, int at) {
-      MemorySegment batch = seek(from);
+      byte[] packed = packed(from);
       int skipped = (int) (from - firstRow);
-      int count = (int) Math.min(limit, rowsOf(batch) - skipped);
-      long[][] unpacked = unpack(batch);
+      int count = (int) Math.min(limit, rows - skipped);
+      long[][] unpacked = unpack(packed, rows);
       for (int column = 0; column < types.size(); column++) {
         System.arraycopy(unpacked[column], skipped, columns[column], at, count);
       }
@@ -108,11 +116,10 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
   public void add(int rows, ByteBuffer packed) {
     int length = packed.remaining();
     Chunk last = withRoomFor(HEADER_BYTES + length);
-    MemorySegment batch = last.block.asSlice(last.written, HEADER_BYTES + length);
-    batch.set(JAVA_INT_UNALIGNED, ROWS, rows);
-    batch.set(JAVA_INT_UNALIGNED, LENGTH, length);
-    batch.asSlice(HEADER_BYTES).copyFrom(MemorySegment.ofBuffer(packed));
-    last.written += batch.byteSize();
+    last.block.putInt(last.written + ROWS, rows);
+    last.block.putInt(last.written + LENGTH, length);
+    last.block.write(last.written + HEADER_BYTES, MemorySegment.ofBuffer(packed));
+    last.written += HEADER_BYTES + length;
     size += rows;
     last.endRow = size;
   }
@@ -138,10 +145,9 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
 
   /** Hands the oldest waiting batch to its store, and says how many rows that was. */
   public int take(ObjIntConsumer<long[][]> store) {
-    MemorySegment batch = reader.seek(taken);
+    long[][] columns = unpack(reader.packed(taken), reader.rows);
     int skipped = (int) (taken - reader.firstRow);
-    int rows = rowsOf(batch) - skipped;
-    long[][] columns = unpack(batch);
+    int rows = reader.rows - skipped;
     for (int column = 0; skipped > 0 && column < types.size(); column++) {
       System.arraycopy(columns[column], skipped, columns[column], 0, rows);
     }
@@ -194,14 +200,14 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
     if (saved >= checkpointEnd) {
       return false;
     }
-    MemorySegment batch = saver.seek(saved);
-    if (saver.firstRow < saved || 2 * rowsOf(batch) <= scratch.vectorRows) {
+    saver.seek(saved);
+    if (saver.firstRow < saved || 2 * saver.rows <= scratch.vectorRows) {
       saveCoalesced(out);
       return true;
     }
-    int length = (int) batch.byteSize() - HEADER_BYTES;
-    out.putInt(rowsOf(batch)).putInt(length).put(batch, HEADER_BYTES, length);
-    saved += rowsOf(batch);
+    byte[] packed = saver.packed(saved);
+    out.putInt(saver.rows).putInt(packed.length).put(packed);
+    saved += saver.rows;
     return true;
   }
 
@@ -240,18 +246,13 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
     return packed.take();
   }
 
-  private long[][] unpack(MemorySegment batch) {
-    byte[] packed = batch.asSlice(HEADER_BYTES).toArray(JAVA_BYTE);
-    return scratch.unpack(ColumnCodec.reader(packed), types, rowsOf(batch));
-  }
-
-  private static int rowsOf(MemorySegment batch) {
-    return batch.get(JAVA_INT_UNALIGNED, ROWS);
+  private long[][] unpack(byte[] packed, int rows) {
+    return scratch.unpack(ColumnCodec.reader(packed), types, rows);
   }
 
   private Chunk withRoomFor(int batchBytes) {
     Chunk last = chunks.isEmpty() ? null : chunks.lastEntry().getValue();
-    if (last != null && last.written + batchBytes <= last.block.byteSize()) {
+    if (last != null && last.written + batchBytes <= last.block.size()) {
       return last;
     } else if (last != null && memory.pager().isUnderPressure()) {
       memory.pager().pageOut(last.block);
@@ -264,7 +265,7 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
   }
 
   private void free(Chunk chunk) {
-    bytes -= chunk.block.byteSize();
+    bytes -= chunk.block.size();
     memory.free(chunk.block);
   }
 

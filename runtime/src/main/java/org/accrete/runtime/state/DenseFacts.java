@@ -103,11 +103,12 @@ final class DenseFacts implements AutoCloseable {
   private void widen() {
     NativeArray longs = new NativeArray(scratch.memory);
     longs.reserve(capacity());
-    for (int fact = 0; fact < capacity(); fact++) {
-      longs.set(fact, values.getInt(fact));
+    try (NativeArray ints = values) {
+      values = longs;
+      for (int fact = 0; fact < capacity(); fact++) {
+        longs.set(fact, ints.getInt(fact));
+      }
     }
-    values.close();
-    values = longs;
     wide = true;
   }
 

@@ -106,7 +106,7 @@ final class RowHashIndex implements AutoCloseable {
   private void touchSlots(long[] hashes, int count) {
     int sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += slots.getInt((int) hashes[i] & mask);
+      sum += slots.touchInt((int) hashes[i] & mask);
     }
     touched = sum;
   }

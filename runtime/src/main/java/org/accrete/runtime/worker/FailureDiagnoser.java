@@ -1,5 +1,6 @@
 package org.accrete.runtime.worker;
 
+import org.accrete.core.memory.CorruptSpill;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
@@ -32,6 +33,9 @@ final class FailureDiagnoser {
     if (error instanceof CorruptBlock corrupt) {
       context.parts().suspect(corrupt.part());
       kind = StageFailure.Kind.CORRUPT_INPUT;
+    } else if (error instanceof CorruptSpill) {
+      LOG.log(Level.WARNING, error.getMessage() + "; have this node's disk checked");
+      kind = StageFailure.Kind.CORRUPT_INPUT;
     } else if (MemoryExhausted.isForDisk(error)) {
       context.parts().diskRefused(String.valueOf(error.getMessage()));
       kind = StageFailure.Kind.DISK_FULL;
@@ -42,7 +46,7 @@ final class FailureDiagnoser {
   }
 
   private String explain(Throwable error, StageAssignment assignment) {
-    if (error instanceof CorruptBlock) {
+    if (error instanceof CorruptBlock || error instanceof CorruptSpill) {
       return "on node " + context.self() + ", " + error.getMessage();
     } else if (error instanceof IOException) {
       return "node " + context.self() + " could not save its work: " + error.getMessage();

@@ -1,5 +1,6 @@
 package org.accrete.runtime.worker;
 
+import org.accrete.core.memory.CorruptSpill;
 import java.util.Collection;
 import java.util.Optional;
 import org.accrete.core.memory.MemoryExhausted;
@@ -76,6 +77,9 @@ final class WaveHandler {
       case null -> WaveReport.NONE;
       case MemoryExhausted exhausted -> throw exhausted;
       case CorruptBlock corrupt -> throw corrupt;
+      case CorruptSpill corrupt -> throw corrupt;
+      // A mapped file could not be read. As on a worker's own thread, that ends the node.
+      case InternalError unreadable -> throw unreadable;
       case Throwable other -> WaveReport.failed(diagnoser.diagnose(other, assignment));
     };
   }

@@ -1,5 +1,6 @@
 package org.accrete.runtime.harness;
 
+import org.accrete.core.memory.MemoryBlock;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import org.accrete.core.memory.Memory;
@@ -21,18 +22,18 @@ final class FakeMemory implements Memory, Pager {
   int blocksPagedIn;
 
   @Override
-  public MemorySegment allocate(long bytes) {
+  public MemoryBlock allocate(long bytes) {
     if (isExhausted) {
       throw new MemoryExhausted("no memory left");
     }
     blocksInUse++;
-    return Arena.ofAuto().allocate(bytes, Long.BYTES);
+    return new MemoryBlock(Arena.ofAuto().allocate(bytes, Long.BYTES));
   }
 
   @Override
-  public void free(MemorySegment segment) {
+  public void free(MemoryBlock block) {
     blocksInUse--;
-    segment.fill(RUBBISH);
+    block.unverified().fill(RUBBISH);
   }
 
   @Override
@@ -56,15 +57,15 @@ final class FakeMemory implements Memory, Pager {
   }
 
   @Override
-  public void pageIn(MemorySegment block) {
+  public void pageIn(MemoryBlock block) {
     blocksPagedIn++;
   }
 
   @Override
-  public void pageOut(MemorySegment block) {
+  public void pageOut(MemoryBlock block) {
     blocksPagedOut++;
   }
 
   @Override
-  public void prefetch(MemorySegment block) {}
+  public void prefetch(MemoryBlock block) {}
 }

@@ -1,5 +1,6 @@
 package org.accrete.runtime.memory;
 
+import org.accrete.core.memory.MemoryBlock;
 import static org.junit.jupiter.api.Assertions.assertSame;
 
 import java.lang.foreign.MemorySegment;
@@ -19,12 +20,12 @@ class PagerDelegationTest {
     Memory node =
         new Memory() {
           @Override
-          public MemorySegment allocate(long bytes) {
+          public MemoryBlock allocate(long bytes) {
             throw new UnsupportedOperationException();
           }
 
           @Override
-          public void free(MemorySegment segment) {}
+          public void free(MemoryBlock block) {}
 
           @Override
           public Pager pager() {

@@ -1,5 +1,6 @@
 package org.accrete.storage.download;
 
+import org.accrete.core.memory.MemoryBlock;
 import static java.util.Objects.requireNonNull;
 import static org.accrete.storage.message.StorageIo.SECOND;
 
@@ -46,7 +47,7 @@ public final class PartReads {
     final Part part;
     final CompletableFuture<PartLease> outcome;
     @Nullable Download download;
-    @Nullable MemorySegment buffer;
+    @Nullable MemoryBlock buffer;
 
     Read(Part part, CompletableFuture<PartLease> outcome) {
       this.part = part;
@@ -82,7 +83,7 @@ public final class PartReads {
           throw new IOException(e.getMessage(), e);
         }
       }
-      buffer.asSlice(position).copyFrom(bytes);
+      buffer.unverified().asSlice(position).copyFrom(bytes);
     }
 
     @Override
@@ -90,9 +91,9 @@ public final class PartReads {
 
     @Override
     public void arrived() {
-      MemorySegment bytes = requireNonNull(buffer);
-      if (!outcome.complete(new PartLease(bytes, () -> memory.free(bytes)))) {
-        memory.free(bytes);
+      MemoryBlock block = requireNonNull(buffer);
+      if (!outcome.complete(new PartLease(block.unverified(), () -> memory.free(block)))) {
+        memory.free(block);
       }
     }
 

@@ -60,8 +60,14 @@ final class AddressRegion {
     return block.address() >= base && block.address() - base < units * UNIT_BYTES;
   }
 
-  synchronized boolean isSpilled(MemorySegment block) {
-    return backing.isSpilled(firstUnit(block));
+  /** Gives back what no block uses, and says whether that leaves so little resident. */
+  boolean fitInto(long limitBytes) {
+    if (bytesInMemory() > limitBytes) {
+      return false;
+    }
+    synchronized (this) {
+      return shrinkTo(limitBytes / UNIT_BYTES);
+    }
   }
 
   /** The address of zeroed memory, or 0 if that would keep more than the limit resident. */
@@ -114,13 +120,13 @@ final class AddressRegion {
     giveBack(from, to, spilled);
   }
 
-  /** Leaves the block where it is if the disk refuses it. */
-  void pageOut(MemorySegment block) {
+  /** Leaves the block where it is if the disk refuses it, and says whether it moved. */
+  boolean pageOut(MemorySegment block) {
     int from = firstUnit(block);
     int to = from + unitsFor(block.byteSize());
     synchronized (this) {
       if (backing.isSpilled(from) || !backing.mayBecome(true, from, to)) {
-        return;
+        return false;
       }
     }
     try {
@@ -130,23 +136,26 @@ final class AddressRegion {
         unitsInMemory -= to - from;
         unitsInFile += to - from;
       }
+      return true;
     } catch (IOException refused) {
       backing.file.discard(backing.segment(from, to));
+      return false;
     }
   }
 
-  /** Leaves the block where it is if it would keep more than the limit resident. */
-  void pageIn(MemorySegment block, long limitBytes) throws IOException {
+  /** Leaves the block where it is if it would keep more than the limit resident, and says whether it moved. */
+  boolean pageIn(MemorySegment block, long limitBytes) throws IOException {
     int from = firstUnit(block);
     int to = from + unitsFor(block.byteSize());
     synchronized (this) {
       if (!backing.isSpilled(from) || !makeResident(from, to, limitBytes)) {
-        return;
+        return false;
       }
       unitsInFile -= to - from;
     }
     try {
       backing.file.read(backing.segment(from, to));
+      return true;
     } finally {
       backing.file.discard(backing.segment(from, to));
     }

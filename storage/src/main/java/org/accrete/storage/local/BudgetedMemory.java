@@ -1,5 +1,8 @@
 package org.accrete.storage.local;
 
+import java.util.function.LongFunction;
+import org.accrete.core.memory.CorruptSpill;
+import org.accrete.core.memory.MemoryBlock;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
@@ -11,8 +14,13 @@ import org.accrete.core.memory.Pager;
  * A node's off-heap memory. What is in use, together with what is kept for reuse, stays within the
  * budget; past it, blocks are in a file, which the system caches as far as it can.
  *
- * <p>Blocks too small to be worth a mapping come from the C library and never spill, so the others
- * leave them a sixteenth of the budget.
+ * <p>Invariant: a block has checksums from before it is in the file until it has been read back and
+ * verified. They take 1/32 of its size, and past their share they are spilled too. Only their own
+ * checksums always stay in memory.
+ *
+ * <p>Blocks too small to be worth a mapping come from the C library, and the others leave them a
+ * sixteenth of the budget. When that is spent and the rest is too, they come from {@link
+ * SpilledSlabs}.
  */
 public final class BudgetedMemory implements Memory, Pager {
   private static final long SMALL_BYTES = 2 * RegionBacking.UNIT_BYTES;
@@ -23,6 +31,7 @@ public final class BudgetedMemory implements Memory, Pager {
 
   private final long budgetBytes;
   private final AddressRegion region;
+  private final SpilledSlabs slabs;
   private final PageCachePressure pressure;
   private final AtomicLong libraryBytes = new AtomicLong();
   private final AtomicLong peakBytes = new AtomicLong();
@@ -31,6 +40,7 @@ public final class BudgetedMemory implements Memory, Pager {
     this.budgetBytes = budgetBytes;
     long addresses = ADDRESSES_PER_BYTE * (budgetBytes + Math.min(disk.totalBytes(), 1L << 43));
     region = new AddressRegion(addresses, disk, KernelMemoryStats.mostMappings() / 2);
+    slabs = new SpilledSlabs(region);
     pressure = new PageCachePressure(region::releaseFreePages);
   }
 
@@ -50,17 +60,21 @@ public final class BudgetedMemory implements Memory, Pager {
   }
 
   @Override
-  public MemorySegment allocate(long bytes) {
-    MemorySegment segment =
-        Libc.segment(bytes < SMALL_BYTES ? fromLibrary(bytes) : fromRegion(bytes), bytes);
+  public MemoryBlock allocate(long bytes) {
+    long address = bytes < SMALL_BYTES ? fromLibraryIfRoom(bytes) : region.allocate(bytes, capacityBytes());
+    MemoryBlock block = address == 0 ? spill(bytes, this::allocateChecksums) : block(address, bytes);
     peakBytes.accumulateAndGet(usedBytes() + spilledBytes(), Math::max);
-    return segment;
+    return block;
   }
 
   @Override
-  public void free(MemorySegment segment) {
-    if (region.holds(segment)) {
+  public void free(MemoryBlock block) {
+    block.removeChecksums().ifPresent(this::free);
+    MemorySegment segment = block.unverified();
+    if (isPageable(block)) {
       region.free(segment);
+    } else if (region.holds(segment)) {
+      slabs.free(segment);
     } else {
       Libc.free(segment.address());
       libraryBytes.addAndGet(-segment.byteSize());
@@ -89,37 +103,89 @@ public final class BudgetedMemory implements Memory, Pager {
 
   @Override
   public long capacityBytes() {
-    return budgetBytes - Math.max(libraryBytes.get(), budgetBytes / SMALL_SHARE_DIVISOR);
+    return budgetBytes - Math.max(libraryBytes.get(), smallShareBytes());
   }
 
   @Override
-  public void pageIn(MemorySegment block) {
+  public void pageIn(MemoryBlock block) {
     try {
-      if (region.holds(block)) {
-        region.pageIn(block, capacityBytes());
+      if (isSpilled(block) && region.pageIn(block.unverified(), capacityBytes())) {
+        block.verify();
+        block.removeChecksums().ifPresent(this::free);
       }
     } catch (IOException e) {
-      throw new MemoryExhausted("what it spilled cannot be read back: " + e.getMessage());
+      throw new CorruptSpill("cannot be read back: " + e.getMessage());
     }
   }
 
   @Override
-  public void pageOut(MemorySegment block) {
-    if (region.holds(block)) {
-      region.pageOut(block);
+  public void pageOut(MemoryBlock block) {
+    if (!isPageable(block) || block.hasChecksums()) {
+      return;
+    }
+    try {
+      block.addChecksums(allocateChecksums(block.checksumBytes()), false);
+    } catch (MemoryExhausted noRoom) {
+      return;
+    }
+    if (!region.pageOut(block.unverified())) {
+      block.removeChecksums().ifPresent(this::free);
     }
   }
 
   @Override
-  public boolean isSpilled(MemorySegment block) {
-    return region.holds(block) && region.isSpilled(block);
+  public boolean isSpilled(MemoryBlock block) {
+    return block.hasChecksums() && isPageable(block);
   }
 
   @Override
-  public void prefetch(MemorySegment block) {
+  public void prefetch(MemoryBlock block) {
     if (isSpilled(block)) {
-      Libc.readAhead(block.address(), block.byteSize());
+      Libc.readAhead(block.unverified().address(), block.size());
     }
+  }
+
+  private boolean isPageable(MemoryBlock block) {
+    return block.size() >= SMALL_BYTES && region.holds(block.unverified());
+  }
+
+  private long smallShareBytes() {
+    return budgetBytes / SMALL_SHARE_DIVISOR;
+  }
+
+  /**
+   * Leaves some room for blocks of one line, which never spill. They are hardly larger than what the
+   * heap holds for them, so the heap bounds them.
+   */
+  private long fromLibraryIfRoom(long bytes) {
+    long wanted = libraryBytes.get() + bytes;
+    boolean fits =
+        bytes <= MemoryBlock.LINE_BYTES
+            || wanted <= smallShareBytes()
+            || region.fitInto(budgetBytes - wanted - smallShareBytes() / 2);
+    return fits ? fromLibrary(bytes) : 0;
+  }
+
+  private MemoryBlock allocateChecksums(long bytes) {
+    LongFunction<MemoryBlock> inMemory = size -> block(fromLibrary(size), size);
+    return bytes <= MemoryBlock.LINE_BYTES || libraryBytes.get() + bytes <= smallShareBytes() / 2
+        ? inMemory.apply(bytes)
+        : spill(bytes, inMemory);
+  }
+
+  private MemoryBlock spill(long bytes, LongFunction<MemoryBlock> allocateChecksums) {
+    MemoryBlock block = block(fromFile(bytes), bytes);
+    try {
+      block.addChecksums(allocateChecksums.apply(block.checksumBytes()), true);
+    } catch (MemoryExhausted e) {
+      free(block);
+      throw e;
+    }
+    return block;
+  }
+
+  private static MemoryBlock block(long address, long bytes) {
+    return new MemoryBlock(Libc.segment(address, bytes));
   }
 
   private long fromLibrary(long bytes) {
@@ -131,10 +197,9 @@ public final class BudgetedMemory implements Memory, Pager {
     return address;
   }
 
-  private long fromRegion(long bytes) {
-    long address = region.allocate(bytes, capacityBytes());
+  private long fromFile(long bytes) {
     try {
-      return address == 0 ? region.spill(bytes) : address;
+      return bytes < SMALL_BYTES ? slabs.allocate((int) bytes) : region.spill(bytes);
     } catch (IOException e) {
       throw new MemoryExhausted(
           "the node's "

@@ -249,7 +249,7 @@ public final class FileDisk implements Disk {
     }
   }
 
-  private IOException noted(IOException failure) {
+  IOException noted(IOException failure) {
     if (failure instanceof NoSuchFileException || BROKEN.matcher(failure.toString()).find()) {
       onLoss.accept(failure);
     }

@@ -40,7 +40,7 @@ final class SpillFile {
     occupy(block);
     for (long done = 0; done < block.byteSize(); ) {
       MemorySegment zeros = ZEROS.asSlice(0, Math.min(ZEROS.byteSize(), block.byteSize() - done));
-      done += open().channel().write(zeros.asByteBuffer(), offset(block) + done);
+      done += writeAt(offset(block) + done, zeros);
     }
   }
 
@@ -48,14 +48,14 @@ final class SpillFile {
   void write(MemorySegment block) throws IOException {
     occupy(block);
     for (long done = 0; done < block.byteSize(); ) {
-      done += open().channel().write(slice(block, done).asByteBuffer(), offset(block) + done);
+      done += writeAt(offset(block) + done, slice(block, done));
     }
   }
 
   /** Copies the file to a block that is in memory. */
   void read(MemorySegment block) throws IOException {
     for (long done = 0; done < block.byteSize(); ) {
-      int count = open().channel().read(slice(block, done).asByteBuffer(), offset(block) + done);
+      int count = readAt(offset(block) + done, slice(block, done));
       if (count < 0) {
         throw new EOFException("the spill file is cut short");
       }
@@ -78,6 +78,22 @@ final class SpillFile {
     Open file = open;
     if (file != null) {
       Libc.punchHole(file.descriptor(), offset(block), block.byteSize());
+    }
+  }
+
+  private int writeAt(long position, MemorySegment bytes) throws IOException {
+    try {
+      return open().channel().write(bytes.asByteBuffer(), position);
+    } catch (IOException e) {
+      throw disk.noted(e);
+    }
+  }
+
+  private int readAt(long position, MemorySegment into) throws IOException {
+    try {
+      return open().channel().read(into.asByteBuffer(), position);
+    } catch (IOException e) {
+      throw disk.noted(e);
     }
   }
 

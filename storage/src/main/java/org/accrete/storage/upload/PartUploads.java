@@ -1,5 +1,7 @@
 package org.accrete.storage.upload;
 
+import java.util.zip.CRC32C;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import org.accrete.storage.message.StorageIo;
  */
 public final class PartUploads {
   private static final int MAX_UNDER_WAY = 128;
+  private static final int COPY_BYTES = 1 << 20;
 
   private final StorageIo io;
   private final PartFiles files;
@@ -75,7 +78,7 @@ public final class PartUploads {
     local.claim(part);
     io.runBlocking(
         () -> {
-          files.write(part, 0, bytes);
+          copyVerified(part, bytes);
           files.finish(part, needsFsync);
         },
         () -> {
@@ -86,7 +89,35 @@ public final class PartUploads {
         failure -> {
           upload.release();
           local.abandon(part);
+          if (failure instanceof Mismatch) {
+            upload.recheck();
+          }
           upload.refusedAt(io.self(), String.valueOf(failure.getMessage()));
         });
+  }
+
+  /** The bytes may lie in a spill or a mapped file, so the very ones that are written are checked. */
+  private void copyVerified(Part part, MemorySegment bytes) throws IOException {
+    CRC32C checksum = new CRC32C();
+    MemorySegment buffer = MemorySegment.ofArray(new byte[Math.clamp(part.bytes(), 1, COPY_BYTES)]);
+    long at = 0;
+    do {
+      MemorySegment some = buffer.asSlice(0, Math.min(buffer.byteSize(), part.bytes() - at));
+      some.copyFrom(bytes.asSlice(at, some.byteSize()));
+      checksum.update(some.asByteBuffer());
+      files.write(part, at, some);
+      at += some.byteSize();
+    } while (at < part.bytes());
+    if ((int) checksum.getValue() != part.checksum()) {
+      throw new Mismatch();
+    }
+  }
+
+  private static final class Mismatch extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    Mismatch() {
+      super("it was damaged before it was written");
+    }
   }
 }

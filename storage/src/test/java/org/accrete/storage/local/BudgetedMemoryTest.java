@@ -1,5 +1,11 @@
 package org.accrete.storage.local;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import org.accrete.core.memory.CorruptSpill;
+import org.accrete.core.memory.MemoryBlock;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -31,23 +37,21 @@ class BudgetedMemoryTest {
     FileDisk disk = new FileDisk(folder);
     BudgetedMemory memory = new BudgetedMemory(BUDGET, disk);
     Random random = new Random(1);
-    List<MemorySegment> held = new ArrayList<>();
+    List<MemoryBlock> held = new ArrayList<>();
     boolean spilled = false;
     for (int round = 0; round < 1000; round++) {
       int bytes = random.nextInt(1 << random.nextInt(24));
-      MemorySegment segment = memory.allocate(bytes);
-      assertEquals(-1, segment.mismatch(MemorySegment.ofArray(new byte[bytes])));
-      assertEquals(0, segment.address() % Long.BYTES);
-      held.add(segment.fill(markOf(segment)));
+      MemoryBlock block = memory.allocate(bytes);
+      assertArrayEquals(new byte[bytes], block.read(0, bytes));
+      assertEquals(0, block.unverified().address() % Long.BYTES);
+      held.add(mark(block));
       memory.pageOut(held.get(random.nextInt(held.size())));
       memory.pageIn(held.get(random.nextInt(held.size())));
       spilled |= memory.spilledBytes() > 0;
       assertTrue(memory.usedBytes() <= BUDGET);
       if (held.size() > 50) {
-        MemorySegment old = held.remove(random.nextInt(held.size()));
-        byte[] expected = new byte[(int) old.byteSize()];
-        Arrays.fill(expected, markOf(old));
-        assertEquals(-1, old.mismatch(MemorySegment.ofArray(expected)));
+        MemoryBlock old = held.remove(random.nextInt(held.size()));
+        assertMarked(old);
         memory.free(old);
       }
     }
@@ -105,9 +109,56 @@ class BudgetedMemoryTest {
       assertEquals(BUDGET / 2, memory.spilledBytes());
 
       slots.pageInInsteadOf(rows);
-      assertEquals(BUDGET / 2, memory.usedBytes());
+      long checksumBytes = rows.bytes() / 32;
+      assertEquals(BUDGET / 2 + checksumBytes / 2, memory.usedBytes(), checksumBytes / 2.0);
       assertEquals(42, rows.get(7, 0));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 1 << 20, 1 << 25})
+  void aBlockThatWasBornInTheFileIsVerified(int bytes) throws IOException {
+    BudgetedMemory memory = new BudgetedMemory(BUDGET, new FileDisk(folder));
+    while (memory.spilledBytes() == 0) {
+      memory.allocate(1000);
+    }
+    MemoryBlock block = mark(memory.allocate(bytes));
+    assertMarked(block);
+    block.unverified().set(JAVA_BYTE, bytes - 1, (byte) 0);
+    assertThrows(CorruptSpill.class, () -> block.getInt(bytes - Integer.BYTES));
+  }
+
+  @Test
+  void aBlockThatWasDamagedWhilePagedOutStaysUnreadable() throws IOException {
+    BudgetedMemory memory = new BudgetedMemory(BUDGET, new FileDisk(folder));
+    MemoryBlock block = mark(memory.allocate(1 << 20));
+    memory.pageOut(block);
+    block.unverified().set(JAVA_BYTE, 5000, (byte) 0);
+    assertThrows(CorruptSpill.class, () -> block.getLong(5000));
+    assertThrows(CorruptSpill.class, () -> memory.pageIn(block));
+    assertThrows(CorruptSpill.class, () -> block.getLong(5000));
+    memory.free(block);
+    assertEquals(0, memory.usedBytes() + memory.spilledBytes());
+  }
+
+  @Test
+  void smallBlocksStayWithinTheBudgetToo() throws IOException {
+    BudgetedMemory memory = new BudgetedMemory(BUDGET, new FileDisk(folder));
+    Random random = new Random(1);
+    List<MemoryBlock> held = new ArrayList<>(List.of(memory.allocate(memory.capacityBytes() / 2)));
+    mark(held.getFirst());
+    while (held.size() < 4000) {
+      MemoryBlock block = memory.allocate(random.nextInt(300, 30_000));
+      assertArrayEquals(new byte[(int) block.size()], block.read(0, (int) block.size()));
+      held.add(mark(block));
+      if (random.nextInt(3) == 0) {
+        memory.free(held.remove(random.nextInt(1, held.size())));
+      }
+      assertTrue(memory.usedBytes() <= BUDGET);
+    }
+    held.forEach(BudgetedMemoryTest::assertMarked);
+    held.forEach(memory::free);
+    assertEquals(0, memory.usedBytes() + memory.spilledBytes());
   }
 
   @Test
@@ -118,7 +169,18 @@ class BudgetedMemoryTest {
     assertEquals(0, memory.usedBytes() + memory.spilledBytes());
   }
 
-  private static byte markOf(MemorySegment block) {
-    return (byte) (block.byteSize() | 1);
+  private static MemoryBlock mark(MemoryBlock block) {
+    block.write(0, MemorySegment.ofArray(marksOf(block)));
+    return block;
+  }
+
+  private static void assertMarked(MemoryBlock block) {
+    assertArrayEquals(marksOf(block), block.read(0, (int) block.size()));
+  }
+
+  private static byte[] marksOf(MemoryBlock block) {
+    byte[] marks = new byte[(int) block.size()];
+    Arrays.fill(marks, (byte) (block.size() | 1));
+    return marks;
   }
 }

@@ -291,6 +291,14 @@ public final class DrillCluster {
     cluster.machine(node).incarnation().orElseThrow().memory().setBudget(1);
   }
 
+  /** Until it restarts, the node spills what it holds beyond this. */
+  public void spillAt(NodeId node, long budgetBytes) {
+    cluster.machine(node).incarnation().ifPresent(incarnation -> {
+      incarnation.memory().setBudget(budgetBytes);
+      incarnation.memory().enableSpills();
+    });
+  }
+
   /** From now on a query may fail for want of disk. */
   public void expectShortage() {
     monitor.observe(new Observation.FaultInjected(FaultType.FULL_DISK.severity, 0));

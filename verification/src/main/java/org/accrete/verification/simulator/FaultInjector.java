@@ -76,6 +76,10 @@ final class FaultInjector {
         victim.disk.rot(1, random);
         yield () -> {};
       }
+      case DAMAGED_SPILLS -> {
+        victim.incarnation().ifPresent(it -> it.memory().damageSpills(random.oneOf(0.1, 1.0), random));
+        yield () -> {};
+      }
       case DESTRUCTION -> {
         host.forEach(SimulatedMachine::losePower);
         yield () -> {};

@@ -21,6 +21,8 @@ public enum FaultType {
   ROT(5, FaultSeverity.CRASH),
   /** The same in all of them. It is only for drills. */
   ROT_IN_EVERY_FILE(0, FaultSeverity.DISTURBANCE),
+  /** Bits flip in what a node has spilled. Only drills and wide seeds have spills. */
+  DAMAGED_SPILLS(0, FaultSeverity.DISTURBANCE),
   /** A host goes silent for good. */
   DESTRUCTION(5, FaultSeverity.CRASH),
   /** Every host loses power at once. */

@@ -65,6 +65,20 @@ final class RotDrills {
     return cluster.finish(query).recoveries().size();
   }
 
+  /** Bits flip in what one node has spilled, while it loads, builds an index and recurses. */
+  static void inSpills(DrillCluster cluster) {
+    Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 400, 60), 30);
+    NodeId victim = cluster.random().pick(cluster.nodes());
+    cluster.spillAt(victim, 1);
+    long query = cluster.submit(job);
+    while (cluster.status(query).recoveries().size() < 2 && !cluster.status(query).state().ended()) {
+      cluster.inject(FaultType.DAMAGED_SPILLS, victim, SECOND);
+      cluster.advance(cluster.random().logUniform(SECOND / 100, 3 * SECOND));
+    }
+    cluster.assertAtMost("recoveries too few", 1 - cluster.finish(query).recoveries().size(), 0);
+    cluster.finish(cluster.submitAgain(query));
+  }
+
   /** The node then dies before the stage ends, so no later check can find the damage. */
   static void onANodeThatThenDies(DrillCluster cluster) {
     Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 400, 60), 30);

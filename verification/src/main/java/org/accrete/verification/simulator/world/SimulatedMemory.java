@@ -1,5 +1,10 @@
 package org.accrete.verification.simulator.world;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import org.accrete.verification.programs.SeededRandom;
+import org.accrete.core.memory.NativeMemory;
+import java.util.LinkedHashMap;
+import org.accrete.core.memory.MemoryBlock;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -12,14 +17,13 @@ import org.accrete.core.memory.Pager;
 
 /** One process's memory. Freeing twice throws, and so does using what was freed. */
 public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
-  private record Allocation(Arena arena, long bytes) {}
-
-  private final Map<Long, Allocation> allocations = new HashMap<>();
+  private final Map<MemoryBlock, Arena> allocations = new LinkedHashMap<>();
   private final Consumer<String> tally;
   private long budgetBytes;
   private long allocatedBytes;
   private int refusals;
   private boolean spillsRefused;
+  private boolean spills;
 
   /** It is short while it holds more than its budget. {@code tally} hears of each block paged. */
   public SimulatedMemory(long budgetBytes, Consumer<String> tally) {
@@ -29,7 +33,7 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
 
   @Override
   @SuppressWarnings("MustBeClosedChecker") // By free, or else by close.
-  public MemorySegment allocate(long bytes) {
+  public MemoryBlock allocate(long bytes) {
     if (refusals > 0) {
       refusals--;
       throw new MemoryExhausted("the simulated memory is full");
@@ -37,23 +41,28 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
       throw new MemoryExhausted("it cannot spill", new IOException("No space left on device"));
     }
     Arena arena = Arena.ofConfined();
-    // Never empty, so that every allocation has an address of its own.
-    MemorySegment segment = arena.allocate(Math.max(1, bytes), Long.BYTES).asSlice(0, bytes);
-    allocations.put(segment.address(), new Allocation(arena, bytes));
+    long lines = Math.max(1, Math.ceilDiv(bytes, MemoryBlock.LINE_BYTES));
+    MemoryBlock block =
+        new MemoryBlock(arena.allocate(lines * MemoryBlock.LINE_BYTES, Long.BYTES).asSlice(0, bytes));
+    allocations.put(block, arena);
     allocatedBytes += bytes;
-    return segment;
+    if (isUnderPressure()) {
+      spill(block);
+    }
+    return block;
   }
 
   @Override
-  public void free(MemorySegment segment) {
-    Allocation allocation = allocations.remove(segment.address());
-    if (allocation == null || allocation.bytes() != segment.byteSize()) {
-      throw new AssertionError("freed " + segment.byteSize() + " bytes that were not allocated");
+  public void free(MemoryBlock block) {
+    Arena arena = allocations.remove(block);
+    if (arena == null) {
+      throw new AssertionError("freed " + block.size() + " bytes that were not allocated");
     }
-    // Code that kept the bare address will read nonsense, and not what it expects.
-    segment.fill((byte) 0xDB);
-    allocation.arena().close();
-    allocatedBytes -= segment.byteSize();
+    // Code that kept the block will read nonsense, and not what it expects.
+    block.unverified().fill((byte) 0xDB);
+    block.removeChecksums();
+    arena.close();
+    allocatedBytes -= block.size();
   }
 
   @Override
@@ -72,29 +81,56 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
   }
 
   @Override
-  public void pageIn(MemorySegment block) {
+  public void pageIn(MemoryBlock block) {
     page(block, "blocks paged in");
+    block.verify();
+    block.removeChecksums();
   }
 
   @Override
-  public void pageOut(MemorySegment block) {
+  public void pageOut(MemoryBlock block) {
     page(block, "blocks paged out");
+    spill(block);
   }
 
   @Override
-  public void prefetch(MemorySegment block) {
+  public void prefetch(MemoryBlock block) {
     page(block, "blocks prefetched");
   }
 
-  private void page(MemorySegment block, String what) {
-    if (!allocations.containsKey(block.address()) || !block.scope().isAlive()) {
-      throw new AssertionError("paged " + block.byteSize() + " bytes that were not allocated");
+  private void page(MemoryBlock block, String what) {
+    if (!allocations.containsKey(block)) {
+      throw new AssertionError("paged " + block.size() + " bytes that were not allocated");
     }
     tally.accept(what);
   }
 
   public void setBudget(long bytes) {
     budgetBytes = bytes;
+  }
+
+  /** From now on, blocks that are past the budget or paged out are spilled, and have checksums. */
+  public void enableSpills() {
+    spills = true;
+  }
+
+  /** Flips a bit in each spilled block, with this probability. */
+  public void damageSpills(double probability, SeededRandom random) {
+    for (MemoryBlock block : allocations.keySet()) {
+      if (block.hasChecksums() && block.size() > 0 && random.chance(probability)) {
+        MemorySegment bytes = block.unverified();
+        // Blocks fill from the start.
+        long at = random.logUniform(1, block.size()) - 1;
+        bytes.set(JAVA_BYTE, at, (byte) (bytes.get(JAVA_BYTE, at) ^ 1 << random.between(0, 7)));
+        tally.accept("spilled blocks damaged");
+      }
+    }
+  }
+
+  private void spill(MemoryBlock block) {
+    if (spills && !block.hasChecksums()) {
+      block.addChecksums(new NativeMemory().allocate(block.checksumBytes()), false);
+    }
   }
 
   /** Refuses that many of the next allocations. */
@@ -113,7 +149,7 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
 
   @Override
   public void close() {
-    allocations.values().forEach(allocation -> allocation.arena().close());
+    allocations.values().forEach(Arena::close);
     allocations.clear();
   }
 }

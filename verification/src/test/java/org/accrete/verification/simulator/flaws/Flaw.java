@@ -328,6 +328,10 @@ enum Flaw {
       transcript("input-damaged-while-it-is-read"),
       edit("BlockVerifier", "throw new CorruptBlock(part, block << BLOCK_BITS);", "")),
 
+  /** This one was made. */
+  DAMAGED_SPILLS_ARE_READ(
+      drill(Drill.ROT_IN_SPILLS),
+      edit("LineChecksums", "sums.getLong(line * Long.BYTES) != sum", "false")),
   THE_QUOTA_IS_IGNORED(
       transcript("memory-quota"),
       edit("StageCoordinator", "workload.memoryBytes() <= order.quotaBytes()", "true")),
