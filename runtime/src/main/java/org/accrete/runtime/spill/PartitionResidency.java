@@ -61,8 +61,10 @@ final class PartitionResidency implements AutoCloseable {
   /**
    * Moves the turn on, and says whether that took a step's work. It never ends before the stores
    * have what was waiting for them, which takes no credit, and never lasts long after.
+   *
+   * @param isBlocked whether nothing can fire until other partitions have merged their backlogs
    */
-  boolean step() {
+  boolean step(boolean isBlocked) {
     long nowNanos = context.scheduler().nanos();
     Phase before = phase;
     switch (phase) {
@@ -88,7 +90,7 @@ final class PartitionResidency implements AutoCloseable {
         }
         if (owned.partition.backlogs().rowsToMerge() > 0 || (!inPlace && owned.isBeingSealed())) {
           sinceNanos = nowNanos;
-        } else if (owned.waiting(true) == 0 || nowNanos - sinceNanos >= lengthNanos) {
+        } else if (isBlocked || owned.waiting(true) == 0 || nowNanos - sinceNanos >= lengthNanos) {
           phase = inPlace ? Phase.OVER : Phase.PAGING_OUT;
         }
       }

@@ -3,8 +3,10 @@ package org.accrete.runtime.spill;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.accrete.core.plan.Store;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.WorkCounters;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>What waits is in its partition's backlog, so generations drain and checkpoints follow as
  * quickly as ever. Batches for stores are left in transit only while the backlogs are full. That
- * cannot deadlock: each turn merges its backlog, which takes no credit, and no turn waits for long.
+ * cannot deadlock: each turn merges its backlog, which takes no credit, and while they are full it
+ * ends as soon as it cannot fire.
  */
 public final class SpillScheduler implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(SpillScheduler.class.getName());
@@ -69,7 +72,12 @@ public final class SpillScheduler implements AutoCloseable {
     onlyCollects = channels.stream().allMatch(channel -> channel.merge() == Store.Merge.COLLECT);
     onlyAppends = onlyCollects && fragmentedPlan.onlyMovesRows();
     partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
-    queue = new ArrayDeque<>(ownedPartitions);
+    // Otherwise each new epoch would begin with the same partitions, however long others had
+    // waited.
+    queue =
+        ownedPartitions.stream()
+            .sorted(Comparator.comparingLong(owned -> -owned.waiting(false)))
+            .collect(Collectors.toCollection(ArrayDeque::new));
   }
 
   /** Says whether the partitions take turns, as they then will for the rest of the epoch. */
@@ -125,10 +133,11 @@ public final class SpillScheduler implements AutoCloseable {
       return 0;
     }
 
-    if (residency != null && residency.step()) {
+    boolean canFire = mayFire && channels.stream().allMatch(each -> outbox.hasCredit(each.level()));
+    if (residency != null && residency.step(!canFire && isFull())) {
       return context.limits().stepRows();
     } else if (residency == null || residency.isOver()) {
-      beginResidency(mayFire && channels.stream().allMatch(each -> outbox.hasCredit(each.level())));
+      beginResidency(canFire);
       return residency == null ? 0 : 1;
     } else if (residency.needsRoom()) {
       // Waiting for room must not look like a lost message.

@@ -55,6 +55,11 @@ final class EngineCluster {
     return nanos;
   }
 
+  /** Time passes within a step, as while a worker waits for its disk. */
+  void delay(long forNanos) {
+    nanos += forNanos;
+  }
+
   FakeNode node(NodeId id) {
     return Objects.requireNonNull(nodes.get(id), () -> "there is no node " + id);
   }

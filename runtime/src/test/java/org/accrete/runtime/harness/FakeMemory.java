@@ -1,9 +1,8 @@
 package org.accrete.runtime.harness;
 
-import org.accrete.core.memory.MemoryBlock;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.memory.Pager;
 
@@ -20,6 +19,7 @@ final class FakeMemory implements Memory, Pager {
   int blocksInUse;
   int blocksPagedOut;
   int blocksPagedIn;
+  Runnable whilePagingIn = () -> {};
 
   @Override
   public MemoryBlock allocate(long bytes) {
@@ -59,6 +59,7 @@ final class FakeMemory implements Memory, Pager {
   @Override
   public void pageIn(MemoryBlock block) {
     blocksPagedIn++;
+    whilePagingIn.run();
   }
 
   @Override
