@@ -1,21 +1,41 @@
 package org.accrete.runtime.exchange;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.RunLengthCodec;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.progress.termination.BatchCounter;
 
-/** Packs batches into one frame for each node, and accounts for each batch as it goes. */
+/**
+ * Packs batches into one frame for each node, and accounts for each batch as it goes.
+ *
+ * <p>A long symbol is repeated in the batch for each partition. So once a step has written much
+ * text, further batches are <i>deferred</i> until their level has credit. They count as in transit,
+ * and nothing more is produced for that level meanwhile, which bounds them.
+ */
 final class FrameWriter {
   private static final int FRAME_BYTES = 64 << 10;
 
-  /** Credit is checked between vectors, and one vector of long symbols can exceed it many times. */
-  private static final long MOST_TEXT_BYTES_PER_STEP = Runtime.getRuntime().maxMemory() / 8;
+  /**
+   * One vector of long symbols can exceed its credit many times. A step writes this much of the
+   * heap.
+   */
+  private static final int TEXT_PER_HEAP = 16;
+
+  /** A batch whose symbols are still ids. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Deferred(
+      int partition, int number, Channel channel, int generation, long[][] rows, int count) {}
 
   private final RoutingTable routes;
   private final CreditWindows credits;
@@ -24,6 +44,8 @@ final class FrameWriter {
   private final ByteSink[] frames;
   private final BitSet started = new BitSet();
   private final long[] column;
+  private final long mostTextBytesPerStep;
+  private final Map<Integer, Queue<Deferred>> deferredByLevel = new TreeMap<>();
   private long bytesSent;
   private long textBytesInStep;
 
@@ -32,17 +54,70 @@ final class FrameWriter {
       CreditWindows credits,
       BatchCounter batchCounter,
       SymbolDictionary symbols,
-      int vectorRows) {
+      RuntimeLimits limits) {
     this.routes = routes;
     this.credits = credits;
     this.batchCounter = batchCounter;
     this.symbols = symbols;
     frames = new ByteSink[routes.members()];
-    column = new long[vectorRows];
+    column = new long[limits.vectorRows()];
+    mostTextBytesPerStep = limits.heapBytes() / TEXT_PER_HEAP;
   }
 
   /** Writes the first {@code count} of the rows that are chosen. */
   void writeBatch(
+      int partition,
+      int number,
+      Channel channel,
+      int generation,
+      long[][] rows,
+      int[] chosen,
+      int count) {
+    batchCounter.sent(generation);
+    if (hasLongSymbols(channel)
+        && (textBytesInStep > mostTextBytesPerStep || isDeferring(channel.level()))) {
+      long[][] copy = new long[rows.length][count];
+      SelectionVectors.gather(rows, chosen, count, copy);
+      deferredByLevel
+          .computeIfAbsent(channel.level(), _ -> new ArrayDeque<>())
+          .add(new Deferred(partition, number, channel, generation, copy, count));
+    } else {
+      encode(partition, number, channel, generation, rows, chosen, count);
+    }
+  }
+
+  boolean isDeferring(int level) {
+    return !deferredByLevel.isEmpty() && deferredByLevel.containsKey(level);
+  }
+
+  /** Writes the deferred batches that have credit, and says how many. */
+  private int writeDeferred() {
+    int written = 0;
+    for (Map.Entry<Integer, Queue<Deferred>> level : deferredByLevel.entrySet()) {
+      Queue<Deferred> queue = level.getValue();
+      for (; !queue.isEmpty() && credits.available(level.getKey()); written++) {
+        Deferred next = queue.remove();
+        int[] all = IntStream.range(0, next.count()).toArray();
+        encode(
+            next.partition(),
+            next.number(),
+            next.channel(),
+            next.generation(),
+            next.rows(),
+            all,
+            next.count());
+      }
+    }
+    deferredByLevel.values().removeIf(Queue::isEmpty);
+    return written;
+  }
+
+  private boolean hasLongSymbols(Channel channel) {
+    return symbols.longest() > ColumnCodec.LONG_SYMBOL_BYTES
+        && channel.types().contains(Type.SYMBOL);
+  }
+
+  private void encode(
       int partition,
       int number,
       Channel channel,
@@ -57,15 +132,8 @@ final class FrameWriter {
       SelectionVectors.gather(rows[c], chosen, count, column);
       RunLengthCodec.write(frame, channel.types().get(c), column, count, symbols);
     }
-    if (symbols.longest() > ColumnCodec.LONG_SYMBOL_BYTES
-        && channel.types().contains(Type.SYMBOL)) {
-      textBytesInStep += frame.size() - start;
-      if (textBytesInStep > MOST_TEXT_BYTES_PER_STEP) {
-        throw ColumnCodec.tooWide(MOST_TEXT_BYTES_PER_STEP);
-      }
-    }
+    textBytesInStep += hasLongSymbols(channel) ? frame.size() - start : 0;
     credits.spend(member, channel.level(), FrameCodec.endBatch(frame, start));
-    batchCounter.sent(generation);
     if (frame.size() >= FRAME_BYTES) {
       post(member);
     }
@@ -77,8 +145,11 @@ final class FrameWriter {
     post(batch.member());
   }
 
-  /** Posts every frame that is started, and says how many there were. */
+  /**
+   * Posts every frame that is started, and says how many frames and deferred batches there were.
+   */
   int flush() {
+    int written = writeDeferred();
     credits.settle((key, bytes) ->
         FrameCodec.writeCredit(frameFor(key.member()), key.worker(), key.level(), bytes));
     int posted = started.cardinality();
@@ -89,7 +160,7 @@ final class FrameWriter {
       // A grown buffer for every node, in each of many stages, would fill a small heap.
       Arrays.fill(frames, null);
     }
-    return posted;
+    return written + posted;
   }
 
   /** Bytes that have left this node since the last call, which ends a step. */

@@ -85,7 +85,7 @@ public final class Outbox implements AutoCloseable {
     if (Arrays.stream(firstHopChannel).anyMatch(number -> number >= firstHopChannel.length)) {
       credits.widen(routes.neighbours());
     }
-    frameWriter = new FrameWriter(routes, credits, batchCounter, symbols, limits.vectorRows());
+    frameWriter = new FrameWriter(routes, credits, batchCounter, symbols, limits);
     senders = new ChannelSender[this.channels.size()];
     behind = new boolean[partitions];
     rewind.behind().forEach(partition -> behind[partition] = true);
@@ -110,11 +110,15 @@ public final class Outbox implements AutoCloseable {
 
   /** Whether a fragment that sends to stores, and on this level, may produce another vector. */
   public boolean hasCredit(int level) {
-    return mayRelay() && credits.available(relayLevel) && credits.available(level);
+    return mayRelay() && isOpen(relayLevel) && isOpen(level);
   }
 
   public boolean mayRelay() {
-    return credits.available(0);
+    return isOpen(0);
+  }
+
+  private boolean isOpen(int level) {
+    return credits.available(level) && !frameWriter.isDeferring(level);
   }
 
   /** Sends on the rows of a batch that came here to be merged. */

@@ -1,9 +1,13 @@
 package org.accrete.runtime.exchange;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.NativeMemory;
@@ -11,9 +15,10 @@ import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Store;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.RuntimeLimits;
+import org.accrete.runtime.progress.termination.BatchCounts;
 import org.junit.jupiter.api.Test;
 
-/** Which rows a worker may drop because it has sent the same before. */
+/** Which rows a worker may drop because it has sent the same before, and which must wait. */
 class OutboxTest {
   private static final List<Channel> CHANNELS =
       List.of(new Channel(List.of(Type.NUMBER), new Route.Hashed(List.of(0)), Store.Merge.SET));
@@ -50,27 +55,70 @@ class OutboxTest {
     }
   }
 
-  /** It has already sent enough rows to have begun combining them. */
-  private Outbox inGeneration(int generation) {
-    RuntimeLimits limits = RuntimeLimits.standard();
+  /** Each partition's batch repeats the symbol, and together they would fill the heap. */
+  @Test
+  void batchesOfOneLongSymbolWaitForCreditButCountAsSent() {
+    List<Channel> channels =
+        List.of(
+            new Channel(
+                List.of(Type.NUMBER, Type.SYMBOL), new Route.Hashed(List.of(0)), Store.Merge.SET));
+    Inbox arrived = new Inbox(channels, () -> {});
+    SymbolDictionary symbols = new SymbolDictionary();
+    long[][] rows = {LongStream.range(0, 1024).toArray(), new long[1024]};
+    Arrays.fill(rows[1], symbols.intern(new byte[1 << 20]));
+    RuntimeLimits limits =
+        new RuntimeLimits(1024, 1024, 4 << 20, 4096, 1 << 20, 1 << 15, 1, 1, 32 << 20);
+    try (Outbox outbox = outbox(channels, 200, limits, symbols, arrived)) {
+      outbox.send(0, rows, 1024, 0, 0);
+      outbox.flush();
+      long sent = outbox.batchCounter().all().sent();
+      int rowsArrived = 0;
+      for (int step = 0; step < 1000 && rowsArrived < 1024; step++) {
+        assertFalse(outbox.hasCredit(0));
+        assertTrue(arrived.bytes() < limits.heapBytes() / 4);
+        for (Batch batch; (batch = arrived.poll(Inbox.STORES)) != null; ) {
+          rowsArrived += batch.rows();
+          outbox.consumed(batch);
+        }
+        outbox.takeBytesSent();
+        outbox.collectCredit(arrived);
+        outbox.flush();
+      }
+      assertEquals(1024, rowsArrived);
+      assertEquals(new BatchCounts(sent, sent), outbox.batchCounter().all());
+      assertTrue(outbox.hasCredit(0));
+    }
+  }
+
+  private static Outbox outbox(
+      List<Channel> channels,
+      int partitions,
+      RuntimeLimits limits,
+      SymbolDictionary symbols,
+      Inbox inbox) {
     RoutingTable routes =
         new RoutingTable(
             new FrameCodec.Header(1, 1, 0, 0),
             1,
-            new int[] {0},
+            new int[partitions],
             1,
             member -> member,
             (frame, _) -> FrameCodec.deliver(frame, _ -> inbox, _ -> inbox));
-    Outbox outbox =
-        new Outbox(
-            CHANNELS,
-            routes,
-            Rewind.start(1),
-            limits,
-            new NativeMemory(),
-            new SymbolDictionary(),
-            new SharedCredit(),
-            _ -> {});
+    return new Outbox(
+        channels,
+        routes,
+        Rewind.start(1),
+        limits,
+        new NativeMemory(),
+        symbols,
+        new SharedCredit(),
+        _ -> {});
+  }
+
+  /** It has already sent enough rows to have begun combining them. */
+  private Outbox inGeneration(int generation) {
+    RuntimeLimits limits = RuntimeLimits.standard();
+    Outbox outbox = outbox(CHANNELS, 1, limits, new SymbolDictionary(), inbox);
     outbox.enterGeneration(generation);
     for (int row = 0; row <= limits.combineAfterRows(); row++) {
       outbox.send(0, new long[][] {{1}}, 1, generation, 0);
