@@ -144,6 +144,9 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [A sum of over 2^31 values wrapped round](bug-sum-of-billions-wraps.md) | fixed |
 | [A damaged spill gave a wrong answer, and an unreadable one failed the query](bug-damaged-spills.md) | fixed |
 | [Many relations in many partitions outgrew `--memory`](bug-small-blocks-pass-the-memory-bound.md) | fixed |
+| [Keys that were chosen to collide stalled workers, loads and the leader](bug-colliding-keys.md) | fixed |
+| [One long symbol in many rows failed a query](bug-one-long-symbol.md) | fixed |
+| [On a slow disk, partitions that took turns recovered from "a message was lost" for ever](bug-turns-on-a-slow-disk.md) | fixed |
 | **Recovery** | |
 | **Backups and the nodes' files** | |
 | [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |

@@ -67,7 +67,7 @@ public final class ColumnCodec {
   }
 
   /** The failure of a query whose rows hold more text than may be on its way at once. */
-  public static LimitExceeded tooWide(long limitBytes) {
+  private static LimitExceeded tooWide(long limitBytes) {
     return new LimitExceeded(
         "one batch of its rows holds more than %d MiB of long symbols; number them, and join on the numbers"
             .formatted(limitBytes >> 20));
@@ -151,7 +151,7 @@ public final class ColumnCodec {
     int first = in.position();
     for (int row = 0; row < rows; row++) {
       int start = skip(in, Math.max(0, in.getInt()));
-      values[row] = Hashing.bytes(in.array(), start, in.position());
+      values[row] = SecretHash.bytes(in.array(), start, in.position());
     }
     symbols.prepareFor(values, rows);
     in.position(first);

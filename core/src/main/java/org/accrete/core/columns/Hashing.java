@@ -2,7 +2,10 @@ package org.accrete.core.columns;
 
 import java.util.List;
 
-/** The one hash of keys. Files on disk are laid out by it, so it must never change. */
+/**
+ * The hash that routes keys. Files on disk are laid out by it, so it must never change. Tables that
+ * grow in memory use {@link SecretHash}.
+ */
 public final class Hashing {
   /** The hash of a key with no columns. */
   public static final long SEED = 0x243F6A8885A308D3L;
@@ -57,10 +60,15 @@ public final class Hashing {
     for (; start + Long.BYTES <= to; start += Long.BYTES) {
       hash = extend(hash, (long) ColumnCodec.LONGS.get(bytes, start));
     }
+    return start < to ? extend(hash, lastWord(bytes, start, to)) : hash;
+  }
+
+  /** Fewer than eight bytes, as a number. */
+  static long lastWord(byte[] bytes, int start, int to) {
     long word = 0;
     for (int i = to - 1; i >= start; i--) {
       word = word << 8 | (bytes[i] & 0xFF);
     }
-    return start < to ? extend(hash, word) : hash;
+    return word;
   }
 }

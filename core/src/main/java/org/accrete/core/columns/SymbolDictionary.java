@@ -21,8 +21,11 @@ public final class SymbolDictionary {
   private final LongConsumer beforeGrowth;
   private volatile int longest;
 
-  /** Open addressing, at most half full. Read without the lock: a slot is only ever filled. */
-  private volatile AtomicLongArray ids = new AtomicLongArray(16);
+  /**
+   * Open addressing, at most half full. An entry is like an id, but has the {@link SecretHash}.
+   * Read without the lock: a slot is only ever filled.
+   */
+  private volatile AtomicLongArray entries = new AtomicLongArray(16);
 
   private int size;
 
@@ -41,22 +44,23 @@ public final class SymbolDictionary {
   }
 
   public long intern(byte[] bytes) {
-    return intern(Hashing.bytes(bytes), bytes, 0, bytes.length);
+    return intern(SecretHash.bytes(bytes, 0, bytes.length), bytes, 0, bytes.length);
   }
 
   public long intern(String text) {
     return intern(text.getBytes(UTF_8));
   }
 
-  /** Returns the id of {@code source[from..to)}, whose {@link Hashing#bytes} is the hash. */
+  /** Returns the id of {@code source[from..to)}, whose {@link SecretHash#bytes} is the hash. */
   long intern(long hash, byte[] source, int from, int to) {
     long known = find(hash, source, from, to);
-    return known != NONE ? known : add(hash, source, from, to);
+    int address = (int) (known != NONE ? known : add(hash, source, from, to));
+    return withAddress(Hashing.bytes(source, from, to), address);
   }
 
   /** Overlaps the cache misses that interning these would otherwise meet one after another. */
   void prepareFor(long[] hashes, int count) {
-    AtomicLongArray table = ids;
+    AtomicLongArray table = entries;
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += table.getPlain(home(hashes[i], table));
@@ -150,32 +154,32 @@ public final class SymbolDictionary {
   }
 
   private long find(long hash, byte[] source, int from, int to) {
-    AtomicLongArray table = ids;
+    AtomicLongArray table = entries;
     for (int slot = home(hash, table); ; slot = next(slot, table)) {
-      long id = table.getAcquire(slot);
-      if (id == NONE
-          || (((id ^ hash) & CONTENT_BITS) == 0 && pages.holds((int) id, source, from, to))) {
-        return id;
+      long entry = table.getAcquire(slot);
+      if (entry == NONE
+          || (((entry ^ hash) & CONTENT_BITS) == 0 && pages.holds((int) entry, source, from, to))) {
+        return entry;
       }
     }
   }
 
   private synchronized long add(long hash, byte[] source, int from, int to) {
-    long id = find(hash, source, from, to);
-    if (id == NONE) {
-      if (size >= ids.length() / 2) {
+    long entry = find(hash, source, from, to);
+    if (entry == NONE) {
+      if (size >= entries.length() / 2) {
         grow();
       }
-      id = (hash & CONTENT_BITS) | Integer.toUnsignedLong(pages.add(source, from, to));
+      entry = withAddress(hash, pages.add(source, from, to));
       size++;
       longest = Math.max(longest, to - from);
-      place(id, ids);
+      place(entry, entries);
     }
-    return id;
+    return entry;
   }
 
   private void grow() {
-    AtomicLongArray old = ids;
+    AtomicLongArray old = entries;
     beforeGrowth.accept((long) old.length() * Long.BYTES);
     AtomicLongArray grown = new AtomicLongArray(old.length() * 2);
     for (int slot = 0; slot < old.length(); slot++) {
@@ -183,19 +187,23 @@ public final class SymbolDictionary {
         place(old.getPlain(slot), grown);
       }
     }
-    ids = grown;
+    entries = grown;
   }
 
-  private static void place(long id, AtomicLongArray table) {
-    int slot = home(id, table);
+  private static long withAddress(long hash, int address) {
+    return (hash & CONTENT_BITS) | Integer.toUnsignedLong(address);
+  }
+
+  private static void place(long entry, AtomicLongArray table) {
+    int slot = home(entry, table);
     while (table.getPlain(slot) != NONE) {
       slot = next(slot, table);
     }
-    table.setRelease(slot, id);
+    table.setRelease(slot, entry);
   }
 
-  private static int home(long hashOrId, AtomicLongArray table) {
-    return (int) (hashOrId >>> Integer.SIZE) & (table.length() - 1);
+  private static int home(long hashOrEntry, AtomicLongArray table) {
+    return (int) (hashOrEntry >>> Integer.SIZE) & (table.length() - 1);
   }
 
   private static int next(int slot, AtomicLongArray table) {

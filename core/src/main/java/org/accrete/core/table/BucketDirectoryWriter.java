@@ -41,6 +41,7 @@ final class BucketDirectoryWriter {
     long[] sizes = window[0];
     for (int i = 0; i < sizes.length; i++) {
       long groups = sizes[i];
+      KeyColumns.checkBucket(groups);
       sizes[i] = groupsBefore;
       groupsBefore += groups;
     }

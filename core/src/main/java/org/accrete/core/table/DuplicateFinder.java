@@ -26,12 +26,14 @@ final class DuplicateFinder implements AutoCloseable {
     slots.clearInts(mask + 1);
   }
 
-  /** Takes the rows that were last added, and sets {@code marks[i]} for each that is a repeat. */
+  /**
+   * Takes the {@code SecretHash}es of the rows that were last added, and sets {@code marks[i]} for
+   * each that is a repeat.
+   */
   void mark(long[] hashes, int count, long[] marks, long mark) {
     int first = sortBuffer.size() - count;
     for (int i = 0; i < count; i++) {
-      // Where the key is the whole row, bits of both halves are alike throughout a sort buffer.
-      int hash = (int) (hashes[i] ^ (hashes[i] >>> 20));
+      int hash = (int) hashes[i];
       int entry = (hash & ~mask) | (first + i + 1);
       if (slots.getInt(hash & mask) == 0) {
         slots.setInt(hash & mask, entry);

@@ -2,6 +2,7 @@ package org.accrete.core.table;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import org.accrete.core.columns.SecretHash;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.memory.MemoryBlock;
 
@@ -42,7 +43,7 @@ final class FileSymbolWriter {
   }
 
   private int slotOf(long id) {
-    int slot = (int) (id >>> Integer.SIZE) & (slots.length - 1);
+    int slot = SecretHash.of(id) & (slots.length - 1);
     while (slots[slot] != 0 && ids[slots[slot] - 1] != id) {
       slot = (slot + 1) & (slots.length - 1);
     }

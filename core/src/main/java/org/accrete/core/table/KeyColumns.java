@@ -5,10 +5,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.Type;
-import org.accrete.core.memory.Rows;
+import org.accrete.core.memory.LimitExceeded;
 
 /** Some columns of a row, ready to be hashed as {@link Hashing#key} would. */
 public final class KeyColumns {
+  /** A bucket has two keys on average, and by chance never nearly so many. */
+  private static final int MOST_KEYS_PER_BUCKET = 256;
+
   private final int[] columns;
   private final long[] portableBits;
 
@@ -37,23 +40,9 @@ public final class KeyColumns {
     return columns;
   }
 
-  /** Hashes consecutive rows, with {@code values} as room to work in. */
-  public void hashAll(Rows rows, int firstRow, int count, long[] values, long[] hashes) {
-    Arrays.fill(hashes, 0, count, Hashing.SEED);
-    for (int i = 0; i < columns.length; i++) {
-      rows.read(columns[i], firstRow, count, values);
-      Hashing.extendAll(hashes, values, portableBits[i], count);
-    }
-  }
-
   /** Hashes the rows {@code values[..][0..count)}. */
   public void hashAll(long[][] values, int count, long[] hashes) {
     Arrays.fill(hashes, 0, count, Hashing.SEED);
-    extendAll(values, count, hashes);
-  }
-
-  /** Extends hashes of other columns by these. */
-  void extendAll(long[][] values, int count, long[] hashes) {
     for (int i = 0; i < columns.length; i++) {
       Hashing.extendAll(hashes, values[columns[i]], portableBits[i], count);
     }
@@ -62,6 +51,15 @@ public final class KeyColumns {
   /** One of {@code 2^bits} buckets. More bits refine the buckets and keep their order. */
   public static int bucket(long hash, int bits) {
     return (int) ((hash & 0xFFFFFFFFL) >>> (Integer.SIZE - bits));
+  }
+
+  /** A bucket is searched key by key, and a file's hash cannot be kept secret. */
+  static void checkBucket(long keys) {
+    if (keys > MOST_KEYS_PER_BUCKET) {
+      throw new LimitExceeded(
+          "more than %d of its keys have the same hash, which does not happen by chance; number them afresh"
+              .formatted(MOST_KEYS_PER_BUCKET));
+    }
   }
 
   /** The last {@code keptBits} of each hash's {@link #bucket}. */

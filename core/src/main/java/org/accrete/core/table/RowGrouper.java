@@ -2,6 +2,7 @@ package org.accrete.core.table;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.accrete.core.columns.SecretHash;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.RowList;
@@ -21,10 +22,9 @@ public final class RowGrouper implements AutoCloseable {
   private final int[] key;
   private final boolean distinct;
 
-  /** The columns that choose a row's bucket, and the others. */
+  /** The columns that choose a row's bucket. */
   private final KeyColumns bucketKey;
 
-  private final KeyColumns rest;
   private final int binBits;
   private final CountingSortBuffer bin;
   private final DuplicateFinder duplicates;
@@ -40,7 +40,6 @@ public final class RowGrouper implements AutoCloseable {
     this.key = new KeyColumns(types, key).columns();
     this.distinct = distinct;
     bucketKey = KeyColumns.orWholeRow(types, key);
-    rest = new KeyColumns(types, key.isEmpty() ? List.of() : KeyColumns.others(types.size(), key));
     binBits =
         rows <= SortedRunBuffer.RUN_ROWS
             ? 0
@@ -131,7 +130,7 @@ public final class RowGrouper implements AutoCloseable {
     bucketKey.hashAll(columns, count, hashes);
     KeyColumns.bucketAll(hashes, count, binBits + bucketBits, bucketBits, buckets);
     if (!distinct) {
-      rest.extendAll(columns, count, hashes);
+      SecretHash.ofRows(columns, block.length, count, hashes);
       duplicates.mark(hashes, count, buckets, 1 << bucketBits);
     }
     bin.assign(buckets, 0, count);
@@ -154,7 +153,8 @@ public final class RowGrouper implements AutoCloseable {
     for (int bucket = 0, start = 0; bucket < 1 << bucketBits; bucket++) {
       int end = bin.end(bucket);
       // It takes three rows for one key to come between the rows of another.
-      while (end - start >= 3) {
+      for (int keys = 1; end - start >= 3; keys++) {
+        KeyColumns.checkBucket(keys);
         start = gatherFirstKey(start, end);
       }
       start = end;

@@ -1,8 +1,8 @@
 package org.accrete.runtime.memory;
 
-import org.accrete.core.memory.MemoryBlock;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.Pager;
 
 /** Counts the memory that one worker uses for one stage, towards the stage's quota. */

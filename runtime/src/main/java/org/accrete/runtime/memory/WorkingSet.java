@@ -1,6 +1,5 @@
 package org.accrete.runtime.memory;
 
-import org.accrete.core.memory.MemoryBlock;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -9,6 +8,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.Pager;
 
 /**

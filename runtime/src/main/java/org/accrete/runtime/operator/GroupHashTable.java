@@ -1,6 +1,6 @@
 package org.accrete.runtime.operator;
 
-import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.SecretHash;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.table.KeyColumns;
 import org.accrete.core.table.TableFile;
@@ -126,7 +126,7 @@ final class GroupHashTable {
   }
 
   private int slotOf(long value) {
-    int slot = Hashing.slot(value, slotBits);
+    int slot = SecretHash.of(value) & ((1 << slotBits) - 1);
     for (int entry; (entry = slots.getInt(slot)) != 0 && values.get(entry - 1) != value; ) {
       slot = (slot + 1) & ((1 << slotBits) - 1);
     }

@@ -97,8 +97,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
       stores.add(state);
       indexes.add(
           store.lookups().stream()
-              .map(columns ->
-                  new StoreIndex((Rows) state.facts(), store.readTypes(), columns, scratch))
+              .map(columns -> new StoreIndex((Rows) state.facts(), columns, scratch))
               .toList());
     }
     backlogs = new PartitionBacklogs(fragmentedPlan, backlogMemory, scratch);

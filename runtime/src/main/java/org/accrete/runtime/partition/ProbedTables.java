@@ -1,12 +1,11 @@
 package org.accrete.runtime.partition;
 
-import org.accrete.core.memory.MemoryBlock;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.Pager;
 import org.accrete.core.table.TableFile;
 

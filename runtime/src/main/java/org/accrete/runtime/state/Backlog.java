@@ -1,8 +1,5 @@
 package org.accrete.runtime.state;
 
-import org.accrete.core.memory.MemoryBlock;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
@@ -17,6 +14,7 @@ import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.RunLengthCodec;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,6 @@ import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
-import org.accrete.core.table.KeyColumns;
 import org.accrete.core.table.TableFile;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,7 @@ final class KeyedFacts implements AutoCloseable {
     this.scratch = scratch;
     valueColumn = types.size() - 1;
     rows = new Rows(scratch.memory, types.size());
-    index = new RowHashIndex(rows, KeyColumns.leading(types, valueColumn), scratch);
+    index = new RowHashIndex(rows, valueColumn, scratch);
   }
 
   int width() {

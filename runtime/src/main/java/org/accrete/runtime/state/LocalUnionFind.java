@@ -1,12 +1,10 @@
 package org.accrete.runtime.state;
 
-import java.util.List;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.EliminationOrder;
-import org.accrete.core.table.KeyColumns;
 
 /**
  * Replaces some links by a star for each of their connected components, using Rem's union-find.
@@ -39,7 +37,7 @@ final class LocalUnionFind implements AutoCloseable {
     this.scratch = scratch;
     order = new EliminationOrder(type, scratch.symbols);
     vertices = new Rows(scratch.memory, 1);
-    index = new RowHashIndex(vertices, KeyColumns.leading(List.of(type), 1), scratch);
+    index = new RowHashIndex(vertices, 1, scratch);
     parents = new NativeArray(scratch.memory);
     centres = new NativeArray(scratch.memory);
     members = new NativeArray(scratch.memory);

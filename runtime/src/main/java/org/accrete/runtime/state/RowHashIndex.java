@@ -1,5 +1,7 @@
 package org.accrete.runtime.state;
 
+import java.util.Arrays;
+import org.accrete.core.columns.SecretHash;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.Rows;
@@ -20,7 +22,6 @@ final class RowHashIndex implements AutoCloseable {
   static final int ABSENT = -1;
 
   private final Rows rows;
-  private final KeyColumns key;
   private final int keyWidth;
   private final ScratchBuffers scratch;
   private final NativeArray slots;
@@ -33,10 +34,9 @@ final class RowHashIndex implements AutoCloseable {
   @SuppressWarnings("unused")
   private long touched;
 
-  RowHashIndex(Rows rows, KeyColumns key, ScratchBuffers scratch) {
+  RowHashIndex(Rows rows, int keyWidth, ScratchBuffers scratch) {
     this.rows = rows;
-    this.key = key;
-    this.keyWidth = key.columns().length;
+    this.keyWidth = keyWidth;
     this.scratch = scratch;
     this.slots = new NativeArray(scratch.memory);
   }
@@ -93,7 +93,7 @@ final class RowHashIndex implements AutoCloseable {
   private int findLikely(long[][] keys, int count, int[] found) {
     long[] hashes = scratch.hashes;
     long[] doubts = scratch.mismatches;
-    key.hashAll(keys, count, hashes);
+    SecretHash.ofRows(keys, keyWidth, count, hashes);
     touchSlots(hashes, count);
     int candidates = pickLikely(hashes, count, found, doubts);
     for (int column = 0; candidates > 0 && column < keyWidth; column++) {
@@ -171,7 +171,11 @@ final class RowHashIndex implements AutoCloseable {
     slots.pageInInsteadOf(rows);
     for (int first = 0; first < rows.size(); first += scratch.vectorRows) {
       int count = Math.min(scratch.vectorRows, rows.size() - first);
-      key.hashAll(rows, first, count, scratch.values, scratch.hashes);
+      Arrays.fill(scratch.hashes, 0, count, SecretHash.SEED);
+      for (int column = 0; column < keyWidth; column++) {
+        rows.read(column, first, count, scratch.values);
+        SecretHash.extendAll(scratch.hashes, scratch.values, count);
+      }
       touchSlots(scratch.hashes, count);
       insertDistinct(scratch.hashes, first, count);
     }

@@ -4,7 +4,6 @@ import java.util.List;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Store;
-import org.accrete.core.table.KeyColumns;
 import org.jspecify.annotations.Nullable;
 
 /** Facts that never change, in order of arrival. So the pending ones are a suffix too. */
@@ -21,10 +20,7 @@ final class RowStore extends SuffixStore implements FactSource {
     this.scratch = scratch;
     rows = new Rows(scratch.memory, types.size());
 
-    index =
-        merge == Store.Merge.COLLECT
-            ? null
-            : new RowHashIndex(rows, KeyColumns.leading(types, types.size()), scratch);
+    index = merge == Store.Merge.COLLECT ? null : new RowHashIndex(rows, types.size(), scratch);
   }
 
   @Override

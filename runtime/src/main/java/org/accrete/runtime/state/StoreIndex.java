@@ -1,10 +1,8 @@
 package org.accrete.runtime.state;
 
 import java.util.List;
-import org.accrete.core.columns.Type;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.Rows;
-import org.accrete.core.table.KeyColumns;
 
 /**
  * Finds a store's facts by some of their columns. Facts with one key form a chain, newest first, so
@@ -22,13 +20,12 @@ public final class StoreIndex implements AutoCloseable {
   private final NativeArray older;
   private int indexed;
 
-  public StoreIndex(Rows facts, List<Type> types, List<Integer> columns, ScratchBuffers scratch) {
+  public StoreIndex(Rows facts, List<Integer> columns, ScratchBuffers scratch) {
     this.facts = facts;
     this.columns = columns;
     this.scratch = scratch;
     heads = new Rows(scratch.memory, columns.size() + 1);
-    List<Type> keyTypes = columns.stream().map(types::get).toList();
-    index = new RowHashIndex(heads, KeyColumns.leading(keyTypes, columns.size()), scratch);
+    index = new RowHashIndex(heads, columns.size(), scratch);
     older = new NativeArray(scratch.memory);
   }
 

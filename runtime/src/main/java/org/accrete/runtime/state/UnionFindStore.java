@@ -8,7 +8,6 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.EliminationOrder;
 import org.accrete.core.plan.Store;
-import org.accrete.core.table.KeyColumns;
 
 /**
  * One parent for each vertex, and the pairs of parents that a vertex was offered, which fire. Fed
@@ -52,7 +51,7 @@ final class UnionFindStore implements StoreState {
     parents = new Rows(scratch.memory, types.size());
     dirty = new DirtyBitmap(scratch.memory);
     pairs = new RowStore(types, Store.Merge.SET, scratch);
-    index = new RowHashIndex(parents, KeyColumns.leading(types, parent), scratch);
+    index = new RowHashIndex(parents, parent, scratch);
   }
 
   @Override

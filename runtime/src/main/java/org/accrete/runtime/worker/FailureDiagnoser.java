@@ -1,12 +1,12 @@
 package org.accrete.runtime.worker;
 
-import org.accrete.core.memory.CorruptSpill;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.accrete.core.memory.CorruptSpill;
 import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.table.CorruptBlock;

@@ -1,8 +1,8 @@
 package org.accrete.runtime.worker;
 
-import org.accrete.core.memory.CorruptSpill;
 import java.util.Collection;
 import java.util.Optional;
+import org.accrete.core.memory.CorruptSpill;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.runtime.assignment.OwnedPartition;

@@ -1,11 +1,10 @@
 package org.accrete.runtime.memory;
 
-import org.accrete.core.memory.MemoryBlock;
 import static org.junit.jupiter.api.Assertions.assertSame;
 
-import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Proxy;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.Pager;
 import org.junit.jupiter.api.Test;
 
