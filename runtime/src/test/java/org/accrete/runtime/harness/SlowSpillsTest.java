@@ -45,6 +45,7 @@ final class SlowSpillsTest {
             Set.of(),
             List.of(),
             Map.of(),
+            0,
             PlannerThresholds.DEFAULT);
     NextAction.Run first =
         (NextAction.Run) Planner.next(Compiler.compile("r.dl", PROGRAM), context);
