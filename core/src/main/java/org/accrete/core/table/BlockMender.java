@@ -145,7 +145,7 @@ public final class BlockMender {
   }
 
   private int checksum(long block) {
-    return BlockChecksums.of(candidate.address() - block * BLOCK_BYTES, block, bodyCrc);
+    return BlockChecksums.of(candidate.address(), block, bodyCrc);
   }
 
   /** Leaves flipped the first bit that makes the bytes sound, and says whether there is one. */

@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.accrete.core.memory.MemoryBlock;
 import org.junit.jupiter.api.Test;
 
 class BlockMenderTest {
@@ -49,7 +50,7 @@ class BlockMenderTest {
     random.nextBytes(body);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment file = arena.allocate(BlockChecksums.fileBytes(bodyBytes));
-      BlockChecksums.write(file.copyFrom(MemorySegment.ofArray(body)), bodyBytes);
+      BlockChecksums.write(new MemoryBlock(file.copyFrom(MemorySegment.ofArray(body))), bodyBytes);
       return file.toArray(JAVA_BYTE);
     }
   }

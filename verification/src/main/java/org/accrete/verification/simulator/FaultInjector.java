@@ -77,7 +77,9 @@ final class FaultInjector {
         yield () -> {};
       }
       case DAMAGED_SPILLS -> {
-        victim.incarnation().ifPresent(it -> it.memory().damageSpills(random.oneOf(0.1, 1.0), random));
+        victim
+            .incarnation()
+            .ifPresent(it -> it.memory().damageSpills(random.oneOf(0.1, 1.0), random));
         yield () -> {};
       }
       case DESTRUCTION -> {

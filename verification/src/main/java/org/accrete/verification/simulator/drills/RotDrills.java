@@ -71,7 +71,8 @@ final class RotDrills {
     NodeId victim = cluster.random().pick(cluster.nodes());
     cluster.spillAt(victim, 1);
     long query = cluster.submit(job);
-    while (cluster.status(query).recoveries().size() < 2 && !cluster.status(query).state().ended()) {
+    while (cluster.status(query).recoveries().size() < 2
+        && !cluster.status(query).state().ended()) {
       cluster.inject(FaultType.DAMAGED_SPILLS, victim, SECOND);
       cluster.advance(cluster.random().logUniform(SECOND / 100, 3 * SECOND));
     }

@@ -1,19 +1,19 @@
 package org.accrete.verification.simulator.world;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import org.accrete.verification.programs.SeededRandom;
-import org.accrete.core.memory.NativeMemory;
-import java.util.LinkedHashMap;
-import org.accrete.core.memory.MemoryBlock;
+
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.Pager;
+import org.accrete.verification.programs.SeededRandom;
 
 /** One process's memory. Freeing twice throws, and so does using what was freed. */
 public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
@@ -43,7 +43,8 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
     Arena arena = Arena.ofConfined();
     long lines = Math.max(1, Math.ceilDiv(bytes, MemoryBlock.LINE_BYTES));
     MemoryBlock block =
-        new MemoryBlock(arena.allocate(lines * MemoryBlock.LINE_BYTES, Long.BYTES).asSlice(0, bytes));
+        new MemoryBlock(
+            arena.allocate(lines * MemoryBlock.LINE_BYTES, Long.BYTES).asSlice(0, bytes));
     allocations.put(block, arena);
     allocatedBytes += bytes;
     if (isUnderPressure()) {
