@@ -1,6 +1,5 @@
 package org.accrete.verification;
 
-import org.accrete.core.columns.SecretHash;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -17,6 +16,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.accrete.core.columns.SecretHash;
 import org.accrete.core.plan.ScalarOperator;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +32,10 @@ class ArchitectureTest {
           DescribedPredicate.not(
               resideInAnyPackage("org.accrete.verification..", "org.accrete.benchmarks..")));
 
-  /** What the simulator runs, and so must get its world through the seams. {@link SecretHash} throws dice, but nothing that can be observed depends on them. */
+  /**
+   * What the simulator runs, and so must get its world through the seams. {@link SecretHash} throws
+   * dice, but nothing that can be observed depends on them.
+   */
   private static final DescribedPredicate<JavaClass> CORE =
       resideInAnyPackage(
               "org.accrete.core..",
