@@ -1,5 +1,6 @@
 package org.accrete.storage;
 
+import org.accrete.core.memory.MemoryBlock;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -38,7 +39,7 @@ class DamagedFilesTest {
     cluster.random.nextBytes(body);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment file = arena.allocate(BlockChecksums.fileBytes(BODY_BYTES));
-      BlockChecksums.write(file.copyFrom(MemorySegment.ofArray(body)), BODY_BYTES);
+      BlockChecksums.write(new MemoryBlock(file.copyFrom(MemorySegment.ofArray(body))), BODY_BYTES);
       part = cluster.commit(cluster.invent(file.toArray(JAVA_BYTE)));
     }
   }
