@@ -52,7 +52,7 @@ public final class BlockChecksums {
   }
 
   /** Fills in all that follows the body, and returns the checksum for the file's name. */
-  static int write(MemoryBlock file, long bodyBytes) {
+  public static int write(MemoryBlock file, long bodyBytes) {
     long at = fileBytes(bodyBytes) - FOOTER_BYTES;
     int bodyCrc;
     int crcSoFar;
