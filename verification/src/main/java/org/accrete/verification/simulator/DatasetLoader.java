@@ -68,6 +68,10 @@ final class DatasetLoader {
     return load(first, false).thenCompose(_ -> load(second, true));
   }
 
+  CompletableFuture<?> append(Map<Relation, List<List<Value>>> relations) {
+    return load(relations, true);
+  }
+
   private CompletableFuture<Void> load(Map<Relation, List<List<Value>>> relations, boolean append) {
     List<RelationSchema> schemas = relations.keySet().stream().map(DatasetLoader::schema).toList();
     LoadRequest request =

@@ -206,6 +206,35 @@ public final class DrillCluster {
     return query;
   }
 
+  /** Appends rows to an input of the query. They must not change its answer. */
+  void appendUnder(long query, String relation, List<List<Value>> rows) {
+    Submission submission = Objects.requireNonNull(submissions.get(query));
+    Relation input =
+        submission.example().program().inputs().stream()
+            .filter(each -> each.name().equals(relation))
+            .findFirst()
+            .orElseThrow();
+    String dataset = submission.dataset().orElseThrow();
+    await(
+        new DatasetLoader(client, random, Caller.OPERATOR, dataset, () -> 1)
+            .append(Map.of(input, rows)));
+    monitor.count("appends beside a query", 1);
+  }
+
+  /** Drops what is cached for the query's data set. */
+  void dropViewsUnder(long query) {
+    String dataset = Objects.requireNonNull(submissions.get(query)).dataset().orElseThrow();
+    String requestId = "drill" + ++requests;
+    ask(service -> service.dropViews(Caller.OPERATOR, requestId, dataset, Optional.empty()));
+    monitor.count("drops of views", 1);
+  }
+
+  /** Drops everything, after which the nodes must hold no memory and no files. */
+  void deleteEverything() {
+    settle();
+    await(new SimulatedOperator(cluster, client, monitor).deleteEverything(PATIENCE / 2));
+  }
+
   public QueryReport status(long query) {
     return ask(service -> service.status(query));
   }
@@ -293,10 +322,13 @@ public final class DrillCluster {
 
   /** Until it restarts, the node spills what it holds beyond this. */
   public void spillAt(NodeId node, long budgetBytes) {
-    cluster.machine(node).incarnation().ifPresent(incarnation -> {
-      incarnation.memory().setBudget(budgetBytes);
-      incarnation.memory().enableSpills();
-    });
+    cluster
+        .machine(node)
+        .incarnation()
+        .ifPresent(incarnation -> {
+          incarnation.memory().setBudget(budgetBytes);
+          incarnation.memory().enableSpills();
+        });
   }
 
   /** From now on a query may fail for want of disk. */

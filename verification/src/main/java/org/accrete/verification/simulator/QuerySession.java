@@ -163,6 +163,8 @@ final class QuerySession {
       }
       if (stage.title().contains(".parents")) {
         count("stages that unite links", stage);
+        monitor.count(
+            "later slices of links", stage.title().matches(".*\\.parents_[2-9].*") ? 1 : 0);
       }
     }
   }

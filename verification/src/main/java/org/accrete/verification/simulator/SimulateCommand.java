@@ -30,6 +30,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--ambush", description = "Faults that wait for a stage to seal.")
   private boolean ambush;
 
+  @Option(names = "--wide", description = "Awkward graphs, long stages, shared views and spills.")
+  private boolean wide;
+
   @Option(names = "--drill", description = "An aimed script instead: ${COMPLETION-CANDIDATES}.")
   private @Nullable Drill drill;
 
@@ -56,6 +59,9 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private Scenario scenario(long number) {
+    if (wide) {
+      return new WideScenario(number);
+    }
     return drill != null
         ? drill.seeded(number)
         : new RandomScenario(number, calm ? Mode.CALM : ambush ? Mode.AMBUSH : Mode.FAULTS, nodes);

@@ -49,6 +49,17 @@ final class SimulationTest {
   }
 
   @Test
+  void everyPromiseHoldsOnAwkwardGraphsWithSharedViewsAndSpills() {
+    Map<String, Long> counters = run(60, WideScenario::new);
+    assertAtLeast(90, counters, "queries complete");
+    assertAtLeast(100, counters, "later slices of links");
+    assertAtLeast(20, counters, "recoveries in stages that unite links");
+    assertAtLeast(30, counters, "drops of views");
+    assertAtLeast(20, counters, "appends beside a query");
+    assertAtLeast(20, counters, "spilled blocks damaged");
+  }
+
+  @Test
   void aSeedAlwaysGivesTheSameRun() {
     LongStream.rangeClosed(1, 40)
         .parallel()

@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator.flaws;
 
+import org.accrete.verification.simulator.WideScenario;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.accrete.verification.simulator.RandomScenario;
@@ -154,6 +155,9 @@ enum Flaw {
   LINKS_STOP_AT_THE_SEAL(
       drill(Drill.LINKS_SEAL), edit("Partition", "AT_FIXPOINT && uniqueFixpoint", "AT_FIXPOINT")),
 
+  /** Something like it was made: a vertex with a self-loop came back from a crash as a root. */
+  A_FORMER_ROOT_IS_NOT_SAVED_AGAIN(
+      seeds(n -> new WideScenario(3 * n)), edit("UnionFindStore", "held == self", "false")),
   PARTS_ARE_NOT_SYNCED(
       drill(Drill.BLACKOUT_AFTER_A_LOAD), edit("PartFiles", "disk.sync(name(part));", "")),
 

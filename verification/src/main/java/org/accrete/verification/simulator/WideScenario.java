@@ -1,0 +1,123 @@
+package org.accrete.verification.simulator;
+
+import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.AwkwardGraph;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.SeededRandom;
+
+/**
+ * What a {@link RandomScenario} is too small or too tidy to make: an {@link AwkwardGraph} that is
+ * eliminated in slices, in stages that are old enough for checkpoints, on nodes that differ in
+ * memory. Several queries share its views, while those are dropped, edges are appended, spills are
+ * damaged and nodes are killed.
+ */
+public record WideScenario(long seed) implements Scenario {
+  /** A stage's memory for each vertex, by which the planner counts slices. */
+  private static final int BYTES_PER_VERTEX = 128;
+
+  private static final int MOST_QUERIES = 3;
+
+  private enum Event {
+    QUERY,
+    DROP_VIEWS,
+    APPEND,
+    KILL,
+    DAMAGE_SPILLS
+  }
+
+  @Override
+  public String arguments() {
+    return "--wide --seed " + seed;
+  }
+
+  @Override
+  public ScenarioResult run() {
+    SeededRandom random = new SeededRandom(~seed).fork();
+    int nodes = random.between(4, 5);
+    int vertices = isLong() ? random.between(4000, 6000) : random.between(300, 1200);
+    int slices = isLong() ? random.oneOf(1, 1, 2) : random.between(1, 4);
+    DrillSettings settings =
+        DrillSettings.slow(nodes)
+            .withLargeRows(100)
+            .withPartitionBytes((long) vertices * BYTES_PER_VERTEX / (2 * nodes) / slices + 1);
+    AwkwardGraph graph = new AwkwardGraph(random.fork(), vertices);
+    return DrillCluster.play(this, settings, cluster -> new Script(cluster, graph).play(isLong()));
+  }
+
+  /** Every third seed has one long query and mostly kills. The others mostly share views. */
+  private boolean isLong() {
+    return seed % 3 == 0;
+  }
+
+  private static final class Script {
+    private final DrillCluster cluster;
+    private final AwkwardGraph graph;
+    private final SeededRandom random;
+    private final List<Long> queries = new ArrayList<>();
+    private final SealDetector sealDetector = new SealDetector();
+    private List<NodeId> small = List.of();
+    private int seals;
+
+    Script(DrillCluster cluster, AwkwardGraph graph) {
+      this.cluster = cluster;
+      this.graph = graph;
+      random = cluster.random();
+    }
+
+    void play(boolean isLong) {
+      cluster.network().watch(frame -> seals += sealDetector.announcesNewSeal(frame) ? 1 : 0);
+      small = random.shuffled(cluster.nodes()).subList(0, random.between(0, 2));
+      Example first = isLong ? graph.components() : graph.componentsOfAView();
+      queries.add(
+          random.chance(0.25) ? cluster.submitClustered(first, "from") : cluster.submit(first));
+      List<Event> mix =
+          isLong
+              ? List.of(Event.KILL, Event.KILL, Event.KILL, Event.APPEND, Event.DAMAGE_SPILLS)
+              : List.of(
+                  Event.QUERY,
+                  Event.QUERY,
+                  Event.DROP_VIEWS,
+                  random.oneOf(Event.values()),
+                  random.oneOf(Event.values()));
+      for (int events = random.between(4, 12); events > 0; events--) {
+        awaitAMoment();
+        happen(random.pick(mix));
+      }
+      queries.forEach(cluster::finish);
+      cluster.deleteEverything();
+    }
+
+    /**
+     * Most wait for a stage to seal, when its checkpoints are oldest and its tables change hands.
+     */
+    private void awaitAMoment() {
+      small.forEach(node -> cluster.spillAt(node, random.logUniform(1, 10_000)));
+      int before = seals;
+      if (random.chance(0.7)) {
+        cluster.timeline().runUntil(() -> seals > before, 60 * SECOND);
+      } else {
+        cluster.advance(random.logUniform(10 * MILLISECOND, 10 * SECOND));
+      }
+    }
+
+    private void happen(Event event) {
+      long first = queries.getFirst();
+      switch (event) {
+        case QUERY -> {
+          if (queries.size() < MOST_QUERIES) {
+            queries.add(cluster.submitOver(first, graph.anyProgram()));
+          }
+        }
+        case DROP_VIEWS -> cluster.dropViewsUnder(first);
+        case APPEND -> cluster.appendUnder(first, "edge", graph.someEdgesAgain());
+        case KILL -> cluster.inject(FaultType.KILL, random.pick(cluster.workers()), 2 * SECOND);
+        case DAMAGE_SPILLS -> small.stream().limit(1).forEach(node -> cluster.inject(FaultType.DAMAGED_SPILLS, node, SECOND));
+      }
+    }
+  }
+}
