@@ -147,6 +147,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [Keys that were chosen to collide stalled workers, loads and the leader](bug-colliding-keys.md) | fixed |
 | [One long symbol in many rows failed a query](bug-one-long-symbol.md) | fixed |
 | [On a slow disk, partitions that took turns recovered from "a message was lost" for ever](bug-turns-on-a-slow-disk.md) | fixed |
+| [Without TLS, frames and loaded blocks had only TCP's checksum](bug-unchecked-frames.md) | fixed |
 | **Recovery** | |
 | **Backups and the nodes' files** | |
 | [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |

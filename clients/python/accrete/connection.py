@@ -9,6 +9,7 @@ import ssl
 import threading
 import time
 import uuid
+import zlib
 from urllib.parse import quote, urlencode
 
 from .errors import InputError, Unavailable, from_problem
@@ -74,6 +75,8 @@ class Connection:
         return json.loads(self.call(method, target, body, **options))
 
     def call(self, method, target, body=None, *, turn=0, costly=False):
+        if body:
+            target += f"{'&' if '?' in target else '?'}crc32={zlib.crc32(body)}"
         heard = time.monotonic()
         silence = _COSTLY_SILENCE_SECONDS if costly else _SILENCE_SECONDS
         troubles = {}

@@ -1,5 +1,7 @@
 package org.accrete.client;
 
+import java.util.zip.CRC32;
+import java.util.StringJoiner;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
@@ -84,9 +86,16 @@ public record ApiRequest(
         Optional.of(UUID.randomUUID().toString()));
   }
 
-  String targetWithId() {
-    return target
-        + requestId.map(id -> (target.contains("?") ? "&" : "?") + "request_id=" + id).orElse("");
+  /** With the request's id, and a checksum of its body, since TCP's own misses too much. */
+  String fullTarget() {
+    StringJoiner full = new StringJoiner("&", target + (target.contains("?") ? "&" : "?"), "");
+    requestId.ifPresent(id -> full.add("request_id=" + id));
+    if (body.length > 0) {
+      CRC32 crc = new CRC32();
+      crc.update(body);
+      full.add("crc32=" + crc.getValue());
+    }
+    return full.setEmptyValue(target).toString();
   }
 
   private static ApiRequest of(String method, String path, String contentType, byte[] body) {

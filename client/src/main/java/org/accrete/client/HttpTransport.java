@@ -42,7 +42,7 @@ public final class HttpTransport implements ClientTransport {
   public HttpReply exchange(String node, ApiRequest request, RequestAttempt attempt)
       throws IOException {
     if (tls.isPresent() || token.isEmpty()) {
-      return send(open(node, request.targetWithId()), token, request, attempt);
+      return send(open(node, request.fullTarget()), token, request, attempt);
     }
     // Resolved once, so that a token goes to the very address to which it is bound.
     URI uri = URI.create("http://" + node);
@@ -73,7 +73,7 @@ public final class HttpTransport implements ClientTransport {
       InetSocketAddress node, String bound, ApiRequest request, RequestAttempt attempt)
       throws IOException {
     String challenge = UUID.randomUUID().toString();
-    HttpURLConnection connection = open(literal(node), request.targetWithId());
+    HttpURLConnection connection = open(literal(node), request.fullTarget());
     connection.setRequestProperty(BoundToken.CHALLENGE, challenge);
     HttpReply reply = send(connection, bound, request, attempt);
     if (BoundToken.proof(token, node, challenge)

@@ -3,6 +3,7 @@ package org.accrete.server.routes;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.zip.CRC32;
 import org.accrete.client.api.Json;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Origin;
@@ -45,6 +46,17 @@ record RouteRequest(
       throw Refusal.notFound("there is no " + name + " " + text);
     }
     return Long.parseLong(text);
+  }
+
+  /** A body that was damaged on its way is worth sending again. */
+  void verifyBody() {
+    if (values.containsKey("crc32")) {
+      CRC32 crc = new CRC32();
+      crc.update(body);
+      if (crc.getValue() != number("crc32", 0, 0xFFFFFFFFL)) {
+        throw Refusal.unavailable("the request's body was damaged on its way; send it again");
+      }
+    }
   }
 
   <T> T json(Class<T> shape) {

@@ -37,8 +37,14 @@ final class RouteTable {
       Map<String, String> values = new HashMap<>();
       if (route.method().equals(method) && matches(route.path().split("/"), segments, values)) {
         url.parameters().forEach((name, given) -> values.putIfAbsent(name, given.getFirst()));
-        Origin named = origin.withRequestId(Optional.ofNullable(values.get("request_id")));
-        Object answer = route.action().run(new RouteRequest(named, values, body, room));
+        RouteRequest request =
+            new RouteRequest(
+                origin.withRequestId(Optional.ofNullable(values.get("request_id"))),
+                values,
+                body,
+                room);
+        request.verifyBody();
+        Object answer = route.action().run(request);
         return answer instanceof HttpReply reply ? reply : HttpReply.json(answer);
       }
     }

@@ -5,25 +5,25 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.List;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.wire.MalformedMessage;
+import org.jspecify.annotations.Nullable;
 
 /** Copies a peer's bytes, once, from the socket's buffers into frames, and hands each one on. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   private static final System.Logger LOG = System.getLogger(FrameReader.class.getName());
-  private static final List<Traffic> TRAFFICS = List.of(Traffic.values());
 
   private final NodeId peer;
   private final Network.Receiver receiver;
   private final Sockets sockets;
-  private final byte[] header = new byte[PeerHandshake.FRAME_HEADER_BYTES];
+  private final byte[] header = new byte[FrameHeader.BYTES];
   private byte[] filling = header;
-  private boolean inBody;
+
+  /** Present while its frame is being filled. */
+  private @Nullable FrameHeader announced;
+
   private int filled;
   private boolean moved;
 
@@ -52,15 +52,25 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
       in.readBytes(filling, filled, count);
       filled += count;
       if (filled == filling.length) {
-        byte[] full = filling;
-        filling = inBody ? header : emptyFrame();
-        inBody = !inBody;
-        filled = 0;
-        if (!inBody) {
-          deliver(context.channel(), TRAFFICS.get(header[Integer.BYTES]), full);
-        }
+        takeFilled(context.channel());
       }
     }
+  }
+
+  private void takeFilled(Channel channel) {
+    FrameHeader ofFrame = announced;
+    if (ofFrame == null) {
+      announced = FrameHeader.decode(header);
+      filling = new byte[announced.length()];
+      filled = 0;
+      return;
+    }
+    byte[] frame = filling;
+    ofFrame.verify(frame);
+    announced = null;
+    filling = header;
+    filled = 0;
+    deliver(channel, ofFrame.traffic(), frame);
   }
 
   @Override
@@ -77,17 +87,5 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
           .deregister()
           .addListener(_ -> sockets.loopFor(TrafficClass.of(traffic)).register(channel));
     }
-  }
-
-  private byte[] emptyFrame() {
-    int length = ByteBuffer.wrap(header).getInt();
-    int traffic = header[Integer.BYTES];
-    if (length < 0
-        || length > Network.MAX_FRAME_BYTES
-        || traffic < 0
-        || traffic >= TRAFFICS.size()) {
-      throw new MalformedMessage("there is no frame of " + length + " bytes and kind " + traffic);
-    }
-    return new byte[length];
   }
 }

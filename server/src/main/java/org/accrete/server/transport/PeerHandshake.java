@@ -24,14 +24,11 @@ import org.accrete.core.wire.MalformedMessage;
  * the cluster's secret, of its sender's role and of both ends' addresses and fresh nonces. So it is
  * of no use on another connection, and one that is relayed from another node names that node.
  *
- * <p>Only then does the dialler send frames. Each is a length (four bytes), its traffic's ordinal
- * (one byte) and its bytes.
+ * <p>Only then does the dialler send frames. Each is a {@link FrameHeader} and its bytes.
  */
 final class PeerHandshake {
   /** Cannot begin an HTTP request. The last byte is the protocol's version. */
   static final int MAGIC = 0xACC2E703;
-
-  static final int FRAME_HEADER_BYTES = Integer.BYTES + 1;
 
   private static final int PREFIX_BYTES = Integer.BYTES + Short.BYTES;
   private static final int MAX_BYTES = 1024;

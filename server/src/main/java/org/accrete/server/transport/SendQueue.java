@@ -22,7 +22,7 @@ final class SendQueue {
   private static final long LINK_RESERVE_BYTES = 256 << 10;
 
   @SuppressWarnings("ArrayRecordComponent")
-  private record Queued(Traffic traffic, byte[] frame) {}
+  private record Queued(FrameHeader header, byte[] frame) {}
 
   private final Queue<Queued> frames = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
@@ -50,7 +50,7 @@ final class SendQueue {
       return false;
     }
     account((long) frame.length + OVERHEAD_BYTES);
-    frames.add(new Queued(traffic, frame));
+    frames.add(new Queued(FrameHeader.of(traffic, frame), frame));
     return true;
   }
 
@@ -67,10 +67,9 @@ final class SendQueue {
   ByteBuf take(ByteBufAllocator allocator) {
     ByteBuf out = allocator.ioBuffer((int) Math.min(WRITE_BYTES, bytes.get()));
     for (Queued next;
-        out.writableBytes() >= PeerHandshake.FRAME_HEADER_BYTES
-            && (next = frames.peek()) != null; ) {
+        out.writableBytes() >= FrameHeader.BYTES && (next = frames.peek()) != null; ) {
       if (taken < 0) {
-        out.writeInt(next.frame().length).writeByte(next.traffic().ordinal());
+        out.writeBytes(next.header().encode());
         taken = 0;
       }
       int count = Math.min(out.writableBytes(), next.frame().length - taken);
