@@ -3,6 +3,8 @@ package org.accrete.core.table;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
@@ -25,7 +27,10 @@ import org.accrete.core.memory.NativeAccess;
  */
 public final class BlockChecksums {
   /** Raise it whenever a table file's bytes change their meaning. */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
+
+  /** The oldest that is still read. It differs only in how a block's checksum is computed. */
+  static final int MULTIPLYING_VERSION = 4;
 
   /** Blocks are so small that a probe can afford to verify each one that it reads, every time. */
   static final int BLOCK_BITS = 7;
@@ -44,6 +49,13 @@ public final class BlockChecksums {
   static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  /** The JDK's CRC reads only arrays and buffers, so a block is first copied into one of these. */
+  private static final ThreadLocal<byte[]> SCRATCH =
+      ThreadLocal.withInitial(() -> new byte[(WORDS + 1) * Long.BYTES]);
+
   private BlockChecksums() {}
 
   /** The size of a file with such a body. A whole word can be read at any place in the body. */
@@ -53,6 +65,10 @@ public final class BlockChecksums {
 
   /** Fills in all that follows the body, and returns the checksum for the file's name. */
   public static int write(MemoryBlock file, long bodyBytes) {
+    return write(file, bodyBytes, FORMAT_VERSION);
+  }
+
+  static int write(MemoryBlock file, long bodyBytes, int version) {
     long at = fileBytes(bodyBytes) - FOOTER_BYTES;
     int bodyCrc;
     int crcSoFar;
@@ -65,7 +81,7 @@ public final class BlockChecksums {
         long count = Math.min(windowBlocks, blocks(bodyBytes) - first);
         file.read(first << BLOCK_BITS, window.asSlice(0, (count << BLOCK_BITS) + Long.BYTES));
         for (long i = 0; i < count; i++) {
-          int checksum = of(window.address() + (i << BLOCK_BITS), first + i, bodyCrc);
+          int checksum = of(version, window.address() + (i << BLOCK_BITS), first + i, bodyCrc);
           file.putInt(checksumOffset(bodyBytes, first + i), checksum);
         }
       }
@@ -73,7 +89,7 @@ public final class BlockChecksums {
     }
     MemorySegment footer = MemorySegment.ofArray(new byte[FOOTER_BYTES]);
     footer.set(LONG, 0, bodyBytes);
-    footer.set(INT, Long.BYTES, FORMAT_VERSION);
+    footer.set(INT, Long.BYTES, version);
     footer.set(INT, Long.BYTES + Integer.BYTES, bodyCrc);
     footer.set(INT, Long.BYTES + 2 * Integer.BYTES, crcSoFar);
     file.write(at, footer);
@@ -102,10 +118,30 @@ public final class BlockChecksums {
 
   /**
    * The checksum of the block at an address. It also covers the next block's first word, and so
-   * every value that starts in this block. Words are multiplied in pairs, as XXH3 does for short
-   * inputs, since the JDK's CRC takes longer to set up than this takes in all.
+   * every value that starts in this block.
    */
-  static int of(long start, long block, int bodyCrc) {
+  static int of(int version, long start, long block, int bodyCrc) {
+    return version == MULTIPLYING_VERSION
+        ? multiplied(start, block, bodyCrc)
+        : crc(start) ^ (int) Hashing.extend(Hashing.SEED + bodyCrc, block);
+  }
+
+  /**
+   * Over so few bytes, CRC-32C catches any five flipped bits, whatever the data. Each word's bytes
+   * are reversed, or the whole file's CRC would miss exactly the damage that this one misses.
+   */
+  private static int crc(long start) {
+    byte[] bytes = SCRATCH.get();
+    for (int at = 0; at < bytes.length; at += Long.BYTES) {
+      WORD.set(bytes, at, Long.reverseBytes(NativeAccess.getLong(start + at)));
+    }
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, bytes.length);
+    return (int) crc.getValue();
+  }
+
+  /** Multiplies the words in pairs, as XXH3 does for short inputs. */
+  private static int multiplied(long start, long block, int bodyCrc) {
     long sum =
         multiply(word(start, WORDS), Hashing.extend(Hashing.SEED + bodyCrc, block << Integer.SIZE));
     for (int word = 0; word < WORDS; word += 2) {

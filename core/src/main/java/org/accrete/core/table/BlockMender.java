@@ -51,6 +51,7 @@ public final class BlockMender {
   }
 
   private final long bodyBytes;
+  private final int version;
   private final int bodyCrc;
 
   /** The block that is being tried, and the first word of the next, which its checksum covers. */
@@ -60,6 +61,7 @@ public final class BlockMender {
 
   private BlockMender(MemorySegment footer, Arena arena) {
     bodyBytes = footer.get(LONG, 0);
+    version = footer.get(INT, Long.BYTES);
     bodyCrc = footer.get(INT, Long.BYTES + Integer.BYTES);
     candidate = arena.allocate(BLOCK_BYTES + Long.BYTES, Long.BYTES);
   }
@@ -145,7 +147,7 @@ public final class BlockMender {
   }
 
   private int checksum(long block) {
-    return BlockChecksums.of(candidate.address(), block, bodyCrc);
+    return BlockChecksums.of(version, candidate.address(), block, bodyCrc);
   }
 
   /** Leaves flipped the first bit that makes the bytes sound, and says whether there is one. */

@@ -20,6 +20,7 @@ final class BlockVerifier {
   private final Part part;
   private final long address;
   private final long checksums;
+  private final int version;
   private final int bodyCrc;
   private boolean isSound;
 
@@ -42,8 +43,8 @@ final class BlockVerifier {
     if (Checksums.extend(crcSoFar, footer) != part.checksum()) {
       throw new CorruptBlock(part, footerStart);
     }
-    int version = footer.get(INT, Long.BYTES);
-    if (version != BlockChecksums.FORMAT_VERSION) {
+    version = footer.get(INT, Long.BYTES);
+    if (version < BlockChecksums.MULTIPLYING_VERSION || version > BlockChecksums.FORMAT_VERSION) {
       throw new IllegalStateException(
           "table %d is in format %d, and this build reads format %d; use the build that wrote it"
               .formatted(part.table(), version, BlockChecksums.FORMAT_VERSION));
@@ -77,7 +78,8 @@ final class BlockVerifier {
   /** The same for all values of up to eight bytes that start in one block. */
   void verifyBlock(long block) {
     if (!isSound
-        && BlockChecksums.of(address + (block << BLOCK_BITS), block, bodyCrc) != checksum(block)) {
+        && BlockChecksums.of(version, address + (block << BLOCK_BITS), block, bodyCrc)
+            != checksum(block)) {
       throw new CorruptBlock(part, block << BLOCK_BITS);
     }
   }

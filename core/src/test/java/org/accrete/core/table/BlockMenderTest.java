@@ -18,7 +18,11 @@ class BlockMenderTest {
 
   @Test
   void anyOneFlippedBitIsCorrectedWithoutAnotherCopy() throws IOException {
-    byte[] file = file(300);
+    assertEveryBitIsCorrected(file(300, BlockChecksums.FORMAT_VERSION));
+    assertEveryBitIsCorrected(file(300, BlockChecksums.MULTIPLYING_VERSION));
+  }
+
+  private static void assertEveryBitIsCorrected(byte[] file) throws IOException {
     for (int bit = 0; bit < file.length * Byte.SIZE; bit++) {
       byte[] damaged = file.clone();
       damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
@@ -29,7 +33,7 @@ class BlockMenderTest {
   @Test
   void eachBlockComesFromACopyInWhichItIsWhole() throws IOException {
     int bodyBytes = 600_000;
-    byte[] file = file(bodyBytes);
+    byte[] file = file(bodyBytes, BlockChecksums.FORMAT_VERSION);
     byte[] even = file.clone();
     byte[] odd = file.clone();
     for (int block = 0; block < bodyBytes / 128; block++) {
@@ -41,16 +45,17 @@ class BlockMenderTest {
 
   @Test
   void nothingIsMadeWithoutAFooter() throws IOException {
-    byte[] file = file(300);
+    byte[] file = file(300, BlockChecksums.FORMAT_VERSION);
     assertFalse(BlockMender.mend(part(file), List.of(copy(new byte[file.length])), (_, _) -> {}));
   }
 
-  private byte[] file(int bodyBytes) {
+  private byte[] file(int bodyBytes, int version) {
     byte[] body = new byte[bodyBytes];
     random.nextBytes(body);
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment file = arena.allocate(BlockChecksums.fileBytes(bodyBytes));
-      BlockChecksums.write(new MemoryBlock(file.copyFrom(MemorySegment.ofArray(body))), bodyBytes);
+      BlockChecksums.write(
+          new MemoryBlock(file.copyFrom(MemorySegment.ofArray(body))), bodyBytes, version);
       return file.toArray(JAVA_BYTE);
     }
   }

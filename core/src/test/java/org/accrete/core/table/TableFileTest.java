@@ -1,6 +1,7 @@
 package org.accrete.core.table;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.accrete.core.table.BlockChecksums.FORMAT_VERSION;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.Digest;
+import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
@@ -88,6 +90,16 @@ class TableFileTest {
     assertTrue(blocksThatMatter >= 1 && blocksThatMatter <= 4, blocksThatMatter + " blocks");
   }
 
+  /** A checksum that multiplies words misses all of one word if the other cancels its mask. */
+  @Test
+  void noValueHidesDamageToItsNeighbour() {
+    TableImage image = TableWriter.segment(numbers(0), memory);
+    image.bytes().set(BlockChecksums.LONG, 0, Hashing.extend(Hashing.SEED, 0));
+    int sound = BlockChecksums.of(FORMAT_VERSION, image.bytes().address(), 0, 0);
+    flip(image, Long.BYTES, 0);
+    assertNotEquals(sound, BlockChecksums.of(FORMAT_VERSION, image.bytes().address(), 0, 0));
+  }
+
   @Test
   void noOneOrTwoFlippedBitsKeepABlocksChecksum() {
     Random random = new Random(1);
@@ -96,13 +108,14 @@ class TableFileTest {
     long address = image.bytes().address();
     for (int pattern : new int[] {0, -1, random.nextInt()}) {
       image.bytes().fill((byte) pattern);
-      int sound = BlockChecksums.of(address, 0, 0);
+      int sound = BlockChecksums.of(FORMAT_VERSION, address, 0, 0);
       for (int first = 0; first < bits; first++) {
         flip(image, first / Byte.SIZE, first % Byte.SIZE);
-        assertNotEquals(sound, BlockChecksums.of(address, 0, 0));
+        assertNotEquals(sound, BlockChecksums.of(FORMAT_VERSION, address, 0, 0));
         for (int second = 0; second < first; second++) {
           flip(image, second / Byte.SIZE, second % Byte.SIZE);
-          assertNotEquals(sound, BlockChecksums.of(address, 0, 0), first + " and " + second);
+          assertNotEquals(
+              sound, BlockChecksums.of(FORMAT_VERSION, address, 0, 0), first + " and " + second);
           flip(image, second / Byte.SIZE, second % Byte.SIZE);
         }
         flip(image, first / Byte.SIZE, first % Byte.SIZE);
