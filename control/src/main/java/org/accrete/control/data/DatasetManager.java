@@ -73,6 +73,8 @@ public final class DatasetManager {
       if (!state.hasTable(id)) {
         workingState.putTable(
             new Table(id, types, new Route.Anywhere(), List.of(), Statistics.EMPTY), List.of());
+        workingState.logAfterCommit(
+            "the empty table of " + relation.schema().relation() + " was put back");
       }
     }
   }

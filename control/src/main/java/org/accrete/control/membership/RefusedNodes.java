@@ -13,7 +13,6 @@ import org.accrete.control.message.ControlMessage;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.ClusterHistory;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.HistoryConflict;
 import org.accrete.control.state.Member;
@@ -50,16 +49,18 @@ final class RefusedNodes {
    */
   boolean refuses(NodeId node, ControlMessage.ProbeReply reply) {
     HistoryPosition position = reply.position();
-    String reason = workingState.state().history().reasonNotToLead(node, position).orElse(null);
-    if (reason == null) {
+    Optional<HistoryConflict> known =
+        conflictWith(node).filter(conflict -> conflict.position().equals(position));
+    // The history lists only so many terms, and in time cannot tell that it lacks the position.
+    if (known.isEmpty() && workingState.state().history().includes(position)) {
       refused.remove(node);
       conflictWith(node).ifPresent(workingState::remove);
       return false;
     }
-    if (mayBeRight(node, reply)
-        && conflictWith(node).filter(known -> known.position().equals(position)).isEmpty()) {
+    if (known.isEmpty() && mayBeRight(node, reply)) {
       workingState.put(new HistoryConflict(node, position, false));
     }
+    String reason = workingState.state().history().describeMismatch(node, position);
     if (!refused.containsKey(node) || !isRecent(refused.get(node))) {
       workingState.logAfterCommit(reason);
     }
@@ -117,10 +118,7 @@ final class RefusedNodes {
   }
 
   private String describe(HistoryConflict conflict) {
-    ClusterHistory history = workingState.state().history();
-    return history
-            .reasonNotToLead(conflict.node(), conflict.position())
-            .orElse("node " + conflict.node() + " has seen decisions that the log lacks")
+    return workingState.state().history().describeMismatch(conflict.node(), conflict.position())
         + ". No client is served until the wrong folders are replaced, or the operator gives up"
         + " what that node has seen with `accrete cluster drain %s`".formatted(conflict.node());
   }

@@ -56,9 +56,11 @@ public record ClusterHistory(@Tag(1) long cluster, @Tag(2) String build, @Tag(3)
 
   /** Why the node, whose folder is at that position, cannot be a member; nothing if it can. */
   public Optional<String> reasonNotToLead(NodeId node, HistoryPosition position) {
-    if (includes(position)) {
-      return Optional.empty();
-    }
+    return includes(position) ? Optional.empty() : Optional.of(describeMismatch(node, position));
+  }
+
+  /** For the operator, of a node whose position this history lacks. */
+  public String describeMismatch(NodeId node, HistoryPosition position) {
     String cause =
         position.cluster() == cluster
             ? "has seen decisions that the coordinators' log lacks, so the coordinators were"
@@ -67,9 +69,8 @@ public record ClusterHistory(@Tag(1) long cluster, @Tag(2) String build, @Tag(3)
                 .formatted(
                     HistoryPosition.format(position.cluster()),
                     terms.isEmpty() ? "none" : HistoryPosition.format(cluster));
-    return Optional.of(
-        "node %s stays out of the cluster: it %s. Nothing was deleted; see 'A wrong folder' in docs/operations.md"
-            .formatted(node, cause));
+    return "node %s stays out of the cluster: it %s. Nothing was deleted; see 'A wrong folder' in docs/operations.md"
+        .formatted(node, cause);
   }
 
   @Override

@@ -69,6 +69,17 @@ class WrongFolderTest extends QueryScenario {
   }
 
   @Test
+  void theNodeStaysOutWhenTheHistoryHasForgottenThoseTerms() {
+    HistoryPosition abandoned = new HistoryPosition(now.cluster(), -1, version + 1);
+    assertFalse(joinsWith(abandoned));
+    while (!cluster.state().history().includes(abandoned)) {
+      cluster.replaceLeader();
+    }
+    assertFalse(joinsWith(abandoned));
+    assertUnavailable(answerToAClient());
+  }
+
+  @Test
   void norDoFoundersAtTheAddressesOfAnotherClustersCoordinators() {
     cluster.remembered = cluster.coordinators;
     strangerAsksToJoin();
