@@ -5,7 +5,6 @@ import static org.accrete.storage.message.StorageIo.SECOND;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -91,6 +90,13 @@ public final class LocalParts {
   void found(Part part) {
     if (!deleting.contains(part)) {
       copies.putIfAbsent(part, new Copy(State.FOUND, io.nanos()));
+    }
+  }
+
+  /** Notes that a file was not listed. Only one that has failed a check too is taken to be gone. */
+  void notFound(Part part) {
+    if (isUnusable(part)) {
+      forget(part);
     }
   }
 
@@ -301,9 +307,6 @@ public final class LocalParts {
         io.nanos() + (damaged ? RECHECK_AFTER_DAMAGE_NANOS : RECHECK_AFTER_ERROR_NANOS);
     changes.add(part);
     unmap(part);
-    if (failure instanceof NoSuchFileException) {
-      forget(part);
-    }
   }
 
   private void delete(Part part, StorageIo.DiskAction deletion, Set<Part> busy) {

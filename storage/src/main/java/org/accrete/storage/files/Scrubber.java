@@ -136,6 +136,11 @@ public final class Scrubber {
     listed = true;
     seen.forEach(local::found);
     Set<Part> present = new HashSet<>(seen);
-    believed.stream().filter(part -> !present.contains(part)).forEach(this::suspect);
+    for (Part part : believed) {
+      if (!present.contains(part)) {
+        local.notFound(part);
+        suspect(part);
+      }
+    }
   }
 }
