@@ -166,4 +166,29 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [dropping a relation fails a backup that is under way](bug-drop-fails-backup.md) | open |
 | [any analyst can fill the file system of `--backups`](bug-backups-fill-their-disk.md) | open |
 | **Files, clients and the rule library** | |
+| [The smallest floats printed with a digit too many](bug-tiny-floats.md) | fixed |
+| [`gadget4-trees` gave other trees than GADGET-4 for several particle types](bug-gadget4-several-types.md) | fixed |
+| [`lineage` missed a repeated halo id](bug-lineage-repeated-id.md) | fixed |
+| [A tie in merit was broken by rounding](bug-merit-tie.md) | fixed |
+| [Planning the load of 900 snapshots filled the heap](bug-many-snapshots-fill-the-heap.md) | fixed |
+| [`mergers` compared total masses in a run with stars](bug-mergers-without-stellar.md) | fixed |
+| [Two runs in one folder were loaded as one](bug-two-runs-mixed.md) | fixed |
+| [A snapshot that was not in group order was cut into haloes](bug-unordered-snapshot.md) | fixed |
+| [Python dropped a whole data set for an empty relation name](bug-python-empty-name.md) | fixed |
+| [Python loaded masked values, and rounded long doubles](bug-python-masked-values.md) | fixed |
+| [Python gave `z` the values of `Z`](bug-python-wrong-column.md) | fixed |
+| [Fetching someone else's query could overwrite any file in or beside the folder](bug-fetch-chooses-files.md) | fixed |
+| [With no locale, arguments were changed](bug-arguments-without-locale.md) | fixed |
+| [Printing to a full disk exited 0](bug-lost-standard-output.md) | fixed |
+| [A power cut emptied a fetched answer](bug-unsynced-output.md) | fixed |
+| [Text pages of the API changed symbols](bug-text-page-symbols.md) | fixed |
+| [Some symbols did not read back from text](bug-text-read-back.md) | fixed |
+| [A misspelt option of an input was ignored](bug-unknown-input-option.md) | fixed |
+| [Files that were missing from an input were left out](bug-missing-input-files.md) | fixed |
+| [A quoted line break in a large file made a row up](bug-quoted-line-break.md) | fixed |
+| [Damage in a gzip file dropped the rest of it](bug-gzip-members.md) | fixed |
+| [An HDF5 dataset of a named type was refused](bug-hdf5-named-type.md) | fixed |
+| [HDF5 strings lost every byte above 127](bug-hdf5-strings.md) | fixed |
+| [HDF5 chunks that skipped a filter, or were never written, gave garbage](bug-hdf5-skipped-filters.md) | fixed |
+| [A resizable HDF5 dataset was read as other values](bug-hdf5-growing-dataset.md) | fixed |
 | **The checks** | |

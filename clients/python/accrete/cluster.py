@@ -90,7 +90,9 @@ class Cluster:
 
     def drop(self, dataset, relation=None):
         """Deletes a data set, or one of its relations. Queries that are reading it go on."""
-        steps = ["datasets", dataset] + (["relations", relation] if relation else [])
+        if "" in (dataset, relation):
+            raise InputError("drop needs a name. To drop a whole data set, leave `relation` out.")
+        steps = ["datasets", dataset] + ([] if relation is None else ["relations", relation])
         self._connection.call("DELETE", path(*steps, request_id=uuid.uuid4()))
 
     def preview(self, dataset, relation, rows=20):
@@ -151,7 +153,7 @@ class Cluster:
             "first_snapshot": first,
             "last_snapshot": last,
             "skip_snapshots": self._snapshots_in(existing) if existing else [],
-            "types": [int(each) for each in types or []],
+            "types": [] if types is None else _types(types),
         }
         with contextlib.suppress(Forbidden), Bar(progress) as bar:
             loader = Loader(self._connection, dataset, existing is not None, bar)
@@ -300,6 +302,13 @@ def _ends(snapshots):
     if len(ends) != 2 or not all(isinstance(each, numbers.Integral) for each in ends):
         raise InputError("snapshots takes one number, a range, or a pair such as (50, 99)")
     return int(ends[0]), int(ends[1])
+
+
+def _types(types):
+    chosen = [types] if isinstance(types, numbers.Integral) else list(types)
+    if not chosen:
+        raise InputError("types is empty. To load every type, leave it out.")
+    return [int(each) for each in chosen]
 
 
 def _parameter(value):

@@ -70,21 +70,31 @@ def _split(name, data, arity):
 
 def _array(values):
     """Python's values stay objects, since numpy would turn [1, 2**63] into floats."""
-    return np.asarray(values) if hasattr(values, "dtype") else np.array(list(values), object)
+    return np.asanyarray(values) if hasattr(values, "dtype") else np.array(list(values), object)
 
 
 def _choose(relation, names, arrays, wanted):
     """By name, as the file readers do, and by position if no name fits."""
-    by_name = {_plain(name): array for name, array in zip(names or [], arrays)}
-    found = [_plain(name) in by_name for name in wanted]
-    if all(found):
-        return [by_name[_plain(name)] for name in wanted]
-    if any(found) or len(arrays) != len(wanted):
+    found = [_find(relation, name, names or [], wanted) for name in wanted]
+    if None not in found:
+        return [arrays[position] for position in found]
+    if set(found) != {None} or len(arrays) != len(wanted):
         given = f"the columns {', '.join(names)}" if names else f"{len(arrays)} columns"
         raise InputError(
             f"{relation} is declared with the columns {', '.join(wanted)}, but was given {given}."
         )
     return arrays
+
+
+def _find(relation, name, names, wanted):
+    """An exact match, or else the one column that is spelt alike and is nobody else's."""
+    alike = [at for at, each in enumerate(names) if each == name] or [
+        at for at, each in enumerate(names) if _plain(each) == _plain(name) and each not in wanted
+    ]
+    rivals = [each for each in wanted if _plain(each) == _plain(name) and each not in names]
+    if len(alike) > 1 or (alike and name in rivals and len(rivals) > 1):
+        raise InputError(f"{relation} has several columns named like {name}. Spell them exactly.")
+    return alike[0] if alike else None
 
 
 def _plain(name):
@@ -114,6 +124,11 @@ def _type_of(array):
 
 
 def _convert(array, kind, place):
+    if np.ma.is_masked(array):
+        raise InputError(
+            f"{place} is masked at index {np.ma.getmask(array).argmax()}. Fill it, or drop that row."
+        )
+    array = np.asarray(array)
     sorts = _sorts(array)
     allowed = {"symbol": {"text"}, "float": {"integer", "float"}}.get(kind, {"integer"})
     if sorts - allowed:
@@ -134,4 +149,9 @@ def _convert(array, kind, place):
     column = array.astype(blocks.DTYPES[kind], copy=False)
     if kind == "float" and np.isnan(column).any():
         raise InputError(f"{place} holds NaN at index {np.isnan(column).argmax()}. Drop that row.")
+    wide = array.dtype == object or array.dtype.itemsize > column.dtype.itemsize
+    if kind == "float" and wide and (rounded := array != column.astype(array.dtype)).any():
+        raise InputError(
+            f"{place} would be rounded at index {rounded.argmax()}. Convert it to float64 yourself."
+        )
     return column

@@ -4,6 +4,7 @@ import gzip
 import random
 import os
 import re
+from fractions import Fraction
 
 import numpy as np
 import pytest
@@ -171,3 +172,58 @@ def test_the_library_reads_a_real_galacticus_file(cluster, trees):
     cluster.query("from-galacticus", "nodes", save_as="catalogue")
     labels = cluster.query("forests", "catalogue")["forest"]["label"]
     assert labels.tolist() == [1000019000000] * 14869
+
+
+def test_names_that_differ_only_in_case_are_different_columns(cluster):
+    program = copying("z: number, Z: number")
+    assert cluster.query(program, facts={"given": {"z": [1], "Z": [2]}})["copy"].tolist() == [
+        (1, 2)
+    ]
+    with pytest.raises(accrete.InputError):
+        cluster.query(program, facts={"given": {"z": [1]}})
+    cluster.load("cases", {"given": {"z": [1], "Z": [2]}})
+    with pytest.raises(accrete.InputError, match="stored order"):
+        cluster.load("cases", {"given": {"Z": [2], "z": [1]}}, append=True)
+
+
+@pytest.mark.parametrize(
+    "rows, problem",
+    [
+        ({"x": np.ma.array([1.0, 2.0], mask=[False, True])}, "masked at index 1"),
+        (np.ma.array([(1.0,), (2.0,)], [("x", float)], mask=[(False,), (True,)]), "masked"),
+        (np.array([1], np.longdouble) / 3, "rounded"),
+        ([Fraction(1, 3)], "rounded"),
+    ],
+)
+def test_masked_and_rounded_values_are_refused(cluster, rows, problem):
+    with pytest.raises(accrete.InputError, match=problem):
+        cluster.query(copying("x: float"), facts={"given": rows})
+
+
+def test_an_empty_name_drops_nothing(cluster):
+    cluster.load("kept", {"given": [1]})
+    with pytest.raises(accrete.InputError):
+        cluster.drop("kept", "")
+    assert len(cluster.query(copying("c0: number"), "kept")["copy"]) == 1
+
+
+def test_a_page_of_text_has_the_bytes_of_its_symbols(cluster):
+    answer = cluster.query(copying("x: symbol"), facts={"given": [b"\xe9"]})
+    assert (
+        cluster._connection.call("GET", f"queries/{answer.id}/outputs/copy?format=text")
+        == b"\xe9\n"
+    )
+
+
+@pytest.mark.parametrize(
+    "options", [dict(maxshape=(None,)), dict(fletcher32=True, maxshape=(None,)), {}]
+)
+def test_an_index_of_many_chunks_is_read(cluster, tmp_path, options):
+    h5py = pytest.importorskip("h5py")
+    values = np.arange(140_000)
+    with h5py.File(tmp_path / "given.h5", "w", libver="latest") as file:
+        file.create_dataset("x", data=values, chunks=(1,), **options)
+    program = copying("row: number, x: number")
+    cluster.load_files(tmp_path.name, program, folder=tmp_path, columns=["@row", "x"])
+    copy = cluster.query(program, tmp_path.name)["copy"]
+    assert len(copy) == len(values) and (copy["row"] == copy["x"]).all()

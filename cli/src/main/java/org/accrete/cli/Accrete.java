@@ -7,6 +7,7 @@ import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import org.accrete.cli.command.RootCommand;
+import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.ErrorReporter;
 import picocli.CommandLine;
 
@@ -30,9 +31,26 @@ public final class Accrete {
             .setExecutionExceptionHandler(
                 (failure, _, _) -> ErrorReporter.report(failure, root.terminal()));
     try {
-      return line.execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
-    } catch (Error failure) {
+      requireDecoded(arguments);
+      int exitCode = line.execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
+      if (exitCode == 0) {
+        root.terminal().requireWritten();
+      }
+      return exitCode;
+    } catch (CommandFailure | Error failure) {
       return ErrorReporter.report(failure, root.terminal());
+    }
+  }
+
+  /** The JVM puts U+FFFD in place of bytes that the locale does not know. */
+  private static void requireDecoded(String... arguments) {
+    for (String argument : arguments) {
+      if (argument.indexOf(0xFFFD) >= 0) {
+        throw CommandFailure.badInput(
+            "an argument is not text in this locale: "
+                + argument
+                + "\n  Write it in UTF-8, with LC_ALL=C.UTF-8.");
+      }
     }
   }
 

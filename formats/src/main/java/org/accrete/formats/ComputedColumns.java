@@ -217,7 +217,7 @@ final class ComputedColumns {
   private Filler constant(Path file, Object value, int column) {
     if (!(value instanceof Number number)) {
       conversion(file, Type.SYMBOL, column);
-      byte[] symbol = value.toString().getBytes(UTF_8);
+      byte[] symbol = value instanceof byte[] bytes ? bytes : value.toString().getBytes(UTF_8);
       return (rows, _, _, _) -> rows.setSymbol(column, symbol);
     }
     long converted =

@@ -55,7 +55,7 @@ enum FileFormat {
     return hdf5(file, directive).filter(Hdf5Splits::lacksEveryColumn).isPresent();
   }
 
-  /** A {@link Number} or a {@link String}. */
+  /** A {@link Number}, or the bytes of a string. */
   Object attribute(Path file, FileDirective directive, String path) {
     return hdf5(file, directive)
         .orElseThrow(() ->

@@ -1,27 +1,38 @@
 package org.accrete.formats;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.FileErrors;
 
 /**
  * Expands {@code *}, {@code ?}, {@code [0-9]} and <code>{a,b}</code> in a path, as a shell does.
+ * Whatever matches and cannot be read is an error, since leaving it out would lose rows.
  */
 final class Glob {
+  private static final Pattern CHOICE = Pattern.compile("(?<![\\\\\\[])\\{([^{}]*)}");
+  private static final int MOST_CHOICES = 10_000;
+
   private Glob() {}
 
   static List<Path> expand(Path folder, String pattern) {
     try {
-      if (Files.exists(folder.resolve(pattern))) {
+      if (Files.exists(folder.resolve(pattern), NOFOLLOW_LINKS)) {
         return List.of(folder.resolve(pattern));
       }
       Path steps = Path.of(pattern);
@@ -30,7 +41,11 @@ final class Glob {
         found =
             found.stream().flatMap(parent -> matches(parent, step.toString()).stream()).toList();
       }
-      return found.stream().filter(Files::isRegularFile).sorted().toList();
+      List<Path> files = found.stream().filter(Glob::exists).sorted().toList();
+      if (!files.isEmpty()) {
+        requireEveryChoice(steps, files);
+      }
+      return files;
     } catch (InvalidPathException | PatternSyntaxException e) {
       throw new InputError(
           FileErrors.excerpt(pattern),
@@ -40,11 +55,11 @@ final class Glob {
   }
 
   private static List<Path> matches(Path parent, String step) {
+    if (!exists(parent) || !Files.isDirectory(parent)) {
+      return List.of();
+    }
     if (!step.matches(".*[*?\\[{].*")) {
       return List.of(parent.resolve(step));
-    }
-    if (!Files.isDirectory(parent)) {
-      return List.of();
     }
     List<Path> matches = new ArrayList<>();
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(parent, step)) {
@@ -59,5 +74,60 @@ final class Glob {
       throw FileErrors.unreadable(parent, Objects.requireNonNull(e.getCause()));
     }
     return matches;
+  }
+
+  /** False only if nothing has the name. A broken link, or a folder that is closed, is an error. */
+  static boolean exists(Path path) {
+    try {
+      Files.readAttributes(path, BasicFileAttributes.class);
+      return true;
+    } catch (NoSuchFileException e) {
+      if (Files.isSymbolicLink(path)) {
+        throw FileErrors.brokenLink(path);
+      }
+      return false;
+    } catch (IOException e) {
+      throw FileErrors.unreadable(path, e);
+    }
+  }
+
+  /** Each name that braces spell out must lead to a file. */
+  private static void requireEveryChoice(Path steps, List<Path> files) {
+    for (int step = 0; step < steps.getNameCount(); step++) {
+      int fromEnd = steps.getNameCount() - step;
+      List<String> choices = choices(steps.getName(step).toString());
+      for (String choice : choices.size() > 1 ? choices : List.<String>of()) {
+        PathMatcher matcher = steps.getFileSystem().getPathMatcher("glob:" + choice);
+        if (files.stream()
+            .noneMatch(file -> matcher.matches(file.getName(file.getNameCount() - fromEnd)))) {
+          throw new InputError(
+              FileErrors.excerpt(steps.toString()),
+              "no file matches " + FileErrors.excerpt(choice),
+              "Correct the name, or take it out of the braces.");
+        }
+      }
+    }
+  }
+
+  private static List<String> choices(String step) {
+    Matcher braces = CHOICE.matcher(step);
+    List<String> prefixes = List.of("");
+    int end = 0;
+    for (; braces.find(); end = braces.end()) {
+      String between = step.substring(end, braces.start());
+      List<String> words = List.of(braces.group(1).split(",", -1));
+      if ((long) prefixes.size() * words.size() > MOST_CHOICES) {
+        throw new InputError(
+            FileErrors.excerpt(step),
+            "the braces spell out more than " + MOST_CHOICES + " names",
+            "Use * or [0-9].");
+      }
+      prefixes =
+          prefixes.stream()
+              .flatMap(prefix -> words.stream().map(word -> prefix + between + word))
+              .toList();
+    }
+    String rest = step.substring(end);
+    return prefixes.stream().map(prefix -> prefix + rest).toList();
   }
 }

@@ -24,6 +24,23 @@ public final class InputFiles {
   private static final List<String> USUAL_ENDINGS =
       List.of(".facts", ".facts.gz", ".parquet", ".hdf5", ".h5");
 
+  private static final List<String> OPTIONS =
+      List.of(
+          "IO",
+          "filename",
+          "format",
+          "columns",
+          "delimiter",
+          "headers",
+          "comment",
+          "rfc4180",
+          "group",
+          "nan",
+          "unsigned",
+          "compress",
+          "dataset",
+          "relation");
+
   private InputFiles() {}
 
   /** The relation's rows, or nothing if the folder has no file for it. */
@@ -31,6 +48,27 @@ public final class InputFiles {
       Path folder, RelationSchema schema, Map<String, String> options) {
     List<Path> files = files(folder, schema, options);
     return files.isEmpty() ? Optional.empty() : Optional.of(open(files, schema, options));
+  }
+
+  /** A source for each of a relation's directives, or none if none of them has a file. */
+  public static List<RowSource> openAll(
+      Path folder, RelationSchema schema, List<Map<String, String>> directives) {
+    List<Optional<RowSource>> sources =
+        directives.stream().map(options -> open(folder, schema, options)).toList();
+    int missing = sources.indexOf(Optional.empty());
+    if (missing >= 0 && sources.stream().anyMatch(Optional::isPresent)) {
+      throw partlyMissing(folder, schema, directives.get(missing));
+    }
+    return sources.stream().flatMap(Optional::stream).toList();
+  }
+
+  /** For a directive that has no file, where another of the same relation has. */
+  public static InputError partlyMissing(
+      Path folder, RelationSchema schema, Map<String, String> options) {
+    return new InputError(
+        folder.resolve(options.getOrDefault("filename", schema.relation() + ".facts")).toString(),
+        "no such file, so some of the rows of " + schema.relation() + " would be missing",
+        "Correct its name, or remove its .input.");
   }
 
   /** Reads exactly these files, and no others. Only their headers are read now. */
@@ -82,11 +120,19 @@ public final class InputFiles {
    * server must check them before it opens them.
    */
   public static List<Path> files(Path folder, RelationSchema schema, Map<String, String> options) {
+    for (String option : options.keySet()) {
+      if (!OPTIONS.contains(option)) {
+        throw new FileDirective(schema, options)
+            .error(
+                "an input has no option " + FileErrors.excerpt(option),
+                "Choose from " + OPTIONS + ".");
+      }
+    }
     String pattern = options.get("filename");
     if (pattern != null) {
       return Glob.expand(folder, pattern);
     }
     Stream<Path> usual = USUAL_ENDINGS.stream().map(end -> folder.resolve(schema.relation() + end));
-    return usual.filter(Files::exists).limit(1).toList();
+    return usual.filter(Glob::exists).limit(1).toList();
   }
 }

@@ -43,14 +43,8 @@ public final class RowWriter implements Closeable {
     encoder.write(block);
   }
 
-  /** Finishes the file and gives it its name, replacing any file that had it. */
+  /** Finishes the file and gives it its name, durably, replacing any file that had it. */
   public void commit() throws IOException {
-    finish();
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  /** As {@link #commit}, and the file and its name then survive a power cut. */
-  public void commitDurably() throws IOException {
     finish();
     force(temporaryFile);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
@@ -66,6 +60,11 @@ public final class RowWriter implements Closeable {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
+  }
+
+  /** Removes an uncommitted file if it can, even while other threads write to it. */
+  public void discard() {
+    temporaryFile.toFile().delete();
   }
 
   /** Discards the file unless it was committed. */

@@ -1,12 +1,14 @@
 package org.accrete.formats;
 
 import static org.accrete.formats.TestInputs.sample;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -129,5 +131,62 @@ class Hdf5Test {
     TestInputs.of(file, "SubhaloID").fails("r.h5", "cut short");
     Files.writeString(file, "1\t2\n");
     TestInputs.of(file, "SubhaloID").fails("r.h5: cannot read the file as HDF5");
+  }
+
+  private static TestInputs chunks(String type, String path) throws Exception {
+    return TestInputs.of(sample("chunks.hdf5"), "v:" + type, "columns=" + path);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "fixed[1]",
+        "grows_down[1]",
+        "grows_across[1]",
+        "grows_both_ways[1]",
+        "paged[1]",
+        "implicit[1]"
+      })
+  void findsTheChunksOfADatasetThatCanGrow(String path) throws Exception {
+    assertEquals(
+        IntStream.range(0, 20).mapToObj(row -> "" + (3 * row + 1)).toList(),
+        chunks("number", path).rows());
+  }
+
+  @Test
+  void undoesOnlyTheFiltersThatAChunkWentThrough() throws Exception {
+    List<String> column = IntStream.range(0, 20).mapToObj(row -> "" + (3 * row + 1)).toList();
+    assertEquals(column, chunks("number", "skipped").rows());
+    assertEquals(column, chunks("number", "raw_edge").rows());
+    assertEquals(
+        IntStream.range(0, 1000).mapToObj(row -> "" + (7 + row % 2)).toList(),
+        chunks("number", "lzf_second").rows());
+  }
+
+  @Test
+  void aGapAmongTheChunksIsAnError() throws Exception {
+    chunks("number", "gap").fails("at row 2 was never written");
+    chunks("number", "late_gap").fails("at row 19 was never written");
+    chunks("symbol", "gap_in_strings").fails("at row 2 was never written");
+  }
+
+  @Test
+  void aChunkIsNotUnpackedBeyondItsSize() throws Exception {
+    chunks("number", "bomb").fails("does not end where it should");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fixed_strings", "variable_strings", "@/name[1]"})
+  void stringsKeepEveryByte(String path) throws Exception {
+    List<byte[]> second = new ArrayList<>();
+    TestInputs.of(sample("chunks.hdf5"), "a:symbol b:symbol", "columns=fixed_strings:" + path)
+        .source()
+        .readAll(block -> second.add(block.symbols().bytes(block.columns()[1][1])));
+    assertArrayEquals("Boätes".getBytes(StandardCharsets.ISO_8859_1), second.getFirst());
+  }
+
+  @Test
+  void readsADatasetOfANamedType() throws Exception {
+    assertEquals(List.of("1", "2"), chunks("number", "named_type").rows());
   }
 }

@@ -2,14 +2,19 @@ package org.accrete.formats;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.rows.RelationSchema;
@@ -93,5 +98,47 @@ class OutputTest {
     try (Stream<Path> left = Files.list(folder)) {
       assertEquals(List.of(), left.toList());
     }
+  }
+
+  @Test
+  void aSymbolReadsBackOrIsNotWritten() throws IOException {
+    for (String symbol : List.of("a", "a b", "", "#1", "\ufeffa", "\"")) {
+      assertEquals(
+          List.of(symbol + "|" + symbol), readBack(symbol, "delimiter=whitespace", "rfc4180=true"));
+    }
+    assertThrows(IOException.class, () -> readBack("\ufeffa"));
+    assertThrows(IOException.class, () -> readBack("#1", "format=csv", "rfc4180=false"));
+    assertThrows(IOException.class, () -> readBack("a:", "delimiter=::"));
+    assertThrows(IOException.class, () -> readBack("", "delimiter=whitespace"));
+  }
+
+  @Test
+  void aFileIsOnDiskBeforeItHasItsName() throws IOException {
+    Path events = folder.resolve("events.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      readBack("a");
+      recording.dump(events);
+    }
+    List<String> forced =
+        RecordingFile.readAllEvents(events).stream()
+            .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+            .map(event -> String.valueOf(event.getString("path")))
+            .filter(path -> path.startsWith(folder.toString()))
+            .map(path -> path.endsWith(".draft") ? "draft" : "folder")
+            .toList();
+    assertEquals(List.of("draft", "folder"), forced);
+  }
+
+  /** Writes and reads a row that has the symbol twice. */
+  private List<String> readBack(String symbol, String... options) throws IOException {
+    String columns = "a:symbol b:symbol";
+    SymbolDictionary symbols = new SymbolDictionary();
+    long[] value = {symbols.intern(symbol)};
+    RelationSchema schema = TestInputs.schema(columns);
+    RowBlock row = new RowBlock(schema.types(), new long[][] {value, value}, 1, symbols);
+    Path file = write(folder.resolve("r.csv"), schema, TestInputs.options(options), row);
+    return TestInputs.of(file, columns, options).rows();
   }
 }

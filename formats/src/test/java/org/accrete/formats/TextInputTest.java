@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -220,5 +221,52 @@ class TextInputTest {
     assertEquals(Optional.empty(), InputFiles.open(folder, schema, Map.of()));
     new TestInputs(folder, schema, Map.of("filename", "s1")).fails("not an ordinary file");
     new TestInputs(folder, schema, Map.of("filename", "s[1")).fails("pattern");
+  }
+
+  @Test
+  void everyByteOfAGzipFileMustBelongToASoundMember() throws IOException {
+    ByteArrayOutputStream members = new ByteArrayOutputStream();
+    for (String line : List.of("1\n", "2\n")) {
+      try (GZIPOutputStream member = new GZIPOutputStream(members)) {
+        member.write(line.getBytes(UTF_8));
+      }
+    }
+    byte[] whole = members.toByteArray();
+    Path file = folder.resolve("r.gz");
+    assertEquals(List.of("1", "2"), TestInputs.of(Files.write(file, whole), "a").rows());
+    for (int length = whole.length / 2 + 1; length < whole.length; length++) {
+      TestInputs.of(Files.write(file, Arrays.copyOf(whole, length)), "a").fails("cut short");
+    }
+    whole[whole.length / 2 + 1] ^= 1;
+    TestInputs.of(Files.write(file, whole), "a").fails("damaged");
+  }
+
+  @Test
+  void aQuotedLineBreakNeverMakesARow() throws IOException {
+    String row = "1,\"" + "x".repeat(1000) + "\n-1,see above\"\n";
+    text("id,note\n" + row.repeat(34_000), "id", "format=csv").fails("a line break in a quoted");
+  }
+
+  @Test
+  void aPatternLeavesOutNothingThatItMatches() throws IOException {
+    Files.writeString(folder.resolve("a.0"), "1\n");
+    TestInputs.of(folder.resolve("{a,b}.0"), "x").fails("no file matches b.0");
+    Files.createSymbolicLink(folder.resolve("b.0"), Path.of("unmounted"));
+    TestInputs.of(folder.resolve("*.0"), "x").fails("b.0", "a link to nothing");
+    Files.createDirectory(folder.resolve("a.1"));
+    TestInputs.of(folder.resolve("a.*"), "x").fails("a.1", "not an ordinary file");
+    Files.writeString(folder.resolve("a.1/rows"), "1\n");
+    new TestInputs(folder, TestInputs.schema("x"), Map.of("filename", "*/rows"))
+        .fails("b.0", "a link to nothing");
+  }
+
+  @Test
+  void anUnknownOptionIsRefused() throws IOException {
+    text("from\na\n", "a:symbol", "header=true").fails("no option header", "headers");
+  }
+
+  @Test
+  void aNameThatTwoColumnsHaveIsRefused() throws IOException {
+    text("a,b,a\n1,2,3\n", "a", "format=csv").fails("several columns");
   }
 }

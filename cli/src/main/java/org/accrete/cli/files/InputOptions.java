@@ -28,8 +28,8 @@ public final class InputOptions {
   @Option(
       names = "--from",
       paramLabel = "RELATION=FILES",
-      description = "Read a relation from this file or glob instead. ")
-  private Map<String, String> files = new LinkedHashMap<>();
+      description = "Read a relation from this file or glob instead. It may be repeated.")
+  private List<String> files = new ArrayList<>();
 
   @Option(
       names = "--read",
@@ -68,7 +68,8 @@ public final class InputOptions {
       throw CommandFailure.badInput(
           folder + ": there is no such folder.\n  -F takes the folder that holds NAME.facts.");
     }
-    files.keySet().forEach(relation -> requireInput(program, relation));
+    Map<String, List<String>> patterns = patternsByRelation();
+    patterns.keySet().forEach(relation -> requireInput(program, relation));
     parameters.keySet().stream()
         .filter(key -> key.contains("."))
         .forEach(key -> requireInput(program, key.substring(0, key.lastIndexOf('.'))));
@@ -76,21 +77,22 @@ public final class InputOptions {
     for (Relation relation : program.inputs()) {
       List<String> columns = relation.columns().stream().map(Relation.Column::name).toList();
       RelationSchema schema = new RelationSchema(relation.name(), columns, relation.types());
-      String pattern = files.get(relation.name());
-      if (pattern != null) {
+      for (String pattern : patterns.getOrDefault(relation.name(), List.of())) {
         Map<String, String> options = options(relation, relation.inputs().getFirst());
         options.put("filename", pattern);
         sources.add(
             InputFiles.open(Path.of(""), schema, options)
                 .orElseThrow(() -> CommandFailure.badInput(pattern + ": no file has this name.")));
-      } else if (folder != null) {
+      }
+      if (folder != null && !patterns.containsKey(relation.name())) {
         // Naming a data set does not keep a file from taking the place of its relation.
         List<IoDirective> ofFiles =
             relation.inputs().stream().filter(each -> !each.namesDataset()).toList();
-        for (IoDirective directive :
-            ofFiles.isEmpty() ? relation.inputs().subList(0, 1) : ofFiles) {
-          InputFiles.open(folder, schema, options(relation, directive)).ifPresent(sources::add);
-        }
+        List<IoDirective> directives =
+            ofFiles.isEmpty() ? relation.inputs().subList(0, 1) : ofFiles;
+        sources.addAll(
+            InputFiles.openAll(
+                folder, schema, directives.stream().map(each -> options(relation, each)).toList()));
       }
     }
     return sources;
@@ -106,6 +108,18 @@ public final class InputOptions {
   public String expected(Relation input) {
     String name = input.inputs().getFirst().filename();
     return folder == null || name.startsWith("/") ? name : folder + "/" + name;
+  }
+
+  private Map<String, List<String>> patternsByRelation() {
+    Map<String, List<String>> patterns = new LinkedHashMap<>();
+    for (String given : files) {
+      String[] parts = given.split("=", 2);
+      if (parts.length < 2) {
+        throw CommandFailure.badInput("--from takes RELATION=FILES, and not " + given);
+      }
+      patterns.computeIfAbsent(parts[0], _ -> new ArrayList<>()).add(parts[1]);
+    }
+    return patterns;
   }
 
   private Map<String, String> options(Relation relation, IoDirective directive) {

@@ -1,13 +1,17 @@
 package org.accrete.cli.files;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.Terminal;
 import org.accrete.client.ParallelJobs;
@@ -31,6 +35,9 @@ import picocli.CommandLine.Option;
  */
 public final class OutputOptions {
   private static final Path STANDARD_OUTPUT = Path.of("-");
+
+  private static final Pattern DATA_FILE =
+      Pattern.compile("[^/]*\\.(csv|tsv|facts|parquet)(\\.gz)?");
 
   private enum Format {
     TEXT,
@@ -66,6 +73,8 @@ public final class OutputOptions {
   @Option(names = "--headers", description = "Start text and csv with the columns' names.")
   private boolean headers;
 
+  private boolean inWorkingFolder;
+
   public boolean wanted() {
     return folder != null;
   }
@@ -87,6 +96,7 @@ public final class OutputOptions {
 
   /** Writes to the working folder unless told otherwise, as Soufflé does. */
   public void defaultToWorkingFolder() {
+    inWorkingFolder |= folder == null;
     folder = folder();
   }
 
@@ -97,7 +107,10 @@ public final class OutputOptions {
       Function<String, ResultReader> rows,
       Terminal terminal)
       throws IOException {
-    Map<Path, RowWriter> drafts = new LinkedHashMap<>();
+    Map<Path, RowWriter> drafts = new ConcurrentSkipListMap<>();
+    // Ctrl-C runs no finally block.
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> drafts.values().forEach(RowWriter::discard)));
     try {
       for (Map.Entry<String, OutputInfo> output : outputs.entrySet()) {
         RelationSchema schema =
@@ -109,7 +122,13 @@ public final class OutputOptions {
             print(schema, directive, reader, outputs.size() > 1 || !printed(), terminal);
             continue;
           }
-          Path file = file(directive, content);
+          Path file = file(name(output.getKey(), directive, content, terminal), content);
+          if (Files.exists(file, NOFOLLOW_LINKS) && !Files.isRegularFile(file, NOFOLLOW_LINKS)) {
+            throw CommandFailure.badInput(
+                file
+                    + ": this is not an ordinary file, and an output would replace it.\n"
+                    + "  Give another name, or print the rows with -D -.");
+          }
           if (drafts.containsKey(file)) {
             throw CommandFailure.badInput(
                 file + ": two outputs have this name. Give each its own filename.");
@@ -185,7 +204,12 @@ public final class OutputOptions {
       terminal.print(String.join("\n", "---------------", schema.relation(), columns, rule));
     }
     RowEncoder text = OutputFiles.text(terminal.out(), schema, options(directive));
-    reader.read(block -> write(text::write, block), ProgressListener.NONE);
+    reader.read(
+        block -> {
+          write(text::write, block);
+          terminal.requireWritten();
+        },
+        ProgressListener.NONE);
     text.finish();
     terminal.print(framed ? rule : "");
   }
@@ -206,11 +230,40 @@ public final class OutputOptions {
     return options;
   }
 
-  private Path file(IoDirective directive, Content content) {
-    Path path = Path.of(directive.filename()).normalize();
+  /** Someone else's program may choose only a name that is harmless. */
+  private Path name(String relation, IoDirective directive, Content content, Terminal terminal) {
+    Path asked = Path.of(directive.filename()).normalize();
+    if (content == Content.OWN_ANSWER || isHarmless(asked)) {
+      return asked;
+    }
+    Path last = asked.getFileName();
+    Path name = last != null && isHarmless(last) ? last : Path.of(relation + ".csv");
+    terminal.warn(
+        "note: %s is written as %s, and not where its program says."
+            .formatted(relation, file(name, content)));
+    return name;
+  }
+
+  /** It stays inside the folder, and is not hidden. The working folder takes only data files. */
+  private boolean isHarmless(Path name) {
+    Path reached = folder();
+    for (Path step : name) {
+      reached = reached.resolve(step);
+      if (step.toString().isEmpty()
+          || step.toString().startsWith(".")
+          || Files.isSymbolicLink(reached)) {
+        return false;
+      }
+    }
+    return !name.isAbsolute() && (!inWorkingFolder || DATA_FILE.matcher(name.toString()).matches());
+  }
+
+  private Path file(Path path, Content content) {
+    Path file = folder().resolve(path);
+    if (Files.isDirectory(file)) {
+      return file; // It is refused, where another ending would put a file beside it.
+    }
     String name = String.valueOf(path.getFileName());
-    boolean escapes = path.isAbsolute() || path.startsWith("..");
-    Path file = folder().resolve(escapes && content != Content.OWN_ANSWER ? Path.of(name) : path);
     int dot = name.lastIndexOf('.') > 0 ? name.lastIndexOf('.') : name.length();
     return file.resolveSibling(
         name.substring(0, dot)

@@ -44,6 +44,16 @@ public final class Terminal {
     return out;
   }
 
+  /** A {@link PrintStream} hides its errors until it is asked. */
+  public void requireWritten() {
+    if (out.checkError()) {
+      throw new CommandFailure(
+          CommandFailure.FAILED,
+          "standard output did not take all that was printed. Its disk is full, or its reader has"
+              + " gone.");
+    }
+  }
+
   /** Prints the command's result, in the form that was asked for. */
   public void result(Object asJson, String asText) {
     print(json ? Json.text(asJson) : asText);

@@ -173,7 +173,14 @@ public final class DatasetManager {
     List<String> storedNames = stored.columns().stream().map(DatasetManager::plain).toList();
     for (int column = 0; column < declared.arity(); column++) {
       String name = plain(declared.columns().get(column));
-      if (!storedNames.get(column).equals(name) && storedNames.contains(name)) {
+      int exact = stored.columns().indexOf(declared.columns().get(column));
+      int meant =
+          exact >= 0
+              ? exact
+              : storedNames.get(column).equals(name) ? column : storedNames.indexOf(name);
+      if (meant >= 0
+          && meant != column
+          && !stored.columns().get(column).equals(declared.columns().get(column))) {
         throw Refusal.badRequest(
             "schema mismatch: data set %s has %s, but the program declares %s, with %s as column %d and not %d; put the columns in the stored order"
                 .formatted(
@@ -182,7 +189,7 @@ public final class DatasetManager {
                     declaration(declared),
                     declared.columns().get(column),
                     column + 1,
-                    storedNames.indexOf(name) + 1));
+                    meant + 1));
       }
     }
   }

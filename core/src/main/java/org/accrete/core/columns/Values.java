@@ -1,6 +1,7 @@
 package org.accrete.core.columns;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -38,6 +39,11 @@ public final class Values {
       return Double.isNaN(value) ? "nan" : sign + (value == 0 ? "0" : "inf");
     }
     BigDecimal decimal = BigDecimal.valueOf(Math.abs(value)).stripTrailingZeros();
+    if (Math.abs(value) < Double.MIN_NORMAL) {
+      // Java gives two digits where they are closer than one, even if one is enough.
+      BigDecimal oneDigit = new BigDecimal(Math.abs(value)).round(new MathContext(1));
+      decimal = oneDigit.doubleValue() == Math.abs(value) ? oneDigit : decimal;
+    }
     int exponent = decimal.precision() - decimal.scale() - 1;
     if (exponent >= -4 && exponent < 17) {
       return sign + decimal.toPlainString();

@@ -28,7 +28,19 @@ final class ValuesTest {
   @Test
   void floatsPrintWithNoNeedlessDigits() {
     for (String text :
-        List.of("0", "-0", "3", "0.1", "1200", "0.0001", "1e-05", "1.5e+17", "-inf")) {
+        List.of(
+            "0",
+            "-0",
+            "3",
+            "0.1",
+            "1200",
+            "0.0001",
+            "1e-05",
+            "1.5e+17",
+            "-inf",
+            "5e-324",
+            "1e-323",
+            "1.5e-323")) {
       assertEquals(text, Values.print(Type.FLOAT, Values.parseNumeric(Type.FLOAT, text), symbols));
     }
   }

@@ -30,6 +30,9 @@ public record ColumnNames(Path file, List<String> names, List<List<String>> syno
 
   /** As {@link #find}, but empty if no one column has the name. */
   public OptionalInt search(String wanted) {
+    if (names.indexOf(wanted) != names.lastIndexOf(wanted)) {
+      throw missing(wanted);
+    }
     if (names.contains(wanted)) {
       return OptionalInt.of(names.indexOf(wanted));
     }

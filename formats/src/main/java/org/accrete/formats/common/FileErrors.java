@@ -41,6 +41,11 @@ public final class FileErrors {
             + " chunks need less.");
   }
 
+  public static InputError brokenLink(Path link) {
+    return new InputError(
+        link.toString(), "this is a link to nothing", "Mount its disk, or remove the link.");
+  }
+
   /** A piece of a file, made short and safe enough to print. */
   public static String excerpt(String text) {
     String start =

@@ -1,8 +1,8 @@
 package org.accrete.formats.hdf5;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.jhdf.ObjectHeader;
 import io.jhdf.api.Dataset;
+import io.jhdf.api.dataset.ChunkedDataset;
 import io.jhdf.object.datatype.CompoundDataType.CompoundDataMember;
 import java.util.Arrays;
 import java.util.Objects;
@@ -20,17 +20,16 @@ public final class Hdf5Column {
   /** In place of a component, for a dataset with one dimension. */
   public static final int WHOLE = -1;
 
-  private static final int STRINGS_PER_SLICE = 4096;
-
   private final ReaderGuard guard;
   private final Dataset dataset;
+  private final ObjectHeader header;
+  private final Hdf5String strings;
   private final @Nullable Hdf5Number number;
   private final ColumnConversion conversion;
   private final int component;
   private final int memberOffset;
   private Hdf5Slice slice = Hdf5Slice.NONE;
-  private String[] strings = {};
-  private long firstString;
+  private @Nullable Hdf5Chunks chunks;
 
   public static Hdf5Column of(Hdf5Object dataset, int component, DeclaredColumn declared) {
     return new Hdf5Column(dataset, Optional.empty(), component, declared);
@@ -44,6 +43,8 @@ public final class Hdf5Column {
       DeclaredColumn declared) {
     guard = object.guard();
     dataset = object.dataset();
+    header = object.header();
+    strings = new Hdf5String(dataset.getDataType(), dataset.getHdfFile().getHdfBackingStorage());
     String place = object.path() + member.map(each -> "/" + each.getName()).orElse("");
     long[] shape = dataset.getDimensionsAsLong();
     if (component == WHOLE ? shape.length != 1 : (shape.length != 2 || component >= shape[1])) {
@@ -57,7 +58,7 @@ public final class Hdf5Column {
     number =
         Hdf5Number.of(member.map(CompoundDataMember::getDataType).orElse(dataset.getDataType()))
             .orElse(null);
-    if (number == null && (component != WHOLE || !holdsStrings())) {
+    if (number == null && (component != WHOLE || !Hdf5String.is(dataset.getDataType()))) {
       throw object.error(
           place + " holds something other than integers, floats or strings",
           "Choose another dataset, or a numeric member of a compound one, as Dataset/Member.");
@@ -83,7 +84,7 @@ public final class Hdf5Column {
   public long value(long row) {
     Hdf5Number element = Objects.requireNonNull(number);
     if (row >= slice.endRow()) {
-      slice = guard.call(place(), () -> Hdf5Slice.containing(dataset, row, component));
+      slice = sliceContaining(row);
       slice.bytes().order(element.order());
     }
     return conversion.apply(element.read(slice.bytes(), slice.position(row) + memberOffset), row);
@@ -92,22 +93,30 @@ public final class Hdf5Column {
   /** Copies the value of a row. Rows must be asked for in rising order. */
   void copy(long row, BlockBuilder rows, int column) {
     if (number == null) {
-      rows.setSymbol(column, string(row).getBytes(UTF_8));
+      rows.setSymbol(column, string(row));
     } else {
       rows.set(column, value(row));
     }
   }
 
-  private boolean holdsStrings() {
-    return guard.call(dataset.getPath(), dataset::getJavaType) == String.class;
+  private byte[] string(long row) {
+    if (row >= slice.endRow()) {
+      slice = sliceContaining(row);
+    }
+    return guard.call(place(), () -> strings.read(slice.bytes(), slice.position(row)));
   }
 
-  private String string(long row) {
-    if (row >= firstString + strings.length) {
-      firstString = row;
-      int[] count = {(int) Math.min(STRINGS_PER_SLICE, rows() - row)};
-      strings = guard.call(place(), () -> (String[]) dataset.getData(new long[] {row}, count));
-    }
-    return strings[(int) (row - firstString)];
+  private Hdf5Slice sliceContaining(long row) {
+    slice = Hdf5Slice.NONE; // So that two are never held.
+    return guard.call(
+        place(),
+        () -> {
+          if (chunks == null && dataset instanceof ChunkedDataset chunked) {
+            chunks = new Hdf5Chunks(chunked, header);
+          }
+          return chunks == null
+              ? Hdf5Slice.containing(dataset, row, component)
+              : chunks.containing(row, component);
+        });
   }
 }

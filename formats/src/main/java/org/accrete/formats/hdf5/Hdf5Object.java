@@ -16,6 +16,7 @@ import io.jhdf.btree.BTreeV1;
 import io.jhdf.btree.BTreeV2;
 import io.jhdf.btree.record.LinkNameForIndexedGroupRecord;
 import io.jhdf.dataset.DatasetLoader;
+import io.jhdf.object.datatype.DataType;
 import io.jhdf.object.message.DataSpaceMessage;
 import io.jhdf.object.message.LinkInfoMessage;
 import io.jhdf.object.message.LinkMessage;
@@ -97,11 +98,11 @@ public final class Hdf5Object {
     return find(relative, 0);
   }
 
-  /** The values of an attribute, as {@link Number}s or {@link String}s. */
+  /** The values of an attribute, as {@link Number}s, or the bytes of strings. */
   public Optional<List<Object>> attribute(String name) {
     return guard.call(
         "the attribute " + name + " of " + path(),
-        () -> Optional.ofNullable(parsed.getAttribute(name)).map(Hdf5Object::values));
+        () -> Optional.ofNullable(parsed.getAttribute(name)).map(this::values));
   }
 
   List<String> attributeNames() {
@@ -120,7 +121,10 @@ public final class Hdf5Object {
     }
     return guard.call(
         path(),
-        () -> DatasetLoader.createDataset(file.getHdfBackingStorage(), header(), path, file));
+        () -> {
+          HeaderMessages.resolveNamedType(file.getHdfBackingStorage(), header());
+          return DatasetLoader.createDataset(file.getHdfBackingStorage(), header(), path, file);
+        });
   }
 
   ReaderGuard guard() {
@@ -152,7 +156,7 @@ public final class Hdf5Object {
     };
   }
 
-  private ObjectHeader header() {
+  ObjectHeader header() {
     try {
       return guard.call(path(), parsed::getHeader);
     } catch (InputError unreadable) {
@@ -225,7 +229,16 @@ public final class Hdf5Object {
     return found;
   }
 
-  private static List<Object> values(Attribute attribute) {
+  private List<Object> values(Attribute attribute) {
+    DataType type = attribute.getDataType();
+    if (Hdf5String.is(type) && !attribute.isEmpty()) {
+      Hdf5String strings = new Hdf5String(type, file.getHdfBackingStorage());
+      ByteBuffer elements = attribute.getBuffer();
+      return IntStream.range(0, Math.toIntExact(attribute.getSize()))
+          .<Object>mapToObj(
+              index -> strings.read(elements, elements.position() + index * type.getSize()))
+          .toList();
+    }
     Object data = attribute.getData();
     if (data == null || !data.getClass().isArray()) {
       return data == null ? List.of() : List.of(data);

@@ -46,7 +46,7 @@ public record Hdf5Splits(Path path, FileDirective directive, TreeFormatPreset pr
     return !using(Hdf5Paths::hasAnyColumn);
   }
 
-  /** The {@link Number} or {@link String} at a path such as {@code Header/MassTable[1]}. */
+  /** The {@link Number} or the bytes of a string, at a path such as {@code Header/MassTable[1]}. */
   public Object attribute(String attribute) {
     return using(paths -> paths.attribute(attribute));
   }

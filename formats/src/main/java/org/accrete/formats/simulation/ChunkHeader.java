@@ -1,5 +1,7 @@
 package org.accrete.formats.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,7 +66,9 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
   }
 
   boolean isSwift() {
-    return attributes.getOrDefault(CODE, List.of()).contains("SWIFT");
+    return attributes.getOrDefault(CODE, List.of()).stream()
+        .map(ChunkHeader::text)
+        .anyMatch("SWIFT"::equals);
   }
 
   /** Whether this is the file in which SWIFT joins the chunks, and which holds no rows itself. */
@@ -116,6 +120,10 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
 
   InputError error(String problem, String remedy) {
     return new InputError(file.toString(), problem, remedy);
+  }
+
+  static String text(Object attribute) {
+    return attribute instanceof byte[] bytes ? new String(bytes, UTF_8) : attribute.toString();
   }
 
   private static long unsigned(Number count) {

@@ -11,11 +11,17 @@ import org.jspecify.annotations.Nullable;
 final class ChunkSet {
   private final List<Path> paths;
   private final ChunkHeader first;
+  private final int snapshotsInLoad;
   private @Nullable List<ChunkHeader> headers;
 
-  ChunkSet(ChunkedFile file) {
+  ChunkSet(ChunkedFile file, int snapshotsInLoad) {
+    this.snapshotsInLoad = snapshotsInLoad;
     paths = file.paths();
     first = ChunkHeader.read(paths.getFirst());
+  }
+
+  int snapshotsInLoad() {
+    return snapshotsInLoad;
   }
 
   ChunkHeader header() {

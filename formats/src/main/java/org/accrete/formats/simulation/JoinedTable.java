@@ -29,8 +29,9 @@ record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int i
 
   /** Cuts the table into ranges. They have at least {@code fewestRows}, but for the last. */
   List<FileSplit> splits(RelationSchema schema, long fewestRows, RangeReader reader) {
+    long rowsInLoad = rows() * chunks.snapshotsInLoad();
     long usual =
-        RowSource.splitSize(rows(), FEWEST_SPLIT_ROWS, RowSource.blockRows(schema.arity()));
+        RowSource.splitSize(rowsInLoad, FEWEST_SPLIT_ROWS, RowSource.blockRows(schema.arity()));
     long splitRows = Math.max(Math.max(usual, fewestRows), Math.ceilDiv(rows(), MOST_SPLITS));
     return LongStream.range(0, Math.ceilDiv(rows(), splitRows))
         .<FileSplit>mapToObj(split ->

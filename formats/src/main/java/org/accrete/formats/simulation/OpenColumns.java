@@ -16,7 +16,11 @@ final class OpenColumns implements AutoCloseable {
   private final List<JoinedColumn> opened = new ArrayList<>();
 
   JoinedColumn particleIds(JoinedTable particles) {
-    return open(particles, "ParticleIDs", Hdf5Column.WHOLE, IDS);
+    return ids(particles, "ParticleIDs");
+  }
+
+  JoinedColumn ids(JoinedTable table, String dataset) {
+    return open(table, dataset, Hdf5Column.WHOLE, IDS);
   }
 
   JoinedColumn integers(JoinedTable table, String dataset) {

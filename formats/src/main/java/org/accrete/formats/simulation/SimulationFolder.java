@@ -30,9 +30,15 @@ public final class SimulationFolder {
   private static final Pattern NUMBERED_FOLDER = Pattern.compile(".*_(\\d{1,6})");
   private static final Pattern CATALOGUE = Pattern.compile("fof.*|groups");
 
-  /** Merger trees, initial conditions and partial snapshots, which are named in the same way. */
+  /**
+   * Merger trees, initial conditions, partial and replaced snapshots, which are named in the same
+   * way.
+   */
   private static final Pattern NEITHER =
-      Pattern.compile("subhalo_.*|offsets|(.*[-_])?ics|.*(prevmostboundonly|reordered).*");
+      Pattern.compile("subhalo_.*|offsets|(.*[-_])?ics|bak-.*|.*prevmostboundonly.*");
+
+  /** A halo finder that ran later wrote the snapshot again, in group order, with this suffix. */
+  private static final Pattern ORDERED = Pattern.compile("(.*)[-_](?:reordered|groupordered)");
 
   private static final int UNNUMBERED = -1;
 
@@ -45,6 +51,9 @@ public final class SimulationFolder {
 
   /** By base name, and then by snapshot. */
   private final Map<String, NavigableMap<Integer, Found>> series = new TreeMap<>();
+
+  /** By base name, whether a series lies in the folder or in its {@code output}. */
+  private final Map<String, Path> roots = new TreeMap<>();
 
   private SimulationFolder(Path folder, SnapshotSelection selection, Consumer<Path> permit) {
     this.folder = folder;
@@ -64,15 +73,19 @@ public final class SimulationFolder {
     if (Files.isDirectory(folder.resolve("output"))) {
       simulation.list(folder.resolve("output"));
     }
+    simulation.preferOrderedSnapshots();
     return simulation.snapshots();
   }
 
   private void list(Path parent) {
     for (Path entry : entries(parent)) {
-      if (NUMBERED_FOLDER.matcher(name(entry)).matches() && Files.isDirectory(entry)) {
-        entries(entry).forEach(this::add);
-      } else {
-        add(entry);
+      Matcher numbered = NUMBERED_FOLDER.matcher(name(entry));
+      if (!numbered.matches()) {
+        add(parent, entry, UNNUMBERED);
+      } else if (Files.isDirectory(entry)) {
+        entries(entry).forEach(file -> add(parent, file, Integer.parseInt(numbered.group(1))));
+      } else if (!Files.exists(entry) && selection.includes(Integer.parseInt(numbered.group(1)))) {
+        throw FileErrors.brokenLink(entry);
       }
     }
   }
@@ -90,10 +103,17 @@ public final class SimulationFolder {
     }
   }
 
-  private void add(Path file) {
+  private void add(Path root, Path file, int folderNumber) {
     Matcher name = FILE.matcher(name(file));
     if (!name.matches() || NEITHER.matcher(name.group(1)).matches()) {
       return;
+    }
+    if (folderNumber != UNNUMBERED && folderNumber != Integer.parseInt(name.group(2))) {
+      throw severalRuns(file, "its folder has another snapshot's number");
+    }
+    Path otherRoot = roots.computeIfAbsent(name.group(1), _ -> root);
+    if (!otherRoot.equals(root)) {
+      throw severalRuns(file, "there are files of the same series in " + otherRoot);
     }
     String stem = file.resolveSibling(name.group(1) + "_" + name.group(2)).toString();
     Found found =
@@ -107,13 +127,25 @@ public final class SimulationFolder {
                     name.group(3) != null && earlier.chunks.lastKey() == UNNUMBERED
                         ? later
                         : earlier);
-    if (name.group(3) != null && !found.stem.equals(stem)) {
-      throw new InputError(
-          file.toString(),
-          "there is also a " + found.stem,
-          "Give a folder that holds only one run.");
+    int chunk = name.group(3) == null ? UNNUMBERED : Integer.parseInt(name.group(3));
+    if (found.chunks.put(chunk, file) != null
+        || (chunk != UNNUMBERED && !found.stem.equals(stem))) {
+      throw severalRuns(file, "there is also a " + found.stem);
     }
-    found.chunks.put(name.group(3) == null ? UNNUMBERED : Integer.parseInt(name.group(3)), file);
+  }
+
+  private static InputError severalRuns(Path file, String sign) {
+    return new InputError(file.toString(), sign, "Give a folder that holds only one run.");
+  }
+
+  /** Catalogues describe the snapshots that are in group order, so those replace the originals. */
+  private void preferOrderedSnapshots() {
+    for (String base : List.copyOf(series.keySet())) {
+      Matcher ordered = ORDERED.matcher(base);
+      if (ordered.matches()) {
+        series.computeIfAbsent(ordered.group(1), _ -> new TreeMap<>()).putAll(series.remove(base));
+      }
+    }
   }
 
   private List<SnapshotFiles> snapshots() {
@@ -126,18 +158,18 @@ public final class SimulationFolder {
           "it has none of the snapshots %d to %d".formatted(selection.first(), selection.last()),
           "It has %d to %d.".formatted(numbers.first(), numbers.last()));
     }
+    numbers.removeIf(number -> !selection.includes(number));
     List<SnapshotFiles> snapshots = new ArrayList<>();
     for (int number : numbers) {
-      if (selection.spans(number) && !selection.skipped().contains(number)) {
-        snapshots.add(
-            new SnapshotFiles(
-                number,
-                complete(particles, number, "particles"),
-                catalogues.isEmpty()
-                    ? Optional.empty()
-                    : Optional.of(complete(catalogues, number, "group catalogue")),
-                selection.types()));
-      }
+      snapshots.add(
+          new SnapshotFiles(
+              number,
+              complete(particles, number, "particles"),
+              catalogues.isEmpty()
+                  ? Optional.empty()
+                  : Optional.of(complete(catalogues, number, "group catalogue")),
+              selection.types(),
+              numbers.size()));
     }
     return snapshots;
   }

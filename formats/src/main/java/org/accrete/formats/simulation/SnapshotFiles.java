@@ -24,9 +24,14 @@ import org.accrete.formats.common.SplitRows;
  * send to the node that will.
  *
  * @param types the particle types to load; empty for all
+ * @param snapshotsInLoad how many are loaded together, which sets the size of the splits
  */
 public record SnapshotFiles(
-    int number, ChunkedFile particles, Optional<ChunkedFile> catalogue, List<Integer> types) {
+    int number,
+    ChunkedFile particles,
+    Optional<ChunkedFile> catalogue,
+    List<Integer> types,
+    int snapshotsInLoad) {
   /** Joins the snapshots' relations of each name. Only one header of each file is read now. */
   public static List<RowSource> open(List<SnapshotFiles> snapshots) {
     List<Path> files = snapshots.stream().flatMap(each -> each.paths().stream()).toList();
@@ -54,8 +59,8 @@ public record SnapshotFiles(
   }
 
   private List<SplitRows> relations() {
-    ChunkSet snapshot = new ChunkSet(particles);
-    Optional<ChunkSet> groups = catalogue.map(ChunkSet::new);
+    ChunkSet snapshot = new ChunkSet(particles, snapshotsInLoad);
+    Optional<ChunkSet> groups = catalogue.map(file -> new ChunkSet(file, snapshotsInLoad));
     ChunkHeader header = snapshot.header();
     if (groups.isPresent() && !groups.get().header().isSimultaneousWith(header)) {
       throw groups
@@ -68,10 +73,11 @@ public record SnapshotFiles(
     List<JoinedTable> chosen = chosenTypes(snapshot);
     List<SplitRows> relations = new ArrayList<>();
     if (header.isSwift()) {
-      relations.addAll(new SwiftSnapshot(number, chosen, groups).sources());
+      relations.addAll(new SwiftSnapshot(number, chosen, presentTypes(snapshot), groups).sources());
     } else {
       ChunkSet required = groups.orElseThrow(() -> noCatalogue(header));
-      relations.addAll(new SubfindSnapshot(number, chosen, required).sources());
+      relations.addAll(
+          new SubfindSnapshot(number, chosen, presentTypes(snapshot), required).sources());
     }
     relations.add(StarParticles.source(number, chosen));
     relations.add(
@@ -80,12 +86,15 @@ public record SnapshotFiles(
     return relations;
   }
 
+  private static List<JoinedTable> presentTypes(ChunkSet snapshot) {
+    return IntStream.range(0, snapshot.header().particleTypes())
+        .mapToObj(snapshot::particles)
+        .filter(type -> type.rows() > 0)
+        .toList();
+  }
+
   private List<JoinedTable> chosenTypes(ChunkSet snapshot) {
-    List<JoinedTable> present =
-        IntStream.range(0, snapshot.header().particleTypes())
-            .mapToObj(snapshot::particles)
-            .filter(type -> type.rows() > 0)
-            .toList();
+    List<JoinedTable> present = presentTypes(snapshot);
     if (present.isEmpty()
         || types.stream().anyMatch(type -> type < 0 || type >= snapshot.header().particleTypes())) {
       throw snapshot

@@ -30,6 +30,10 @@ public record SnapshotSelection(int first, int last, Set<Integer> skipped, List<
         types == null ? ALL.types : List.copyOf(types));
   }
 
+  boolean includes(int snapshot) {
+    return spans(snapshot) && !skipped.contains(snapshot);
+  }
+
   boolean spans(int snapshot) {
     return first <= snapshot && snapshot <= last;
   }

@@ -2,6 +2,7 @@ package org.accrete.formats.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.FileSplit;
@@ -21,11 +22,14 @@ final class SubfindSnapshot {
 
   private final int snapshot;
   private final List<JoinedTable> particles;
+  private final List<JoinedTable> present;
   private final JoinedTable groups;
   private final JoinedTable haloes;
 
-  /** There must be at least one type of particles. */
-  SubfindSnapshot(int snapshot, List<JoinedTable> particles, ChunkSet catalogue) {
+  /** {@code particles} are the types to load, and {@code present} all. Neither may be empty. */
+  SubfindSnapshot(
+      int snapshot, List<JoinedTable> particles, List<JoinedTable> present, ChunkSet catalogue) {
+    this.present = present;
     this.snapshot = snapshot;
     this.particles = particles;
     groups = catalogue.table("Group", ChunkHeader.Count.GROUPS);
@@ -54,7 +58,8 @@ final class SubfindSnapshot {
     sources.add(measurements.source(SimulationRelations.POSITION, kind + "Pos", 0, 1, 2));
     sources.add(measurements.source(SimulationRelations.VELOCITY, kind + "Vmax", Hdf5Column.WHOLE));
     sources.add(
-        particles.stream().anyMatch(type -> type.index() == StarParticles.TYPE)
+        Stream.concat(particles.stream(), present.stream())
+                .anyMatch(type -> type.index() == StarParticles.TYPE)
             ? measurements.source(
                 SimulationRelations.STELLAR, kind + "MassType", StarParticles.TYPE)
             : new SplitRows(SimulationRelations.STELLAR, List.of()));
@@ -98,6 +103,9 @@ final class SubfindSnapshot {
   }
 
   private void readCatalogue(long from, long to, OpenColumns columns, BlockBuilder rows) {
+    if (from == 0 && !haloes.equals(groups)) {
+      GroupOrderCheck.run(groups, haloes, present);
+    }
     HaloCursor halo = new HaloCursor(groups, haloes, particles.getFirst(), columns);
     JoinedColumn lengths = columns.integers(haloes, haloes.group() + "Len");
     JoinedColumn masses = columns.floats(haloes, haloes.group() + "Mass");

@@ -3,6 +3,7 @@ package org.accrete.formats.simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.FileSplit;
 import org.accrete.formats.common.SplitRows;
@@ -12,7 +13,12 @@ import org.accrete.formats.hdf5.Hdf5File;
  * A snapshot of SWIFT. Each particle carries the number of its friends-of-friends group. There are
  * no subhaloes and no binding order, and the catalogue is optional.
  */
-record SwiftSnapshot(int snapshot, List<JoinedTable> particles, Optional<ChunkSet> catalogue) {
+record SwiftSnapshot(
+    int snapshot,
+    List<JoinedTable> particles,
+    List<JoinedTable> present,
+    Optional<ChunkSet> catalogue) {
+  private static final Set<Integer> GAS_AND_STARS = Set.of(0, StarParticles.TYPE);
   private static final String GROUP_IDS = "FOFGroupIDs";
   private static final long USUAL_NO_GROUP = Integer.MAX_VALUE;
 
@@ -28,7 +34,10 @@ record SwiftSnapshot(int snapshot, List<JoinedTable> particles, Optional<ChunkSe
     List<SplitRows> sources = new ArrayList<>();
     sources.add(new SplitRows(SimulationRelations.MEMBER, members));
     sources.add(new SplitRows(SimulationRelations.VELOCITY, List.of()));
-    sources.add(new SplitRows(SimulationRelations.STELLAR, List.of()));
+    // An empty relation says that the run has no stars. Where it may, their masses are unknown.
+    if (present.stream().map(JoinedTable::index).noneMatch(GAS_AND_STARS::contains)) {
+      sources.add(new SplitRows(SimulationRelations.STELLAR, List.of()));
+    }
     catalogue
         .map(chunks -> chunks.table("Groups", ChunkHeader.Count.GROUPS))
         .map(this::catalogueSources)
@@ -91,7 +100,7 @@ record SwiftSnapshot(int snapshot, List<JoinedTable> particles, Optional<ChunkSe
           .find("Parameters")
           .flatMap(parameters -> parameters.attribute("FOF:group_id_default"))
           .flatMap(values -> values.stream().findFirst())
-          .map(value -> Long.parseLong(value.toString().strip()))
+          .map(value -> Long.parseLong(ChunkHeader.text(value).strip()))
           .orElse(USUAL_NO_GROUP);
     }
   }

@@ -38,10 +38,10 @@ final class FieldTokenizer {
       return at + 1;
     }
     if (delimiter.length == 0) {
-      return cutAtBlanks(at);
+      return cutAtBlanks(at, limit);
     }
     while (true) {
-      int end = quoted && text[at] == '"' ? afterQuotes(at, limit) : plainEnd(at);
+      int end = fieldEnd(at, limit);
       if (end == UNFINISHED) {
         return UNFINISHED;
       }
@@ -79,7 +79,7 @@ final class FieldTokenizer {
 
   /** A copy of the field, without its quotes. */
   byte[] bytes(int field) {
-    if (!quoted || delimiter.length == 0 || text[starts[field]] != '"') {
+    if (!quoted || text[starts[field]] != '"') {
       return Arrays.copyOfRange(text, starts[field], ends[field]);
     }
     ByteArrayOutputStream bare = new ByteArrayOutputStream();
@@ -93,11 +93,15 @@ final class FieldTokenizer {
     return new String(bytes(field), UTF_8).strip();
   }
 
-  private int cutAtBlanks(int at) {
+  private int cutAtBlanks(int at, int limit) {
+    if (endsLine(at)) {
+      add(at, at);
+    }
     while (!endsLine(at)) {
       int start = at;
-      while (!endsLine(at) && text[at] != ' ' && text[at] != '\t') {
-        at++;
+      at = fieldEnd(at, limit);
+      if (at == UNFINISHED) {
+        return UNFINISHED;
       }
       if (at > start) {
         add(start, at);
@@ -108,8 +112,16 @@ final class FieldTokenizer {
     return nextLine(at);
   }
 
+  private int fieldEnd(int at, int limit) {
+    return quoted && text[at] == '"' ? afterQuotes(at, limit) : plainEnd(at);
+  }
+
+  private boolean isDelimiter(int at) {
+    return delimiter.length == 0 ? text[at] == ' ' || text[at] == '\t' : startsWith(delimiter, at);
+  }
+
   private int plainEnd(int at) {
-    while (!endsLine(at) && !startsWith(delimiter, at)) {
+    while (!endsLine(at) && !isDelimiter(at)) {
       at++;
     }
     return at;

@@ -22,6 +22,11 @@ final class TextBuffer {
     return size;
   }
 
+  boolean hasAt(int at, byte[] text) {
+    return at + text.length <= size
+        && Arrays.equals(bytes, at, at + text.length, text, 0, text.length);
+  }
+
   void append(byte[] text) {
     makeRoom(text.length);
     for (byte next : text) {

@@ -20,6 +20,9 @@ public final class TextEncoder implements RowEncoder {
   private final OutputStream out;
   private final boolean quoted;
   private final byte[] delimiter;
+  private final byte[] comment;
+  private final boolean cutAtBlanks;
+  private boolean begun;
 
   public TextEncoder(OutputStream out, List<String> columns, TextDialect dialect, boolean gzipped)
       throws IOException {
@@ -27,7 +30,10 @@ public final class TextEncoder implements RowEncoder {
     quoted = dialect.quoted();
     String separator = dialect.delimiter().isEmpty() ? " " : dialect.delimiter();
     delimiter = separator.getBytes(UTF_8);
-    if (dialect.header() != TextDialect.Header.NONE) {
+    comment = dialect.comment().getBytes(UTF_8);
+    cutAtBlanks = dialect.delimiter().isEmpty();
+    begun = dialect.header() != TextDialect.Header.NONE;
+    if (begun) {
       this.out.write((String.join(separator, columns) + "\n").getBytes(UTF_8));
     }
   }
@@ -37,13 +43,12 @@ public final class TextEncoder implements RowEncoder {
     Type[] types = block.types().toArray(Type[]::new);
     TextBuffer text = new TextBuffer();
     for (int row = 0; row < block.rows(); row++) {
+      int lineStart = text.size();
       if (types.length == 0) {
         text.append(NULLARY_ROW);
       }
       for (int column = 0; column < types.length; column++) {
-        if (column > 0) {
-          text.append(delimiter);
-        }
+        int fieldStart = text.size();
         long value = block.columns()[column][row];
         switch (types[column]) {
           case NUMBER -> text.appendSigned(value);
@@ -52,6 +57,15 @@ public final class TextEncoder implements RowEncoder {
               text.append(Values.print(Type.FLOAT, value, block.symbols()).getBytes(UTF_8));
           case SYMBOL -> appendSymbol(text, block.symbols().bytes(value));
         }
+        if (cutAtBlanks && types.length > 1 && text.size() == fieldStart) {
+          throw unreadable("an empty symbol would vanish between blanks");
+        }
+        if (column < types.length - 1) {
+          appendDelimiter(text, fieldStart);
+        }
+      }
+      if (comment.length > 0 && text.hasAt(lineStart, comment)) {
+        throw unreadable("a row would be taken for a comment");
       }
       text.append(NEWLINE);
       if (text.size() >= CHUNK_BYTES) {
@@ -76,7 +90,30 @@ public final class TextEncoder implements RowEncoder {
     }
   }
 
+  private void appendDelimiter(TextBuffer text, int fieldStart) throws IOException {
+    int fieldEnd = text.size();
+    text.append(delimiter);
+    for (int at = Math.max(fieldStart, fieldEnd - delimiter.length + 1); at < fieldEnd; at++) {
+      if (text.hasAt(at, delimiter)) {
+        throw unreadable("the end of a value would be taken for a part of the delimiter");
+      }
+    }
+  }
+
+  private static IOException unreadable(String problem) {
+    return new IOException(
+        "the rows would not read back: "
+            + problem
+            + ".\n  Write them with rfc4180=true, --format csv or --format parquet.");
+  }
+
   private synchronized void drain(TextBuffer text) throws IOException {
+
+    if (!begun
+        && (text.hasAt(0, TextHeader.BYTE_ORDER_MARK) || text.hasAt(0, TextFile.GZIP_MAGIC))) {
+      throw unreadable("the first symbol would be taken for a byte order mark, or for gzip");
+    }
+    begun |= text.size() > 0;
     text.drainTo(out);
   }
 }

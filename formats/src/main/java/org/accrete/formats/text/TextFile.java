@@ -6,14 +6,13 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.zip.GZIPInputStream;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.InputVersions;
 
 /** A file of lines, gzipped or not. Offsets count the bytes of the text, not of the file. */
 record TextFile(Path path, long size, boolean gzipped) {
-  private static final byte[] GZIP_MAGIC = {0x1F, (byte) 0x8B};
+  static final byte[] GZIP_MAGIC = {0x1F, (byte) 0x8B};
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** Something done with a file's lines. */
@@ -64,7 +63,7 @@ record TextFile(Path path, long size, boolean gzipped) {
   private InputStream open(long offset) throws IOException {
     InputStream raw = Channels.newInputStream(InputVersions.open(path));
     try {
-      InputStream in = gzipped ? new GZIPInputStream(raw, BUFFER_BYTES) : raw;
+      InputStream in = gzipped ? new GzipMembers(raw) : raw;
       in.skipNBytes(offset);
       return in;
     } catch (IOException e) {

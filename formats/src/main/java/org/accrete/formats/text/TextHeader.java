@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * @param end the offset at which the rows begin
  */
 record TextHeader(List<String> names, long end) {
-  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+  static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   static TextHeader read(LineBuffer lines, TextDialect dialect) throws IOException {
     if (lines.hasNext() && Arrays.equals(lines.text, 0, 3, BYTE_ORDER_MARK, 0, 3)) {

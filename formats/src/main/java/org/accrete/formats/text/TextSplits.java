@@ -13,7 +13,10 @@ import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileSplit;
 
-/** Cuts a text file into ranges of bytes. A line belongs to the range in which it begins. */
+/**
+ * Cuts a text file into ranges of bytes. A line belongs to the range in which it begins. A range
+ * that begins inside a quoted field cannot know it, so the range before it fails.
+ */
 public final class TextSplits {
   private static final long FEWEST_BYTES = 64 << 10;
   private static final long MOST_BYTES = 32 << 20;
@@ -68,6 +71,13 @@ public final class TextSplits {
           while (lines.offset() < end && lines.hasNext()) {
             parser.parse(lines, Math.min(end, lines.offset() + splitBytes));
             rows.flush();
+          }
+          if (dialect.quoted() && lines.offset() > end && lines.lastLineOffset() >= end) {
+            throw new BadFieldException(
+                0,
+                "the row before this line has a line break in a quoted field, and the file is read"
+                    + " in pieces",
+                "Gzip the file, or also read a column as a symbol. It is then read in one piece.");
           }
           if (end != Long.MAX_VALUE && lines.offset() < end) {
             throw new EOFException();

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   @TempDir Path folder;
@@ -62,7 +63,9 @@ class SimulationTest {
         folder.resolve("snapdir_002/snap-prevmostboundonly_002.0.hdf5"), "not needed");
     Map<String, Set<String>> darkMatter =
         read(folder, new SnapshotSelection(1, 2, Set.of(1), List.of(1)));
-    assertEquals(Set.of("catalogue", "member", "ranked", "scale", "velocity"), darkMatter.keySet());
+    assertEquals(
+        Set.of("catalogue", "member", "ranked", "scale", "stellar", "velocity"),
+        darkMatter.keySet());
     assertEquals(Set.of("2|0.0234375"), darkMatter.get("scale"));
     assertEquals(Map.of(), read(folder, new SnapshotSelection(1, 1, Set.of(1), List.of())));
     assertFails(new SnapshotSelection(7, 9, Set.of(), List.of()), "It has 0 to 3");
@@ -100,6 +103,62 @@ class SimulationTest {
     assertFails(SnapshotSelection.ALL, "of another time");
     Files.move(folder.resolve("groups_001"), other.resolve("moved"));
     assertFails(SnapshotSelection.ALL, "snapshot 1 is missing its group catalogue");
+  }
+
+  @Test
+  void stellarMassesDoNotDependOnTheTypesThatAreLoaded() throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9);
+    assertEquals(
+        toy.expected.get("stellar"),
+        read(folder, new SnapshotSelection(0, 0, Set.of(), List.of(1))).get("stellar"));
+  }
+
+  @Test
+  void aRunWhoseStellarMassesAreUnknownIsNotTakenToHaveNoStars() throws IOException {
+    new ToySimulation(folder, Code.SWIFT, 0, 1).add(0, 9, 9);
+    assertTrue(
+        open(folder, SnapshotSelection.ALL).stream()
+            .noneMatch(source -> source.schema().equals(SimulationRelations.STELLAR)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snap_reordered_000.hdf5", "snap-groupordered_000.hdf5"})
+  void onlyASnapshotInGroupOrderIsRead(String name) throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9);
+    Files.move(folder.resolve("snap_000.hdf5"), folder.resolve(name));
+    toy.writeUnordered("snap_000");
+    assertEquals(toy.expected, read(folder, SnapshotSelection.ALL));
+    Files.delete(folder.resolve(name));
+    assertFails(SnapshotSelection.ALL, "does not find its most bound particle");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"run_1, run_2", "., output"})
+  void twoRunsAreNeverMixed(String first, String second) throws IOException {
+    new ToySimulation(folder.resolve(first), Code.AREPO, 0, 1).add(0, 9, 9);
+    new ToySimulation(folder.resolve(second), Code.AREPO, 0, 2).add(1, 9, 9);
+    assertFails(SnapshotSelection.ALL, "only one run");
+  }
+
+  @Test
+  void aBrokenLinkToASnapshotIsNamed() throws IOException {
+    new ToySimulation(folder, Code.SWIFT, 2, 1).add(0, 9, 9);
+    Files.createSymbolicLink(folder.resolve("snapdir_0001"), Path.of("unmounted"));
+    assertFails(SnapshotSelection.ALL, "snapdir_0001: this is a link to nothing");
+  }
+
+  @Test
+  void theSnapshotsOfALargeLoadAreCutIntoFewerSplits() throws IOException {
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 5, 30_000);
+    int alone = open(folder, SnapshotSelection.ALL).getFirst().splits();
+    for (int number = 1; number < 300; number++) {
+      for (String base : List.of("snap", "fof_subhalo_tab")) {
+        Files.createLink(
+            folder.resolve("%s_%03d.hdf5".formatted(base, number)),
+            folder.resolve(base + "_000.hdf5"));
+      }
+    }
+    assertTrue(open(folder, SnapshotSelection.ALL).getFirst().splits() < 300 * alone);
   }
 
   @Test
@@ -144,10 +203,14 @@ class SimulationTest {
     assertTrue(String.valueOf(error.getMessage()).contains(phrase), error::getMessage);
   }
 
+  private static List<RowSource> open(Path run, SnapshotSelection selection) {
+    return SnapshotFiles.open(SimulationFolder.find(run, selection, _ -> {}));
+  }
+
   /** The relations that have rows. No row may come twice. */
   private static Map<String, Set<String>> read(Path run, SnapshotSelection selection) {
     Map<String, Set<String>> relations = new TreeMap<>();
-    for (RowSource source : SnapshotFiles.open(SimulationFolder.find(run, selection, _ -> {}))) {
+    for (RowSource source : open(run, selection)) {
       source.readAll(block -> {
         Set<String> rows =
             relations.computeIfAbsent(source.schema().relation(), _ -> new HashSet<>());

@@ -10,6 +10,7 @@ import java.lang.reflect.Array;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -83,6 +84,12 @@ final class ToySimulation {
     return this;
   }
 
+  /** Writes the last snapshot's particles again, in reverse order, as before a halo finder ran. */
+  void writeUnordered(String stem) throws IOException {
+    USED_TYPES.forEach(type -> table("PartType" + type).values().forEach(Collections::reverse));
+    write("snapdir_%03d".formatted(snapshot), stem, true);
+  }
+
   private void addGroup(int size) {
     if (code == Code.SWIFT) {
       long number = 1000L - rows("Groups");
@@ -111,6 +118,7 @@ final class ToySimulation {
         IntStream.range(0, TYPES).map(type -> (int) (ends[type] - offsets[type])).toArray();
     int length = IntStream.of(lengths).sum();
     long id = id(rows(kind));
+    long mostBound = 0;
     float vmax = random.nextInt(5) == 0 ? Float.NaN : length + 0.25f;
     put(
         kind,
@@ -123,6 +131,17 @@ final class ToySimulation {
         kind + "Vmax",
         vmax);
     put(kind, kind + "MassType", IntStream.of(lengths).mapToDouble(each -> each + 0.75).toArray());
+    for (int type : USED_TYPES) {
+      if (lengths[type] > 0) {
+        mostBound =
+            ((Number)
+                    table("PartType" + type)
+                        .getOrDefault("ParticleIDs", List.of())
+                        .get((int) offsets[type]))
+                .longValue();
+      }
+    }
+    put(kind, kind + "IDMostbound", code == Code.GADGET4 ? mostBound & 0xFFFFFFFFL : mostBound);
     if (code != Code.AREPO) {
       put(kind, kind + "OffsetType", offsets);
     }

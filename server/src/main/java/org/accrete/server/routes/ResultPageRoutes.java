@@ -141,7 +141,20 @@ final class ResultPageRoutes {
 
   private static byte[] text(RowBlock rows) {
     ByteSink text = new ByteSink();
-    printed(rows).forEach(row -> text.put(String.join("\t", row).getBytes(UTF_8)).putByte('\n'));
+    for (int row = 0; row < rows.rows(); row++) {
+      for (int column = 0; column < rows.types().size(); column++) {
+        Type type = rows.types().get(column);
+        long value = rows.columns()[column][row];
+        if (column > 0) {
+          text.putByte('\t');
+        }
+        text.put(
+            type == Type.SYMBOL
+                ? rows.symbols().bytes(value)
+                : Values.print(type, value, rows.symbols()).getBytes(UTF_8));
+      }
+      text.putByte('\n');
+    }
     return text.take();
   }
 
