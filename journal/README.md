@@ -166,6 +166,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [dropping a relation fails a backup that is under way](bug-drop-fails-backup.md) | open |
 | [any analyst can fill the file system of `--backups`](bug-backups-fill-their-disk.md) | open |
 | **Files, clients and the rule library** | |
+| [Reading wide HDF5 on a node ended the node](bug-hdf5-heap.md) | fixed |
 | [The smallest floats printed with a digit too many](bug-tiny-floats.md) | fixed |
 | [`gadget4-trees` gave other trees than GADGET-4 for several particle types](bug-gadget4-several-types.md) | fixed |
 | [`lineage` missed a repeated halo id](bug-lineage-repeated-id.md) | fixed |

@@ -7,6 +7,7 @@ options all gave exit code 0 and too few rows.
 
 **Fix.** Each directive, match and name in braces must lead to a file, and every `--from` is read. A glob that matches a folder is
 now an error. So is a broken link to a simulation's snapshot.
+A load on the nodes, and Python, now name a relation that has no file at all (`test_an_input_with_no_file_is_named`).
 
 **Test.** `TextInputTest.aPatternLeavesOutNothingThatItMatches`, `CommandFilesTest.everyFileOfAnInputIsReadOrNamed` and
 `SimulationTest.aBrokenLinkToASnapshotIsNamed`.

@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import subprocess
+import warnings
 from pathlib import Path
 from urllib.parse import unquote, urlparse
 
@@ -27,6 +28,9 @@ def run(*arguments, environment=None):
     )
     if done.returncode != 0:
         raise _BY_EXIT_CODE.get(done.returncode, AccreteError)(_message(done))
+    for line in done.stderr.splitlines():
+        if line.startswith("Leaving out "):
+            warnings.warn(line)
     return json.loads(done.stdout)
 
 

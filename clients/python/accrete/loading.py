@@ -2,6 +2,7 @@
 
 import contextlib
 import uuid
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 
 from .connection import change, path
@@ -51,6 +52,8 @@ class Loader:
 
         source = self._post(path("sources", kind), description)
         relations = source["relations"]
+        for name in source["left_out"]:
+            warnings.warn(f"Leaving out {name}: the nodes have no file for it")
         return self._run(relations, source["tasks"], store) if relations else None
 
     def _run(self, relations, pieces, store):

@@ -227,3 +227,28 @@ def test_an_index_of_many_chunks_is_read(cluster, tmp_path, options):
     cluster.load_files(tmp_path.name, program, folder=tmp_path, columns=["@row", "x"])
     copy = cluster.query(program, tmp_path.name)["copy"]
     assert len(copy) == len(values) and (copy["row"] == copy["x"]).all()
+
+
+@pytest.mark.parametrize("on_nodes", [False, True])
+def test_an_input_with_no_file_is_named(cluster, allowed, on_nodes):
+    folder = allowed / f"partial{on_nodes}"
+    folder.mkdir()
+    (folder / "given.facts").write_text("5\n")
+
+    def load(more):
+        call = cluster.load_on_nodes if on_nodes else cluster.load_files
+        call(folder.name, copying("x: number") + more, folder=folder)
+
+    with pytest.raises(accrete.InputError, match="absent: no such file"):
+        load(' .input given(filename="absent")')
+    with pytest.warns(UserWarning, match="Leaving out other"):
+        load(" .decl other(x: number) .input other")
+
+
+def test_a_pattern_names_nothing_outside_the_allowed_folders(cluster, allowed, tmp_path):
+    (tmp_path / "private-name").symlink_to("nothing")
+    (allowed / "way-out").symlink_to(tmp_path)
+    program = '.decl r(x: number) .input r(filename="way-out/*")'
+    with pytest.raises(accrete.Forbidden) as refusal:
+        cluster.load_on_nodes("probe", program, allowed)
+    assert "private-name" not in str(refusal.value)

@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.accrete.client.api.BackupApi;
@@ -76,9 +77,11 @@ public final class Loader {
   }
 
   /** Has the nodes read files that all of them see, or of which they have equal copies. */
-  public DatasetInfo readOnNodes(LoadApi.ServerFiles files) {
+  public DatasetInfo readOnNodes(LoadApi.ServerFiles files, Consumer<String> leftOut) {
     LoadApi.ServerFiles compared = new LoadApi.ServerFiles(files.schema(), files.folder(), true);
-    return readOnNodes(describe("sources/files", files), () -> describe("sources/files", compared));
+    LoadApi.Source source = describe("sources/files", files);
+    source.leftOut().forEach(leftOut);
+    return readOnNodes(source, () -> describe("sources/files", compared));
   }
 
   /**

@@ -40,7 +40,7 @@ class LoaderTest {
     nodes
         .client(Duration.ofMinutes(1))
         .load("sky", false, (_, _) -> {})
-        .readOnNodes(new LoadApi.ServerFiles(new ProgramText("r.dl", ""), "/data"));
+        .readOnNodes(new LoadApi.ServerFiles(new ProgramText("r.dl", ""), "/data"), _ -> {});
   }
 
   /** Of a sampled source's two tasks, one succeeds and one is in doubt. */
@@ -56,7 +56,8 @@ class LoaderTest {
                         Json.decode(LoadApi.ServerFiles.class, request.body()).compareEveryByte());
                 List<String> tasks = everyByte ? List.of(THOROUGH) : List.of("sound", "doubtful");
                 return HttpReply.json(
-                    new LoadApi.Source(List.of(), tasks.stream().map(LoadApi.Task::new).toList()));
+                    new LoadApi.Source(
+                        List.of(), tasks.stream().map(LoadApi.Task::new).toList(), List.of()));
               } else if (request.target().endsWith("/commit")) {
                 return HttpReply.json(new DatasetInfo("sky", "ada", List.of(), 0, 0));
               } else if (!request.target().endsWith("/tasks")) {

@@ -1,6 +1,5 @@
 package org.accrete.formats;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.FileOpener;
 import org.accrete.formats.common.FileSplit;
 import org.accrete.formats.common.InputVersions;

@@ -189,4 +189,9 @@ class Hdf5Test {
   void readsADatasetOfANamedType() throws Exception {
     assertEquals(List.of("1", "2"), chunks("number", "named_type").rows());
   }
+
+  @Test
+  void aSplitSaysHowMuchHeapItsChunksTake() throws Exception {
+    assertEquals(3 * 8000, chunks("number", "lzf_second").source().heapBytes(0));
+  }
 }

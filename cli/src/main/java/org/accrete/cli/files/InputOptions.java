@@ -85,11 +85,7 @@ public final class InputOptions {
                 .orElseThrow(() -> CommandFailure.badInput(pattern + ": no file has this name.")));
       }
       if (folder != null && !patterns.containsKey(relation.name())) {
-        // Naming a data set does not keep a file from taking the place of its relation.
-        List<IoDirective> ofFiles =
-            relation.inputs().stream().filter(each -> !each.namesDataset()).toList();
-        List<IoDirective> directives =
-            ofFiles.isEmpty() ? relation.inputs().subList(0, 1) : ofFiles;
+        List<IoDirective> directives = IoDirective.ofFiles(relation.inputs());
         sources.addAll(
             InputFiles.openAll(
                 folder, schema, directives.stream().map(each -> options(relation, each)).toList()));

@@ -85,8 +85,10 @@ public record LoadApi(String id) {
    * What a source holds, and its rows cut into tasks: the answer for {@link ServerFiles}, {@link
    * Simulation}, and for a generator's {@code GeneratorSpec} at {@code POST
    * /api/v1/sources/generated}.
+   *
+   * @param leftOut the program's inputs that have no file
    */
-  public record Source(List<Schema> relations, List<Task> tasks) {}
+  public record Source(List<Schema> relations, List<Task> tasks, List<String> leftOut) {}
 
   /** {@code POST /api/v1/loads/ID/tasks}: the node that is asked does the work. */
   public record Task(String task) {}

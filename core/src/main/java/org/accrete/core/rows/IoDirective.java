@@ -1,5 +1,6 @@
 package org.accrete.core.rows;
 
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -12,5 +13,11 @@ public record IoDirective(String filename, Map<String, String> parameters) {
   /** Whether the rows come from a stored relation, and never from a file. */
   public boolean namesDataset() {
     return parameters.containsKey("dataset");
+  }
+
+  /** Those of a relation's inputs that files are read for. A file may stand in for a data set. */
+  public static List<IoDirective> ofFiles(List<IoDirective> inputs) {
+    List<IoDirective> ofFiles = inputs.stream().filter(each -> !each.namesDataset()).toList();
+    return ofFiles.isEmpty() ? inputs.subList(0, 1) : ofFiles;
   }
 }

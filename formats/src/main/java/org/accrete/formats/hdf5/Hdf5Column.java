@@ -5,6 +5,8 @@ import io.jhdf.api.Dataset;
 import io.jhdf.api.dataset.ChunkedDataset;
 import io.jhdf.object.datatype.CompoundDataType.CompoundDataMember;
 import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import org.accrete.core.columns.Type;
@@ -78,6 +80,26 @@ public final class Hdf5Column {
 
   public long rows() {
     return dataset.getDimensionsAsLong()[0];
+  }
+
+  /** The heap that reading these together takes: a slice of each, and two more for unpacking. */
+  public static long heapBytes(List<Hdf5Column> columns) {
+    LongSummaryStatistics slices =
+        columns.stream().mapToLong(Hdf5Column::sliceBytes).summaryStatistics();
+    return columns.isEmpty() ? 0 : slices.getSum() + 2 * slices.getMax();
+  }
+
+  /** No real slice is near the limit, which keeps sums from overflowing. */
+  private long sliceBytes() {
+    long[] shape = dataset.getDimensionsAsLong();
+    long rowBytes =
+        dataset.getDataType().getSize()
+            * Math.min(Integer.MAX_VALUE, shape.length == 1 ? 1 : shape[1]);
+    long bytes =
+        dataset instanceof ChunkedDataset chunked
+            ? guard.call(place(), () -> Hdf5Chunks.unpackedBytes(chunked))
+            : Hdf5Slice.CONTIGUOUS_BYTES + rowBytes;
+    return Math.clamp(bytes, 0, Integer.MAX_VALUE);
   }
 
   /** The value in a row of a numeric column. Rows must be asked for in rising order. */

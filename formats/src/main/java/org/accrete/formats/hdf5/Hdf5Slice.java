@@ -16,7 +16,7 @@ import java.nio.ByteBuffer;
  */
 record Hdf5Slice(ByteBuffer bytes, long firstRow, long endRow, int offset, int stride) {
   static final Hdf5Slice NONE = new Hdf5Slice(ByteBuffer.allocate(0), 0, 0, 0, 0);
-  private static final int CONTIGUOUS_BYTES = 256 << 10;
+  static final int CONTIGUOUS_BYTES = 256 << 10;
 
   /** The slice of an unchunked dataset that holds a row. One dimension has the component 0. */
   static Hdf5Slice containing(Dataset dataset, long row, int component) {

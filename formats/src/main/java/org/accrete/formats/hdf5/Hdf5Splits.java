@@ -25,6 +25,16 @@ public record Hdf5Splits(Path path, FileDirective directive, TreeFormatPreset pr
     }
 
     @Override
+    public long heapBytes() {
+      return file.using(paths -> Hdf5Column.heapBytes(paths.columns()));
+    }
+
+    @Override
+    public int mostBlockRows() {
+      return (int) (to - from);
+    }
+
+    @Override
     public long countRows() {
       return to - from;
     }

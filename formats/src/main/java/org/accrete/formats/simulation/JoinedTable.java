@@ -1,12 +1,19 @@
 package org.accrete.formats.simulation;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.FileSplit;
+import org.accrete.formats.hdf5.Hdf5Column;
 import org.accrete.formats.hdf5.Hdf5File;
+import org.accrete.formats.hdf5.Hdf5Object;
 
 /**
  * One HDF5 group's datasets, each joined over the chunks in order. The headers say how many rows
@@ -23,6 +30,33 @@ record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int i
     void read(long from, long to, OpenColumns columns, BlockBuilder rows);
   }
 
+  private record Range(
+      JoinedTable table, RelationSchema schema, RangeReader reader, long from, long to)
+      implements FileSplit {
+    @Override
+    public void read(Consumer<RowBlock> blocks) {
+      try (OpenColumns columns = new OpenColumns()) {
+        BlockBuilder rows = new BlockBuilder(schema.types(), blocks);
+        reader.read(from, to, columns, rows);
+        rows.flush();
+      }
+    }
+
+    /** Particles have the large chunks. Their ids are read with at most as much again. */
+    @Override
+    public long heapBytes() {
+
+      return table
+          .inFirstChunk(
+              "ParticleIDs",
+              ids ->
+                  Hdf5Column.heapBytes(
+                      Collections.nCopies(
+                          2, Hdf5Column.of(ids, Hdf5Column.WHOLE, OpenColumns.IDS))))
+          .orElse(0L);
+    }
+  }
+
   long rows() {
     return chunks.header().inAllChunks(count, index);
   }
@@ -35,27 +69,25 @@ record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int i
     long splitRows = Math.max(Math.max(usual, fewestRows), Math.ceilDiv(rows(), MOST_SPLITS));
     return LongStream.range(0, Math.ceilDiv(rows(), splitRows))
         .<FileSplit>mapToObj(split ->
-            blocks -> {
-              try (OpenColumns columns = new OpenColumns()) {
-                BlockBuilder rows = new BlockBuilder(schema.types(), blocks);
-                reader.read(
-                    split * splitRows, Math.min(rows(), (split + 1) * splitRows), columns, rows);
-                rows.flush();
-              }
-            })
+            new Range(
+                this, schema, reader, split * splitRows, Math.min(rows(), (split + 1) * splitRows)))
         .toList();
   }
 
   /** Whether the first chunk that has rows has this dataset. */
   boolean has(String dataset) {
+    return inFirstChunk(dataset, Hdf5Object::path).isPresent();
+  }
+
+  private <T> Optional<T> inFirstChunk(String dataset, Function<Hdf5Object, T> use) {
     for (ChunkHeader header : headers()) {
       if (rowsIn(header) > 0) {
         try (Hdf5File file = Hdf5File.open(header.file())) {
-          return file.root().find(group + "/" + dataset).isPresent();
+          return file.root().find(group + "/" + dataset).map(use);
         }
       }
     }
-    return false;
+    return Optional.empty();
   }
 
   /** The chunks' headers, whose counts must add up. */

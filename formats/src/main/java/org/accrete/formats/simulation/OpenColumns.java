@@ -9,7 +9,7 @@ import org.accrete.formats.hdf5.Hdf5Column;
 /** The columns that one split reads, which are closed together. */
 final class OpenColumns implements AutoCloseable {
   /** Particle ids may use all 64 bits. */
-  private static final DeclaredColumn IDS = new DeclaredColumn(Type.NUMBER, false, true);
+  static final DeclaredColumn IDS = new DeclaredColumn(Type.NUMBER, false, true);
 
   private static final DeclaredColumn FLOATS_OR_NAN = new DeclaredColumn(Type.FLOAT, true, false);
 

@@ -1,5 +1,6 @@
 package org.accrete.server.routes;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -8,8 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.Schema;
@@ -20,6 +23,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.IoDirective;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
@@ -176,10 +180,11 @@ final class LoadTaskPlanner {
     QueryRequest.checkProgram(files.schema().name(), files.schema().text());
     String opening = UUID.randomUUID().toString();
     List<Origin> origins = new ArrayList<>();
-    for (Relation input : ProgramLinker.compile(files.schema()).inputs()) {
+    List<Relation> inputs = ProgramLinker.compile(files.schema()).inputs();
+    for (Relation input : inputs) {
       List<String> columns = input.columns().stream().map(Relation.Column::name).toList();
       RelationSchema schema = new RelationSchema(input.name(), columns, input.types());
-      for (IoDirective directive : input.inputs()) {
+      for (IoDirective directive : IoDirective.ofFiles(input.inputs())) {
         origins.add(
             new Input(
                 files.folder(),
@@ -193,7 +198,10 @@ final class LoadTaskPlanner {
     if (source.relations().isEmpty()) {
       throw Refusal.badRequest(files.folder() + " holds none of the program's .input relations");
     }
-    return source;
+    List<String> found = source.relations().stream().map(Schema::name).toList();
+    List<String> leftOut =
+        inputs.stream().map(Relation::name).filter(name -> !found.contains(name)).toList();
+    return new LoadApi.Source(source.relations(), source.tasks(), leftOut);
   }
 
   LoadApi.Source plan(BackupApi.Restore restore) {
@@ -202,6 +210,7 @@ final class LoadTaskPlanner {
 
   private LoadApi.Source plan(List<Origin> origins) {
     List<Opened> opened = origins.parallelStream().map(this::open).toList();
+    requireWholeRelations(origins, opened);
     Map<RelationSchema, Long> totals = new LinkedHashMap<>();
     opened.stream()
         .flatMap(each -> each.sources().stream())
@@ -226,7 +235,23 @@ final class LoadTaskPlanner {
         }
       }
     }
-    return new LoadApi.Source(totals.keySet().stream().map(Schema::of).toList(), tasks);
+    return new LoadApi.Source(totals.keySet().stream().map(Schema::of).toList(), tasks, List.of());
+  }
+
+  /** A relation may have no files at all, but not lack those of only some of its directives. */
+  private static void requireWholeRelations(List<Origin> origins, List<Opened> opened) {
+    Set<RelationSchema> found =
+        opened.stream()
+            .flatMap(each -> each.sources().stream())
+            .map(RowSource::schema)
+            .collect(Collectors.toSet());
+    for (int origin = 0; origin < origins.size(); origin++) {
+      if (origins.get(origin) instanceof Input input
+          && opened.get(origin).sources().isEmpty()
+          && found.contains(input.schema())) {
+        throw InputFiles.partlyMissing(Path.of(input.folder()), input.schema(), input.options());
+      }
+    }
   }
 
   /** What a generator's task holds while it runs, even if the cache has let go of it. */
@@ -270,7 +295,7 @@ final class LoadTaskPlanner {
     Path folder = allowed.check(Path.of(input.folder()));
     Path pattern = folder.resolve(input.options().getOrDefault("filename", ""));
     allowed.checkPattern(pattern);
-    List<Path> files = InputFiles.files(folder, input.schema(), input.options());
+    List<Path> files = list(folder, input, pattern);
     InputVersions versions;
     try {
       versions = new InputVersions(files, allowed);
@@ -284,6 +309,23 @@ final class LoadTaskPlanner {
             : List.of(InputFiles.open(files, input.schema(), input.options(), versions)),
         input.schema().relation() + " in " + input.folder(),
         FileFingerprint.of(files, versions, SAMPLES_PER_INPUT, input.compareEveryByte()));
+  }
+
+  /** A pattern can lead through a link, and an error must not name what is there. */
+  private List<Path> list(Path folder, Input input, Path pattern) {
+    try {
+      return InputFiles.files(folder, input.schema(), input.options());
+    } catch (InputError error) {
+      Path parent = folder.resolve(error.file()).getParent();
+      try {
+        if (parent != null && Files.exists(parent)) {
+          allowed.check(parent);
+        }
+      } catch (Refusal refusal) {
+        throw allowed.outside(pattern);
+      }
+      throw error;
+    }
   }
 
   private Opened openSnapshot(SimulationOutput snapshot) {

@@ -142,7 +142,9 @@ public final class LoadCommand extends Subcommand {
     }
     return loader ->
         loader.readOnNodes(
-            new LoadApi.ServerFiles(file.source(), folder.toAbsolutePath().toString()));
+            new LoadApi.ServerFiles(file.source(), folder.toAbsolutePath().toString()),
+            relation ->
+                terminal().note("Leaving out " + relation + ": the nodes have no file for it"));
   }
 
   private Function<Loader, DatasetInfo> fromHere(ProgramFile file) {
