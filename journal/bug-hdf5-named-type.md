@@ -4,6 +4,6 @@
 
 **Cause.** jHDF parses the reference to the type as if it were a type.
 
-**Fix.** `HeaderMessages.resolveNamedType` follows the reference.
+**Fix.** `HeaderMessages.elementType` follows the reference.
 
 **Test.** `Hdf5Test.readsADatasetOfANamedType`.

@@ -41,6 +41,7 @@ final class Hdf5Chunks {
 
   private final ChunkedDataset dataset;
   private final HdfBackingStorage file;
+  private final int elementBytes;
   private final int height;
   private final int width;
   private final int chunkBytes;
@@ -48,13 +49,14 @@ final class Hdf5Chunks {
   private final boolean unfilteredEdges;
   private final Index index;
 
-  Hdf5Chunks(ChunkedDataset dataset, ObjectHeader header) {
+  Hdf5Chunks(ChunkedDataset dataset, int elementBytes, ObjectHeader header) {
     this.dataset = dataset;
+    this.elementBytes = elementBytes;
     file = dataset.getHdfFile().getHdfBackingStorage();
     int[] shape = dataset.getChunkDimensions();
     height = shape[0];
     width = shape.length == 1 ? 1 : shape[1];
-    chunkBytes = Math.toIntExact(unpackedBytes(dataset));
+    chunkBytes = Math.toIntExact(unpackedBytes(dataset, elementBytes));
     filters =
         header.getMessagesOfType(FilterPipelineMessage.class).stream()
             .flatMap(pipeline -> pipeline.getFilters().stream())
@@ -66,15 +68,14 @@ final class Hdf5Chunks {
     index = index(layout);
   }
 
-  static long unpackedBytes(ChunkedDataset dataset) {
+  static long unpackedBytes(ChunkedDataset dataset, int elementBytes) {
     return Arrays.stream(dataset.getChunkDimensions())
         .asLongStream()
-        .reduce(dataset.getDataType().getSize(), Math::multiplyExact);
+        .reduce(elementBytes, Math::multiplyExact);
   }
 
   Hdf5Slice containing(long row, int component) {
     long first = row - row % height;
-    int size = dataset.getDataType().getSize();
     try {
       Chunk chunk =
           index
@@ -84,8 +85,8 @@ final class Hdf5Chunks {
           ByteBuffer.wrap(unpack(chunk, skipsFilters(first, component - component % width))),
           first,
           first + height,
-          (component % width) * size,
-          width * size);
+          (component % width) * elementBytes,
+          width * elementBytes);
     } catch (HdfException e) {
       throw new HdfException(
           "the chunk of %s at row %d was never written, or cannot be unpacked (%s)"

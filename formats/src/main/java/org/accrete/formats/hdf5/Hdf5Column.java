@@ -4,6 +4,7 @@ import io.jhdf.ObjectHeader;
 import io.jhdf.api.Dataset;
 import io.jhdf.api.dataset.ChunkedDataset;
 import io.jhdf.object.datatype.CompoundDataType.CompoundDataMember;
+import io.jhdf.object.datatype.DataType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -25,6 +26,7 @@ public final class Hdf5Column {
   private final ReaderGuard guard;
   private final Dataset dataset;
   private final ObjectHeader header;
+  private final DataType type;
   private final Hdf5String strings;
   private final @Nullable Hdf5Number number;
   private final ColumnConversion conversion;
@@ -46,7 +48,8 @@ public final class Hdf5Column {
     guard = object.guard();
     dataset = object.dataset();
     header = object.header();
-    strings = new Hdf5String(dataset.getDataType(), dataset.getHdfFile().getHdfBackingStorage());
+    type = object.elementType();
+    strings = new Hdf5String(type, dataset.getHdfFile().getHdfBackingStorage());
     String place = object.path() + member.map(each -> "/" + each.getName()).orElse("");
     long[] shape = dataset.getDimensionsAsLong();
     if (component == WHOLE ? shape.length != 1 : (shape.length != 2 || component >= shape[1])) {
@@ -57,16 +60,13 @@ public final class Hdf5Column {
     }
     this.component = Math.max(0, component);
     memberOffset = member.map(CompoundDataMember::getOffset).orElse(0);
-    number =
-        Hdf5Number.of(member.map(CompoundDataMember::getDataType).orElse(dataset.getDataType()))
-            .orElse(null);
-    if (number == null && (component != WHOLE || !Hdf5String.is(dataset.getDataType()))) {
+    number = Hdf5Number.of(member.map(CompoundDataMember::getDataType).orElse(type)).orElse(null);
+    if (number == null && (component != WHOLE || !Hdf5String.is(type))) {
       throw object.error(
           place + " holds something other than integers, floats or strings",
           "Choose another dataset, or a numeric member of a compound one, as Dataset/Member.");
     }
-    if (number != null
-        && (memberOffset < 0 || memberOffset > dataset.getDataType().getSize() - number.size())) {
+    if (number != null && (memberOffset < 0 || memberOffset > type.getSize() - number.size())) {
       throw object.error(place + " lies outside its row", FileErrors.COPY_AGAIN);
     }
     conversion =
@@ -92,12 +92,10 @@ public final class Hdf5Column {
   /** No real slice is near the limit, which keeps sums from overflowing. */
   private long sliceBytes() {
     long[] shape = dataset.getDimensionsAsLong();
-    long rowBytes =
-        dataset.getDataType().getSize()
-            * Math.min(Integer.MAX_VALUE, shape.length == 1 ? 1 : shape[1]);
+    long rowBytes = type.getSize() * Math.min(Integer.MAX_VALUE, shape.length == 1 ? 1 : shape[1]);
     long bytes =
         dataset instanceof ChunkedDataset chunked
-            ? guard.call(place(), () -> Hdf5Chunks.unpackedBytes(chunked))
+            ? guard.call(place(), () -> Hdf5Chunks.unpackedBytes(chunked, type.getSize()))
             : Hdf5Slice.CONTIGUOUS_BYTES + rowBytes;
     return Math.clamp(bytes, 0, Integer.MAX_VALUE);
   }
@@ -134,10 +132,10 @@ public final class Hdf5Column {
         place(),
         () -> {
           if (chunks == null && dataset instanceof ChunkedDataset chunked) {
-            chunks = new Hdf5Chunks(chunked, header);
+            chunks = new Hdf5Chunks(chunked, type.getSize(), header);
           }
           return chunks == null
-              ? Hdf5Slice.containing(dataset, row, component)
+              ? Hdf5Slice.containing(dataset, type.getSize(), row, component)
               : chunks.containing(row, component);
         });
   }

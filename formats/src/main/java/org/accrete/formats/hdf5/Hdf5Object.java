@@ -121,10 +121,13 @@ public final class Hdf5Object {
     }
     return guard.call(
         path(),
-        () -> {
-          HeaderMessages.resolveNamedType(file.getHdfBackingStorage(), header());
-          return DatasetLoader.createDataset(file.getHdfBackingStorage(), header(), path, file);
-        });
+        () -> DatasetLoader.createDataset(file.getHdfBackingStorage(), header(), path, file));
+  }
+
+  /** The dataset's own method is wrong for a named type. */
+  DataType elementType() {
+    return guard.call(
+        path(), () -> HeaderMessages.elementType(file.getHdfBackingStorage(), header()));
   }
 
   ReaderGuard guard() {

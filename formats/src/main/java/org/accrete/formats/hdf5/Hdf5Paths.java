@@ -64,7 +64,7 @@ record Hdf5Paths(Hdf5Object root, FileDirective directive, TreeFormatPreset pres
 
   private Hdf5Column column(ColumnPath path, DeclaredColumn declared) {
     Hdf5Object parent = walk(absolute(path.parent));
-    if (parent.isDataset() && parent.dataset().getDataType() instanceof CompoundDataType type) {
+    if (parent.isDataset() && parent.elementType() instanceof CompoundDataType type) {
       List<CompoundDataMember> members = type.getMembers();
       int found = names(members.stream().map(CompoundDataMember::getName).toList()).find(path.name);
       return new Hdf5Column(parent, Optional.of(members.get(found)), path.component, declared);

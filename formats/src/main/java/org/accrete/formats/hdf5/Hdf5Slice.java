@@ -19,9 +19,8 @@ record Hdf5Slice(ByteBuffer bytes, long firstRow, long endRow, int offset, int s
   static final int CONTIGUOUS_BYTES = 256 << 10;
 
   /** The slice of an unchunked dataset that holds a row. One dimension has the component 0. */
-  static Hdf5Slice containing(Dataset dataset, long row, int component) {
+  static Hdf5Slice containing(Dataset dataset, int size, long row, int component) {
     long[] shape = dataset.getDimensionsAsLong();
-    int size = dataset.getDataType().getSize();
 
     int stride = Math.toIntExact(shape.length == 1 ? size : size * shape[1]);
     if (dataset instanceof ContiguousDataset contiguous) {

@@ -3,6 +3,7 @@ package org.accrete.formats.hdf5;
 import io.jhdf.ObjectHeader;
 import io.jhdf.Utils;
 import io.jhdf.exceptions.HdfException;
+import io.jhdf.object.datatype.DataType;
 import io.jhdf.object.message.DataLayoutMessage;
 import io.jhdf.object.message.DataTypeMessage;
 import io.jhdf.object.message.ObjectHeaderContinuationMessage;
@@ -10,7 +11,6 @@ import io.jhdf.storage.HdfBackingStorage;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /** What jHDF forgets or misreads in the messages of an object's header. */
@@ -28,10 +28,10 @@ final class HeaderMessages {
   }
 
   /** A dataset of a named type has a reference in place of its type, which is looked up here. */
-  static void resolveNamedType(HdfBackingStorage file, ObjectHeader header) {
+  static DataType elementType(HdfBackingStorage file, ObjectHeader header) {
     DataTypeMessage type = header.getMessageOfType(DataTypeMessage.class);
     if (!type.isMessageShared()) {
-      return;
+      return type.getDataType();
     }
     ByteBuffer reference = body(file, header, DataTypeMessage.MESSAGE_TYPE);
     int version = reference.get();
@@ -40,9 +40,9 @@ final class HeaderMessages {
       throw new HdfException("its type is shared in an unknown way");
     }
     long address = Utils.readBytesAsUnsignedLong(reference, file.getSizeOfOffsets());
-    DataTypeMessage named =
-        ObjectHeader.readObjectHeader(file, address).getMessageOfType(DataTypeMessage.class);
-    Collections.replaceAll(header.getMessages(), type, named);
+    return ObjectHeader.readObjectHeader(file, address)
+        .getMessageOfType(DataTypeMessage.class)
+        .getDataType();
   }
 
   private static ByteBuffer body(HdfBackingStorage file, ObjectHeader header, int wantedType) {
