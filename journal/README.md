@@ -90,6 +90,20 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | bug | state |
 | --- | --- |
 | **The coordinators' log and drains** | |
+| [a log that could not be read once was deleted](bug-unreadable-log-is-deleted.md) | fixed |
+| [a few failed opens destroyed the log](bug-failed-opens-destroy-the-log.md) | fixed |
+| [crashes during a replacement left no leader for good](bug-no-leader-after-a-replacement.md) | fixed |
+| [an election on a full disk ended a coordinator, and cost its log](bug-election-on-a-full-disk.md) | fixed |
+| [a replaced coordinator exited when it returned](bug-replaced-coordinator-exits.md) | fixed |
+| [a torn entry stopped the only coordinator for good](bug-torn-entry-stops-a-lone-coordinator.md) | fixed |
+| [a rotten snapshot stopped replacements, and filled disks](bug-rotten-snapshot-fills-disks.md) | fixed |
+| [a power cut emptied the snapshots that coordinators were sent](bug-received-snapshot-is-not-synced.md) | fixed |
+| [a former coordinator spliced an abandoned history into the log](bug-abandoned-log-is-spliced-in.md) | fixed |
+| [`drain` said that a coordinator could be stopped](bug-drained-coordinator-still-votes.md) | fixed |
+| [five seconds of silence undid a drain](bug-silence-undoes-a-drain.md) | fixed |
+| [with one of three coordinators away, a restart of another stalls the cluster](bug-restart-needs-every-coordinator.md) | open |
+| [if every disk that holds a decision is rolled back, it is forgotten](bug-every-copy-of-an-entry-rolled-back.md) | open |
+| [in a cluster on two hosts, a decision could be on one host only](bug-decision-on-one-host.md) | partly fixed |
 | **Parts, disks and the cluster's history** | |
 | [A passing read error deleted the last copy of a part](bug-passing-read-error.md) | fixed |
 | [One bad bit in each copy deleted both](bug-both-copies-damaged.md) | fixed |

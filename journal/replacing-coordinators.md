@@ -13,7 +13,7 @@ With eight local nodes, losing the three founders in turn, the cluster was degra
 that began at each loss completed with the same digest.
 
 **A replaced coordinator keeps its log,** and only closes it. Deleting it on news that might be stale would be one more
-emptied disk. Its old log is harmless, as in any Raft.
+emptied disk. Its old log is harmless, as in any Raft, [unless the others are restored from a backup](bug-abandoned-log-is-spliced-in.md).
 
 **Finding the cluster.** A node asks the coordinators that it remembers, and the addresses that it was started with. Any
 member refers it to the current ones, and the leader tells members that are down. We did not store a list of all members on

@@ -26,7 +26,7 @@ paths:
   /api/v1/nodes/{node}/drain:
     parameters: [{name: node, in: path, required: true, schema: &string {type: string}}]
     post:
-      summary: Move a node's partitions to the others (operator only)
+      summary: Move a node's partitions, and its place as a coordinator, to the others (operator only)
       parameters: &change [{name: request_id, in: query, description: "Random, and the same in every repeat", schema: *string}]
       responses: *cluster
     delete:

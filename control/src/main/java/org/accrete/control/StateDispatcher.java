@@ -127,7 +127,7 @@ final class StateDispatcher {
       view = next;
       ordersBuilder = new OrdersBuilder(next);
       List<Member> all =
-          state.all(Member.class).stream().sorted(Comparator.comparing(Member::host)).toList();
+          state.members().stream().sorted(Comparator.comparing(Member::host)).toList();
       int hosts = (int) all.stream().map(Member::host).distinct().count();
       router.update(all.stream().map(Member::id).toList(), next.liveIds(), hosts);
       replicaSet = next.placement().stream().filter(s -> s.holders().contains(self.id())).toList();

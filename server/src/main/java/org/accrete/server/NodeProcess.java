@@ -107,6 +107,7 @@ public final class NodeProcess implements AutoCloseable {
             new RaftConsensus(
                 folder.consensus(),
                 self,
+                settings.hostId(),
                 settings.coordinatorIds(),
                 folder.identity(),
                 transport,

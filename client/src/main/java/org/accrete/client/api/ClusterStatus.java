@@ -34,7 +34,8 @@ public record ClusterStatus(
    * @param id the {@code HOST:PORT} at which it also answers this API
    * @param partitions how many it owns
    * @param owned their numbers, by which its files and the reasons for a stall name them
-   * @param held how many it keeps files of; a draining node may be stopped when this is 0
+   * @param held how many it keeps files of; a draining node may be stopped when this is 0, it is no
+   *     coordinator, and nothing is under-replicated
    */
   public record Member(
       String id,

@@ -38,7 +38,8 @@ public record ClusterReport(
    * One node.
    *
    * @param owned the partitions that it owns
-   * @param held how many it keeps files of; a draining node may be stopped when this is 0
+   * @param held how many it keeps files of; a draining node may be stopped when this is 0, it is no
+   *     coordinator, and nothing is under-replicated
    */
   public record NodeStatus(
       NodeId id,

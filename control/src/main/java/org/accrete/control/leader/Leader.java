@@ -193,7 +193,7 @@ public final class Leader {
       case LeaderRequest.Drain r when membership.isInConflict(r.node()) ->
           done(() -> membership.waiveConflict(r.caller(), r.node(), r.draining()));
       case LeaderRequest.Drain r ->
-          done(() -> rebalancer.drain(r.caller(), r.node(), r.draining()));
+          done(() -> membership.drain(r.caller(), r.node(), r.draining()));
       case LeaderRequest.BeginLoad r -> {
         queries.checkRoom(r.caller());
         yield loads.begin(r.caller(), r.load());
@@ -259,7 +259,7 @@ public final class Leader {
       replicaSet.holders().forEach(holder -> held.merge(holder, 1, Integer::sum));
     }
     List<ClusterReport.NodeStatus> nodes = new ArrayList<>();
-    for (Member member : workingState.state().all(Member.class)) {
+    for (Member member : workingState.state().members()) {
       NodeIdentity node = member.identity();
       ClusterReport.State settled =
           member.live() ? ClusterReport.State.UP : ClusterReport.State.DOWN;

@@ -9,7 +9,6 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DiskUsage;
@@ -135,7 +134,7 @@ public final class ReplicaTracker {
   /** What is missing, for a user who is waiting for a table to be safe or available. */
   public String describeDownNodes() {
     List<String> down =
-        state.all(Member.class).stream()
+        state.members().stream()
             .filter(member -> !member.live())
             .map(member -> member.id().address())
             .toList();

@@ -1,5 +1,6 @@
 package org.accrete.control.membership;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.ControlMessage;
@@ -17,7 +20,8 @@ import org.accrete.core.env.NodeId;
 
 /**
  * Keeps the number of voting coordinators up, by having a worker take the place of one that stays
- * away. Consensus makes the change safely whatever is asked of it; this class only chooses.
+ * away, or is being drained. Consensus makes the change safely whatever is asked of it; this class
+ * only chooses.
  *
  * <p>A replacement costs one copy of the log, and the old coordinator can return as a worker. So
  * there is no need to be sure that it is gone for good.
@@ -25,6 +29,9 @@ import org.accrete.core.env.NodeId;
 final class CoordinatorReplacer {
   /** Long enough for a restart, in failure timeouts: about ten seconds. */
   private static final int TIMEOUTS_BEFORE_REPLACEMENT = 7;
+
+  /** With fewer, those that stay are no majority, and could not finish a replacement. */
+  private static final int FEWEST_TO_REPLACE = 3;
 
   private final LeaderContext context;
   private final WorkingState workingState;
@@ -55,8 +62,8 @@ final class CoordinatorReplacer {
     List<NodeId> longAbsent = longAbsent(voters, now);
     referOneOf(longAbsent);
     if (now >= replaceAtMillis) {
-      for (NodeId lost : voters.members()) {
-        if (longAbsent.contains(lost) && replace(lost, voters)) {
+      for (NodeId leaving : toReplace(voters, longAbsent)) {
+        if (replace(leaving, voters)) {
           replaceAtMillis = now + context.timings().silenceNanos() / 1_000_000;
           return;
         }
@@ -64,18 +71,53 @@ final class CoordinatorReplacer {
     }
   }
 
-  /** For the operator: each coordinator that cannot vote, and what will be done about it. */
+  /** Refuses a drain after which some coordinator that is being drained could not be replaced. */
+  void requireCanSpare(NodeId node) {
+    if (context.consensus().isSuccessor(node)) {
+      throw Refusal.unavailable(node + " is just becoming a coordinator; try again");
+    }
+    List<NodeId> members = new ArrayList<>(context.consensus().voters().members());
+    if (members.contains(node) && members.size() < FEWEST_TO_REPLACE) {
+      throw Refusal.failed(
+          "%s must keep running: it is a coordinator, and only a cluster with three or more can replace one"
+              .formatted(node));
+    }
+    for (NodeId leaving : List.copyOf(members)) {
+      if (leaving.equals(node) || isDraining(leaving)) {
+        NodeId successor =
+            successors(leaving, members)
+                .filter(other -> !other.equals(node))
+                .findFirst()
+                .orElseThrow(() ->
+                    Refusal.failed(
+                        "draining %s would leave no worker to replace the coordinator %s; add a node on another host first"
+                            .formatted(node, leaving)));
+        members.set(members.indexOf(leaving), successor);
+      }
+    }
+  }
+
+  /** For the operator: each coordinator that cannot vote or leave, and what will be done. */
   List<String> warnings() {
     Consensus.Voters voters = context.consensus().voters();
-    return absent(voters).stream()
-        .map(lost ->
+    List<NodeId> absent = absent(voters);
+    List<String> warnings = new ArrayList<>();
+    for (NodeId node : voters.members()) {
+      if (absent.contains(node)) {
+        warnings.add(
             "coordinator %s is not voting; %s"
                 .formatted(
-                    lost,
-                    successor(lost, voters).isPresent()
+                    node,
+                    successor(node, voters).isPresent()
                         ? "a worker will replace it unless it returns"
-                        : "start it, or add a node on another host to replace it"))
-        .toList();
+                        : "start it, or add a node on another host to replace it"));
+      } else if (isDraining(node) && successor(node, voters).isEmpty()) {
+        warnings.add(
+            "coordinator %s is being drained, but must keep running; add a node on another host to replace it"
+                .formatted(node));
+      }
+    }
+    return warnings;
   }
 
   List<NodeId> absent(Consensus.Voters voters) {
@@ -105,7 +147,7 @@ final class CoordinatorReplacer {
   /** Members that are down, and coordinators that cannot vote, for longer than a restart takes. */
   private List<NodeId> longAbsent(Consensus.Voters voters, long now) {
     Set<NodeId> absent = new TreeSet<>(absent(voters));
-    state.all(Member.class).stream().filter(m -> !m.live()).forEach(m -> absent.add(m.id()));
+    state.members().stream().filter(m -> !m.live()).forEach(m -> absent.add(m.id()));
     absentSinceMillis.keySet().retainAll(absent);
     long limitMillis = TIMEOUTS_BEFORE_REPLACEMENT * context.timings().silenceNanos() / 1_000_000;
     return absent.stream()
@@ -121,6 +163,22 @@ final class CoordinatorReplacer {
     }
   }
 
+  /** The absent come first. One that votes may leave only while the others are a majority. */
+  private List<NodeId> toReplace(Consensus.Voters voters, List<NodeId> longAbsent) {
+    int voting = voters.members().size() - absent(voters).size();
+    boolean canSpareOne = voting - 1 > voters.members().size() / 2;
+    return Stream.concat(
+            voters.members().stream().filter(longAbsent::contains),
+            voters.members().stream()
+                .filter(node -> canSpareOne && isDraining(node))
+                .sorted(Comparator.comparing(context.self().id()::equals)))
+        .toList();
+  }
+
+  private boolean isDraining(NodeId node) {
+    return state.find(Member.class, node.address()).filter(Member::draining).isPresent();
+  }
+
   private boolean replace(NodeId lost, Consensus.Voters voters) {
     Optional<NodeId> successor = successor(lost, voters);
     if (successor.isPresent() && context.consensus().replace(lost, successor.get())) {
@@ -131,20 +189,25 @@ final class CoordinatorReplacer {
     return false;
   }
 
-  /**
-   * A worker on the host with the fewest other coordinators. It is never one that would put more
-   * coordinators on a host than the lost one's had. One that was tried in vain goes to the back.
-   */
   private Optional<NodeId> successor(NodeId lost, Consensus.Voters voters) {
+    return successors(lost, voters.members()).findFirst();
+  }
+
+  /**
+   * First a worker on the host with the fewest other coordinators. It is never one that would put
+   * more coordinators on a host than the lost one's had. One that was tried in vain goes to the
+   * back.
+   */
+  private Stream<NodeId> successors(NodeId lost, List<NodeId> members) {
     Map<String, Integer> staying = new HashMap<>();
-    voters.members().stream()
+    members.stream()
         .filter(node -> !node.equals(lost))
         .forEach(node -> staying.merge(hostOf(node), 1, Integer::sum));
     int most = staying.getOrDefault(hostOf(lost), 0);
     return state.view().live().stream()
-        .filter(node -> !voters.members().contains(node.id()) && !node.draining())
+        .filter(node -> !members.contains(node.id()) && !node.draining())
         .filter(node -> staying.getOrDefault(node.host(), 0) <= most)
-        .min(
+        .sorted(
             Comparator.comparing((Member node) -> attempts.getOrDefault(node.id(), 0))
                 .thenComparing(node -> staying.getOrDefault(node.host(), 0))
                 .thenComparing(node -> node.host().equals(hostOf(lost))))

@@ -205,6 +205,25 @@ public final class MembershipManager {
     rebalancer.membersChanged(Set.of(node), false);
   }
 
+  /** Begins or undoes a drain, which takes a node's vote as well as its partitions. */
+  public void drain(Caller caller, NodeId node, boolean draining) {
+    caller.mustOwn(Caller.OPERATOR.analyst(), "node " + node);
+    Member member =
+        state
+            .find(Member.class, node.address())
+            .orElseThrow(
+                () -> Refusal.notFound("there is no node " + node + "; see cluster status"));
+    if (draining) {
+      rebalancer.requireCanSpare(member);
+      coordinatorReplacer.requireCanSpare(node);
+    }
+    if (member.draining() != draining) {
+      workingState.put(member.withDraining(draining));
+      workingState.put(state.epoch().nextReportVersion());
+      rebalancer.membersChanged(Set.of(), true);
+    }
+  }
+
   /** A coordinator is joining until it can vote, so that one that is up makes up the quorum. */
   public boolean isJoining(Member member) {
     NodeId node = member.id();
@@ -318,11 +337,8 @@ public final class MembershipManager {
 
   private void evict(FailureDetector.Failure failure) {
     Member member = state.find(Member.class, failure.node().address()).orElseThrow();
-    if (member.draining() && !rebalancer.holdsAnyPartition(member.id())) {
-      workingState.remove(member);
-    } else {
-      workingState.put(member.evicted());
-    }
+    boolean drained = member.draining() && !rebalancer.holdsAnyPartition(member.id());
+    workingState.put(drained ? member.asRetired() : member.evicted());
     detector.forget(failure.node());
 
     replicaTracker.forget(failure.node());

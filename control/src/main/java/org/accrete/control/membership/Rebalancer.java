@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -138,28 +137,18 @@ public final class Rebalancer {
     return handovers.moving();
   }
 
-  public void drain(Caller caller, NodeId node, boolean draining) {
-    caller.mustOwn(Caller.OPERATOR.analyst(), "node " + node);
-    Member member =
-        state
-            .find(Member.class, node.address())
-            .orElseThrow(
-                () -> Refusal.notFound("there is no node " + node + "; see cluster status"));
+  /** Refuses a drain that would leave the data too few hosts. */
+  void requireCanSpare(Member member) {
     ClusterView view = state.view();
     Stream<NodeId> staying =
         view.live().stream().filter(m -> !m.draining() && !m.equals(member)).map(Member::id);
-    if (draining && view.hosts(staying) < view.copies()) {
+    if (view.hosts(staying) < view.copies()) {
       throw Refusal.failed(
-          "draining " + node + " would leave too few hosts for the data; add a node first");
+          "draining " + member.id() + " would leave too few hosts for the data; add a node first");
     }
-    if (draining && repartitioning && replicaTracker.underReplicated() > 0) {
+    if (repartitioning && replicaTracker.underReplicated() > 0) {
       // It may hold the old copies of partitions that are not its own.
       throw Refusal.unavailable("files are still moving to their new partitions; try again");
-    }
-    if (member.draining() != draining) {
-      workingState.put(member.withDraining(draining));
-      workingState.put(state.epoch().nextReportVersion());
-      membersChanged(Set.of(), true);
     }
   }
 

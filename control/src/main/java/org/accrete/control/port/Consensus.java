@@ -24,10 +24,22 @@ public interface Consensus {
 
     /** Replaces everything applied so far. */
     void restore(InputStream snapshot) throws IOException;
+
+    /** Forgets everything applied so far. */
+    void clear();
+
+    /** How far it has got. Any thread may ask, and never waits. */
+    HistoryPosition position();
+
+    /**
+     * Whether it is certain to have passed another coordinator's position by a different history.
+     * Any thread may ask, and never waits.
+     */
+    boolean contradicts(HistoryPosition other);
   }
 
   /**
-   * The coordinators.
+   * The coordinators. One that is being replaced counts until the change is complete.
    *
    * @param voting those that have caught up since they started, and answer the leader
    */
@@ -59,11 +71,17 @@ public interface Consensus {
 
   /**
    * Has the leader copy the log to the successor, and then swap the two in the configuration. That
-   * takes a while and may fail; {@link #voters} shows the outcome.
+   * takes a while and may fail; {@link #voters} shows the outcome. If the leader itself is to
+   * leave, it only hands the lead to another coordinator.
    *
    * @return false if nothing was begun, because another change is under way
    */
-  boolean replace(NodeId lost, NodeId successor);
+  boolean replace(NodeId leaving, NodeId successor);
+
+  /** Whether a change that is under way may yet make the node a coordinator. */
+  default boolean isSuccessor(NodeId node) {
+    return false;
+  }
 
   /**
    * Tells a node that has never joined a cluster of one with these coordinators. If it is founding

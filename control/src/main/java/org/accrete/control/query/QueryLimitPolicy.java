@@ -7,7 +7,6 @@ import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.Member;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
@@ -29,7 +28,7 @@ final class QueryLimitPolicy {
     long mostBytes =
         policy.maxQuotaBytes() > 0
             ? policy.maxQuotaBytes()
-            : StageQuota.defaultBytes(inputs, state.all(Member.class));
+            : StageQuota.defaultBytes(inputs, state.members());
     if (request.quotaBytes() > mostBytes) {
       throw tooMuch("a quota of " + (mostBytes >> 20) + " MiB");
     }
@@ -45,8 +44,7 @@ final class QueryLimitPolicy {
 
   static long quotaBytes(SubmissionEntry submission, StagePlan plan, Catalogue state) {
     long asked = submission.request().quotaBytes();
-    long wanted =
-        asked > 0 ? asked : StageQuota.defaultBytes(plan.inputs(), state.all(Member.class));
+    long wanted = asked > 0 ? asked : StageQuota.defaultBytes(plan.inputs(), state.members());
     long ceiling = state.policy().maxQuotaBytes();
     return ceiling == 0 || (asked > 0 && submission.caller().operator())
         ? wanted

@@ -148,6 +148,13 @@ public final class Catalogue {
     return get(TableDescription.class, table).table();
   }
 
+  /** The nodes that are up, and those that are expected back. */
+  public List<Member> members() {
+    return all(Member.class).stream()
+        .filter(member -> !member.retired() || member.coordinator())
+        .toList();
+  }
+
   /** The same object until the epoch, a member or the placement changes. */
   public ClusterView view() {
     if (view == null) {

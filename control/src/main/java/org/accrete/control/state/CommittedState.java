@@ -20,6 +20,8 @@ import org.accrete.core.wire.StoredCodec;
  * effect was made knowing all those before it.
  */
 public final class CommittedState implements Consensus.StateMachine {
+  private record Lineage(ClusterHistory history, long version) {}
+
   private final Scheduler clock;
 
   /** Those that have come of the next change. It takes effect with its last. */
@@ -30,6 +32,7 @@ public final class CommittedState implements Consensus.StateMachine {
   private long author;
   private ClusterTime time = ClusterTime.ORIGIN;
   private long changedAt;
+  private volatile Lineage lineage = new Lineage(ClusterHistory.NONE, 0);
 
   public CommittedState(Scheduler clock) {
     this.clock = clock;
@@ -63,6 +66,29 @@ public final class CommittedState implements Consensus.StateMachine {
       accept(whole);
       pieces.addAll(whole.pieces());
     }
+  }
+
+  @Override
+  public synchronized void clear() {
+    catalogue = new Catalogue();
+    accept(new LogEntry(0, 0, ClusterTime.ORIGIN, catalogue.everything()));
+  }
+
+  @Override
+  public HistoryPosition position() {
+    Lineage own = lineage;
+    return own.history().at(own.version());
+  }
+
+  @Override
+  public boolean contradicts(HistoryPosition other) {
+    Lineage own = lineage;
+    return other.cluster() == own.history().cluster()
+        && other.version() <= own.version()
+        && own.history().terms().reversed().stream()
+            .filter(term -> term.firstVersion() <= other.version())
+            .limit(1)
+            .anyMatch(term -> term.id() != other.term());
   }
 
   /** The change that makes the present state out of nothing. */
@@ -111,5 +137,6 @@ public final class CommittedState implements Consensus.StateMachine {
     author = logEntry.author();
     time = logEntry.time();
     changedAt = clock.nanos();
+    lineage = new Lineage(catalogue.history(), version);
   }
 }

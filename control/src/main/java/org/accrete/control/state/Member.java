@@ -8,6 +8,8 @@ import org.accrete.core.wire.Tag;
  *
  * @param speed of each of its workers, where a typical one has {@link #USUAL_SPEED}
  * @param coordinator a copy of what consensus has decided, for the nodes that take no part in it
+ * @param retired whether it was drained and then left. It is remembered only so that it is still
+ *     drained if it returns.
  */
 @Tag(3)
 public record Member(
@@ -15,29 +17,34 @@ public record Member(
     @Tag(2) boolean live,
     @Tag(3) boolean draining,
     @Tag(4) int speed,
-    @Tag(5) boolean coordinator)
+    @Tag(5) boolean coordinator,
+    @Tag(6) boolean retired)
     implements CatalogueEntry {
   public static final int USUAL_SPEED = 20;
 
   /** A live worker that has not been found slower or faster than the rest. */
   public static Member admitted(NodeIdentity identity) {
-    return new Member(identity, true, false, USUAL_SPEED, false);
+    return new Member(identity, true, false, USUAL_SPEED, false, false);
   }
 
   public Member evicted() {
-    return new Member(identity, false, draining, speed, coordinator);
+    return new Member(identity, false, draining, speed, coordinator, retired);
+  }
+
+  public Member asRetired() {
+    return new Member(identity, false, true, speed, coordinator, true);
   }
 
   public Member withDraining(boolean value) {
-    return new Member(identity, live, value, speed, coordinator);
+    return new Member(identity, live, value, speed, coordinator, retired && value);
   }
 
   public Member withSpeed(int value) {
-    return new Member(identity, live, draining, value, coordinator);
+    return new Member(identity, live, draining, value, coordinator, retired);
   }
 
   public Member withCoordinator(boolean value) {
-    return new Member(identity, live, draining, speed, value);
+    return new Member(identity, live, draining, speed, value, retired);
   }
 
   public NodeId id() {

@@ -89,6 +89,7 @@ class LeaderTermTest {
 
   @Test
   void aDrainedNodeLeavesForGoodButTwoHostsMustStay() {
+    cluster.coordinators = Members.ids(0);
     cluster.load("sky", 1);
     assertEquals(
         Refusal.Kind.FORBIDDEN,

@@ -49,6 +49,27 @@ class CommittedStateTest {
   }
 
   @Test
+  void itContradictsOnlyAPositionThatItHasPassedByAnotherHistory() {
+    ClusterHistory first = ClusterHistory.NONE.with(new ClusterHistory.Term(7, 1), "");
+    ClusterHistory second = first.with(new ClusterHistory.Term(8, 3), "");
+    ClusterHistory abandoned = first.with(new ClusterHistory.Term(9, 3), "");
+    CatalogueEdits edits = new CatalogueEdits(List.of(second), List.of());
+    committedState.apply(change(1, 7, 10));
+    committedState.apply(change(2, 7, 20));
+    committedState.apply(
+        StoredCodec.encode(LogEntry.class, new LogEntry(3, 8, ClusterTime.ORIGIN, edits)));
+
+    assertEquals(second.at(3), committedState.position());
+    assertFalse(committedState.contradicts(first.at(2)));
+    assertFalse(committedState.contradicts(abandoned.at(4)), "only the other can tell");
+    assertTrue(committedState.contradicts(first.at(3)));
+    assertTrue(committedState.contradicts(abandoned.at(3)));
+
+    committedState.clear();
+    assertEquals(new CommittedState(new ManualClock()).asLogEntry(), committedState.asLogEntry());
+  }
+
+  @Test
   void aChangeInPiecesTakesEffectWholeWhateverIsRepeatedOrSnapshottedBetweenThem()
       throws IOException {
     List<byte[]> deposed = pieces(8, "d");

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import org.accrete.control.port.Consensus;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.core.wire.MalformedMessage;
 import org.accrete.server.process.ChecksummedFile;
 import org.accrete.server.process.FatalExit;
@@ -40,6 +41,19 @@ final class AppliedState {
     } catch (RuntimeException e) {
       exit(e);
     }
+  }
+
+  synchronized void clear() {
+    machine.clear();
+    index = -1;
+  }
+
+  HistoryPosition position() {
+    return machine.position();
+  }
+
+  boolean contradicts(HistoryPosition other) {
+    return machine.contradicts(other);
   }
 
   synchronized boolean isEmpty() {

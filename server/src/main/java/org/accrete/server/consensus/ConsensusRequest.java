@@ -1,29 +1,49 @@
 package org.accrete.server.consensus;
 
 import java.util.Optional;
+import org.accrete.control.port.HistoryPosition;
 
 /** What one coordinator asks of another. The bytes are Ratis's own messages. */
 @SuppressWarnings("ArrayRecordComponent")
 sealed interface ConsensusRequest {
+  /** One that only a node with its log open can answer. */
+  sealed interface ForLog extends ConsensusRequest {}
+
   /** Answered with a {@link CoordinatorStatus}. */
-  record GetStatus() implements ConsensusRequest {}
+  record GetStatus() implements ForLog {}
 
   /** Answered with a {@link Ballot}. */
-  record Vote(byte[] message) implements ConsensusRequest {}
+  record Vote(byte[] message) implements ForLog {}
 
-  record Append(byte[] message) implements ConsensusRequest {}
+  record Append(byte[] message) implements ForLog {}
 
-  record Install(byte[] message) implements ConsensusRequest {}
+  record Install(byte[] message) implements ForLog {}
 
-  record ReadIndex(byte[] message) implements ConsensusRequest {}
+  record ReadIndex(byte[] message) implements ForLog {}
+
+  /** From a leader that hands over. */
+  record TakeOver(byte[] message) implements ForLog {}
+
+  /** The first step of a {@link Replacement}. */
+  record GetToken() implements ConsensusRequest {}
+
+  record DropLog(byte[] token) implements ConsensusRequest {}
 
   /**
    * A request as it travels.
    *
    * @param cluster the id of the sender's cluster, or 0 if it has never joined one
+   * @param applied see {@link HistoryCheck}
    * @param configuration the coordinators as the sender knows them
    */
-  record Envelope(long cluster, VoterConfiguration configuration, ConsensusRequest request) {}
+  record Envelope(
+      long cluster,
+      HistoryPosition applied,
+      VoterConfiguration configuration,
+      ConsensusRequest request) {}
+
+  /** An answer as it travels. */
+  record Answer(HistoryPosition applied, byte[] body) {}
 
   /**
    * A voter's answer to a candidate.

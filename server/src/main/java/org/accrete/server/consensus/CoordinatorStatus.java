@@ -13,6 +13,7 @@ import java.util.Comparator;
  *     LeaderDiskLag}
  */
 record CoordinatorStatus(
+    String host,
     long openingId,
     boolean witnessed,
     boolean proven,

@@ -2,7 +2,6 @@ package org.accrete.server.consensus;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,31 +59,44 @@ final class ElectionMonitor {
   ElectionMonitor(CoordinatorPeers peers, RatisServer server) {
     this.peers = peers;
     this.server = server;
+    server.secondHost().observe(this::votingFollowers);
   }
 
   RatisServer server() {
     return server;
   }
 
+  byte[] serve(ConsensusRequest.ForLog request, VoterConfiguration senders) throws IOException {
+    return switch (request) {
+      case ConsensusRequest.GetStatus _ -> Codec.encode(CoordinatorStatus.class, status(senders));
+      case ConsensusRequest.Vote(byte[] message) -> server.vote(message, senders, hearsALeader());
+      case ConsensusRequest.Append(byte[] message) -> server.appendEntries(message, senders);
+      case ConsensusRequest.Install(byte[] message) -> server.installSnapshot(message, senders);
+      case ConsensusRequest.ReadIndex(byte[] message) -> server.readIndex(message);
+      case ConsensusRequest.TakeOver(byte[] message) -> server.takeOver(message);
+    };
+  }
+
   private CoordinatorStatus status() {
     return status(server.configuration());
   }
 
-  CoordinatorStatus status(VoterConfiguration askers) {
+  private CoordinatorStatus status(VoterConfiguration askers) {
     return server.status(
         askers,
         () -> leaderLags || server.leader().map(this::isLost).orElseGet(() -> !hearsALeader()));
   }
 
   /** Whether another coordinator has just said that it leads, and its disk keeps up. */
-  boolean hearsALeader() {
+  private boolean hearsALeader() {
     return !leaderLags
         && fresh().values().stream()
             .anyMatch(other -> other.leads() && other.term() >= server.term());
   }
 
   Consensus.Voters voters() {
-    List<NodeId> members = server.configuration().current();
+    VoterConfiguration voters = server.configuration();
+    List<NodeId> members = voters.isJoint() ? voters.previous() : voters.current();
     return new Consensus.Voters(
         members, members.stream().filter(this::isVoting).collect(Collectors.toSet()));
   }
@@ -92,7 +104,11 @@ final class ElectionMonitor {
   /** What may be keeping the group from having a leader, in words for the operator. */
   Optional<String> obstacle() {
     Map<NodeId, CoordinatorStatus> all = fresh();
-    all.put(peers.self(), status());
+    try {
+      all.put(peers.self(), status());
+    } catch (IllegalArgumentException | IllegalStateException closed) {
+      return Optional.empty(); // Ratis has just closed the log.
+    }
     List<NodeId> empty =
         all.entrySet().stream()
             .filter(each -> each.getValue().lastTerm() == 0)
@@ -152,6 +168,13 @@ final class ElectionMonitor {
     return settling ? HURRIED_ROUND_NANOS : ROUND_NANOS;
   }
 
+  private Set<NodeId> votingFollowers() {
+    VoterConfiguration voters = server.configuration();
+    return voters.all().stream()
+        .filter(node -> !node.equals(peers.self()) && voters.stays(node) && isVoting(node))
+        .collect(Collectors.toSet());
+  }
+
   private boolean lags(CoordinatorStatus leader, long now) {
     return diskLag.observe(leader, status(), now)
         > TIMEOUTS_OF_DISK_LAG
@@ -171,6 +194,7 @@ final class ElectionMonitor {
           CoordinatorStatus status = Codec.decode(CoordinatorStatus.class, answer);
           long now = System.nanoTime();
           timeout(other).observe(now - askedAt, now);
+          server.secondHost().locate(other, status.host().equals(peers.host()));
           heard.put(other, new PeerStatus(status, now));
           broken.remove(other);
           server.restartGuard().witness(other, status.term());
@@ -190,7 +214,10 @@ final class ElectionMonitor {
 
   private void admit(NodeId node, CoordinatorStatus status) {
     if (!status.proven() && status.term() == server.term()) {
-      once(admitting, node, () -> server.append(RatisStateMachine.admission(status.openingId())));
+      once(
+          admitting,
+          node,
+          () -> server.client().append(RatisStateMachine.admission(status.openingId())));
     }
   }
 
@@ -202,12 +229,17 @@ final class ElectionMonitor {
     if (!voters.isLargerQuorum(willing.keySet())) {
       willing.values().removeIf(each -> !each.proven());
     }
-    return voters.contains(peers.self())
+    return server.isRunning()
         && voters.isMajority(willing.keySet())
         && willing.values().stream().allMatch(CoordinatorStatus::witnessed)
-        && Collections.max(willing.entrySet(), Map.Entry.comparingByValue(CoordinatorStatus.BY_LOG))
-            .getKey()
-            .equals(peers.self());
+        && willing.entrySet().stream()
+            .filter(each -> voters.stays(each.getKey()))
+            .max(Map.Entry.comparingByValue(CoordinatorStatus.BY_LOG))
+            .filter(best -> best.getKey().equals(peers.self()))
+            .filter(_ ->
+                willing.values().stream()
+                    .allMatch(each -> CoordinatorStatus.BY_LOG.compare(own, each) >= 0))
+            .isPresent();
   }
 
   private Map<NodeId, CoordinatorStatus> fresh() {

@@ -1,12 +1,13 @@
 package org.accrete.server.consensus;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.rpc.RpcChannel;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -14,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.ReadIndexReplyProto;
 import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
@@ -26,61 +28,79 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /** What Ratis sends, carried over the node's links. {@link RatisServer} takes what arrives. */
 final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
 
+  /** Ratis would otherwise send a snapshot that was refused again at once, and without end. */
+  private static final Duration BETWEEN_INSTALLS = Duration.ofMillis(250);
+
+  private static final Duration POLL = Duration.ofMillis(1);
+
   private final CoordinatorPeers peers;
   private final VoteCollector voteCollector;
-  private final Supplier<VoterConfiguration> configuration;
+  private final RatisServer server;
 
-  LinkRpc(
-      CoordinatorPeers peers,
-      RestartGuard restartGuard,
-      Supplier<VoterConfiguration> configuration) {
-    this.configuration = configuration;
+  LinkRpc(CoordinatorPeers peers, RestartGuard restartGuard, RatisServer server) {
     this.peers = peers;
+    this.server = server;
     voteCollector = new VoteCollector(peers, restartGuard);
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    server.beforeCanvassing(request);
     return voteCollector.requestVote(
-        addressee(request.getServerRequest()), configuration.get(), request);
+        addressee(request.getServerRequest()), server.configuration(), request);
   }
 
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     NodeId to = addressee(request.getServerRequest());
+    holdBackWhileJoint(to, request.getEntriesList());
     Duration timeout = request.getEntriesCount() == 0 ? peers.timeout() : writeTimeout();
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
-            RpcChannel.await(
-                peers.ask(
-                    to,
-                    configuration.get(),
-                    new ConsensusRequest.Append(request.toByteArray()),
-                    timeout)));
+            call(to, new ConsensusRequest.Append(request.toByteArray()), timeout));
     withholdIf(reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER);
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+      awaitSecondHost(to, request);
+    }
     return reply;
+  }
+
+  /** A heartbeat's answer counts too: it tells Ratis that the follower has the entry before. */
+  private void awaitSecondHost(NodeId follower, AppendEntriesRequestProto request)
+      throws IOException {
+    long index =
+        request.getEntriesCount() == 0
+            ? request.getPreviousLog().getIndex()
+            : request.getEntriesList().getLast().getIndex();
+    TermIndex position = TermIndex.valueOf(request.getLeaderTerm(), index);
+    server.secondHost().noteStored(follower, position);
+    while (!server.secondHost().mayCount(follower, position)) {
+      sleep(POLL);
+    }
   }
 
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
     NodeId to = addressee(request.getServerRequest());
-    InstallSnapshotReplyProto reply =
-        InstallSnapshotReplyProto.parseFrom(
-            RpcChannel.await(
-                peers.ask(
-                    to,
-                    configuration.get(),
-                    new ConsensusRequest.Install(request.toByteArray()),
-                    writeTimeout())));
-    withholdIf(reply.getResult() == InstallSnapshotResult.NOT_LEADER);
-    return reply;
+    holdBackWhileJoint(to, List.of());
+    try {
+      InstallSnapshotReplyProto reply =
+          InstallSnapshotReplyProto.parseFrom(
+              call(to, new ConsensusRequest.Install(request.toByteArray()), writeTimeout()));
+      withholdIf(reply.getResult() == InstallSnapshotResult.NOT_LEADER);
+      return reply;
+    } catch (IOException e) {
+      sleep(BETWEEN_INSTALLS);
+      throw e;
+    }
   }
 
   @Override
@@ -89,7 +109,7 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
     return peers
         .ask(
             to,
-            configuration.get(),
+            server.configuration(),
             new ConsensusRequest.ReadIndex(request.toByteArray()),
             writeTimeout())
         .thenApply(answer -> {
@@ -110,7 +130,11 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
-    throw new IOException("leadership is never handed over");
+    return StartLeaderElectionReplyProto.parseFrom(
+        call(
+            addressee(request.getServerRequest()),
+            new ConsensusRequest.TakeOver(request.toByteArray()),
+            peers.timeout()));
   }
 
   @Override
@@ -141,6 +165,44 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
 
   @Override
   public void close() {}
+
+  private byte[] call(NodeId to, ConsensusRequest request, Duration timeout) throws IOException {
+    return RpcChannel.await(peers.ask(to, server.configuration(), request, timeout));
+  }
+
+  /**
+   * A node that is in only one group of a joint configuration cannot stand for election. If it had
+   * the longest log it would refuse everyone its vote, and there would never be a leader again. So
+   * it is sent nothing until the coordinators that stay have finished the change by themselves.
+   */
+  private void holdBackWhileJoint(NodeId to, List<LogEntryProto> entries) throws IOException {
+    while (entries.stream().anyMatch(this::isConfigurationNotYetAdopted)
+        || isJoiningOrLeaving(to)) {
+      sleep(POLL);
+    }
+  }
+
+  /** Ratis appends a configuration just before it adopts it. */
+  private boolean isConfigurationNotYetAdopted(LogEntryProto entry) {
+    return entry.getConfigurationEntry().getOldPeersCount() > 0
+        && entry.getIndex() > server.configuration().index()
+        && server.leads();
+  }
+
+  private boolean isJoiningOrLeaving(NodeId node) {
+    VoterConfiguration voters = server.configuration();
+    return voters.isJoint() && !voters.stays(node);
+  }
+
+  /** Ratis interrupts its senders to stop them. */
+  private static void sleep(Duration time) throws InterruptedIOException {
+    try {
+      Thread.sleep(time);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
 
   /**
    * Ratis steps down holding a lock, and waits for senders that need that lock to report a higher

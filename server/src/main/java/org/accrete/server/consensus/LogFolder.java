@@ -1,13 +1,21 @@
 package org.accrete.server.consensus;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.MD5FileUtil;
 
 /**
- * Where a coordinator keeps its log: {@code log}, a {@code reserve} of disk space, and the last log
- * that was found {@code damaged}.
+ * Where a coordinator keeps its {@code log}, a {@code reserve} of disk space, and whatever it has
+ * taken out of use. The layout inside {@code log} is Ratis's.
  */
 record LogFolder(Path root) {
   /** Enough to commit the dropping of whatever filled the disk. */
@@ -15,17 +23,92 @@ record LogFolder(Path root) {
 
   private static final int WORKING_BYTES = 2 << 20;
 
+  /** With less than this, a vote might not be written. */
+  private static final int LEAST_BYTES = 64 << 10;
+
   Path log() {
     return root.resolve("log");
   }
 
+  Path group() {
+    return log().resolve(RatisIds.GROUP.getUuid().toString());
+  }
+
+  Path segments() {
+    return group().resolve("current");
+  }
+
+  /** The current term, and the vote given in it. */
+  Path termFile() {
+    return segments().resolve("raft-meta");
+  }
+
+  /** The last entry that named the coordinators, which outlives its segment. */
+  Path configurationFile() {
+    return segments().resolve("raft-meta.conf");
+  }
+
+  Path snapshots() {
+    return group().resolve("sm");
+  }
+
+  /** Snapshots that are being received. */
+  Path incoming() {
+    return group().resolve("tmp");
+  }
+
+  /** Whole logs of which nothing could be used. */
   Path damaged() {
     return root.resolve("damaged");
+  }
+
+  /** Copies of files that were cut short, or taken out of a log that is still in use. */
+  Path cutOff() {
+    return root.resolve("cut-off");
   }
 
   /** A file that the operator makes to say that this disk has not been rolled back. */
   Path trustFile() {
     return root.resolve("trust-this-disk");
+  }
+
+  /** Nothing, if that file is missing or damaged. */
+  Optional<LogEntryProto> storedConfiguration() throws IOException {
+    byte[] stored = LogFiles.read(configurationFile());
+    try {
+      return Optional.of(LogEntryProto.parseFrom(stored))
+          .filter(entry -> entry.getConfigurationEntry().getPeersCount() > 0);
+    } catch (InvalidProtocolBufferException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  /** Newest first. */
+  List<Path> snapshotFiles() throws IOException {
+    return LogFiles.list(snapshots()).stream()
+        .filter(file ->
+            SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.toFile().getName()).matches())
+        .sorted(
+            Comparator.comparing((Path file) ->
+                    SimpleStateMachineStorage.getTermIndexFromSnapshotFile(file.toFile()))
+                .reversed())
+        .toList();
+  }
+
+  /**
+   * Writes the MD5 file of a snapshot that is known to be good, and deletes all others. Ratis
+   * overlooks every snapshot if one such file is damaged.
+   */
+  void keepDigestOf(Optional<Path> snapshot) throws IOException {
+    for (Path file : LogFiles.list(snapshots())) {
+      if (file.toString().endsWith(MD5FileUtil.MD5_SUFFIX)) {
+        Files.delete(file);
+      }
+    }
+    if (snapshot.isPresent()) {
+      File file = snapshot.get().toFile();
+      MD5FileUtil.saveMD5File(file, MD5FileUtil.computeMd5ForFile(file));
+    }
   }
 
   /** Whether an empty log here is a loss, and not a cluster's first start. */
@@ -34,26 +117,93 @@ record LogFolder(Path root) {
   }
 
   boolean hasLog() {
-    return Files.exists(log().resolve(RatisIds.GROUP.getUuid().toString()));
+    return !Files.notExists(group());
   }
 
   boolean isFull() {
-    return root.toFile().exists() && root.toFile().getUsableSpace() < WORKING_BYTES;
+    return hasLessThan(WORKING_BYTES);
   }
 
-  /** Sets space aside if there is plenty, and gives it up if there is none. */
-  void prepare() throws IOException {
-    Files.createDirectories(log());
-    Path reserve = root.resolve("reserve");
-    if (isFull()) {
-      Files.deleteIfExists(reserve);
-    } else if (!Files.exists(reserve) && root.toFile().getUsableSpace() > 4L * RESERVE_BYTES) {
-      Files.write(reserve, new byte[RESERVE_BYTES]);
+  /** Gives up the reserve if the disk is full, and throws if that leaves no room. */
+  void requireRoom() throws IOException {
+    if (isFull() && !Files.deleteIfExists(reserve()) && hasLessThan(LEAST_BYTES)) {
+      throw new IOException("the disk is full");
     }
   }
 
-  void setLogAside() throws IOException {
-    FileUtils.deleteFully(damaged());
-    Files.move(log(), damaged());
+  /** Sets space aside if there is plenty. */
+  void keepReserve() throws IOException {
+    if (!Files.exists(reserve()) && root.toFile().getUsableSpace() > 4L * RESERVE_BYTES) {
+      Files.write(reserve(), new byte[RESERVE_BYTES]);
+    }
+  }
+
+  /** Returns where the log now is. Logs that were set aside earlier stay. */
+  Path setLogAside() throws IOException {
+    Path place = unusedNameIn(damaged());
+    Files.move(log(), place);
+    LogFiles.sync(root);
+    return place;
+  }
+
+  /** For a log that the coordinators are known not to need. Only the last such log is kept. */
+  void retireLog() throws IOException {
+    if (hasLog()) {
+      Path former = log().resolve("former");
+      FileUtils.deleteFully(former);
+      Files.move(group(), former);
+      LogFiles.sync(log());
+    }
+  }
+
+  /**
+   * Makes durable copies of files that are about to be changed, and returns their folder. Returns
+   * nothing if an earlier attempt has made them.
+   */
+  Optional<Path> keepCopies(List<Path> files) throws IOException {
+    for (Path earlier : LogFiles.list(cutOff())) {
+      if (holdsCopies(earlier, files)) {
+        return Optional.empty();
+      }
+    }
+    Path draft = root.resolve("copying");
+    FileUtils.deleteFully(draft);
+    Files.createDirectory(draft);
+    for (Path file : files) {
+      Files.copy(file, draft.resolve(file.getFileName()));
+    }
+    LogFiles.syncTree(draft);
+    Path place = Files.move(draft, unusedNameIn(cutOff()));
+    LogFiles.sync(cutOff());
+    LogFiles.sync(root);
+    return Optional.of(place);
+  }
+
+  private static boolean holdsCopies(Path folder, List<Path> files) throws IOException {
+    for (Path file : files) {
+      Path copy = folder.resolve(file.getFileName());
+      if (!Files.exists(copy) || Files.mismatch(file, copy) >= 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Path reserve() {
+    return root.resolve("reserve");
+  }
+
+  private boolean hasLessThan(long bytes) {
+    // Both figures are 0 if the disk cannot be asked.
+    return root.toFile().getUsableSpace() < bytes && root.toFile().getTotalSpace() > 0;
+  }
+
+  private static Path unusedNameIn(Path folder) throws IOException {
+    Files.createDirectories(folder);
+    int number = 1;
+    while (Files.exists(folder.resolve(Integer.toString(number)))) {
+      number++;
+    }
+    return folder.resolve(Integer.toString(number));
   }
 }

@@ -4,18 +4,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.logging.Logger;
-import java.util.stream.Stream;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.HeartbeatSettings;
@@ -32,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's part in the replicated log. On a worker it rests, with no log open, until a coordinator
  * calls on it. On a coordinator it is kept going whatever happens to the disk: a log that fails is
- * opened again, one that is damaged is set aside and fetched from the others, and a full disk is
- * waited out.
+ * opened again, what {@link LogRecovery} finds damaged is fetched from the others, and a full disk
+ * is waited out.
  *
  * <p>Invariant: logs of two clusters never meet, and a node that has belonged to a cluster never
  * helps to found another.
@@ -41,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class RaftConsensus implements Consensus, AutoCloseable {
   private static final Logger LOG = Logger.getLogger(RaftConsensus.class.getName());
   private static final long REOPEN_NANOS = 1_000_000_000;
+
+  private static final long REPLAY_POLL_NANOS = 2_000_000;
 
   /** How long {@link #standBy} holds, and how long nobody must have called before resting. */
   private static final long IDLE_NANOS = 5_000_000_000L;
@@ -53,9 +52,9 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private final LogFolder folder;
   private final CoordinatorPeers peers;
   private final List<NodeId> seeds;
-  private final Map<NodeId, Long> peersOfOtherClusters = new ConcurrentHashMap<>();
+  private final Replacement replacement;
+  private final SuccessorReset reset = new SuccessorReset();
 
-  private volatile CompletableFuture<?> replacement = CompletableFuture.completedFuture(null);
   private volatile @Nullable ElectionMonitor monitor;
   private volatile boolean resting;
 
@@ -78,6 +77,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   public RaftConsensus(
       Path folder,
       NodeId self,
+      String host,
       List<NodeId> seeds,
       FolderIdentity identity,
       Network network,
@@ -85,7 +85,10 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     this.folder = new LogFolder(folder);
     this.seeds = seeds;
     RpcChannel rpc = new RpcChannel(network, Traffic.CONSENSUS, serving, this::serve);
-    peers = new CoordinatorPeers(self, rpc, identity, timings);
+    peers =
+        new CoordinatorPeers(
+            self, host, rpc, identity, timings, new HistoryCheck(self, applied::join));
+    replacement = new Replacement(peers, serving);
     founding = peers.cluster() == 0 && seeds.contains(self);
     resting = !this.folder.hasLog() && !founding;
   }
@@ -100,7 +103,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   }
 
   public void receive(NodeId from, byte[] frame) {
-    if (!closed) {
+    if (!closed && applied.isDone()) {
       peers.rpc().receive(from, frame);
     }
   }
@@ -122,8 +125,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   /** What this node can see that may keep the coordinators from having a leader. */
   public Optional<String> obstacle() {
     ElectionMonitor current = monitor;
-    Optional<String> foreigner =
-        peersOfOtherClusters.keySet().stream().findAny().map(this::foreign);
+    Optional<String> foreigner = peers.histories().obstacle();
     if (foreigner.isPresent() || current != null) {
       return foreigner.or(() -> Objects.requireNonNull(current).obstacle());
     }
@@ -146,12 +148,12 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> propose(byte[] entry) {
-    return whenProven(server -> server.append(RatisStateMachine.change(entry)));
+    return whenProven(server -> server.client().append(RatisStateMachine.change(entry)));
   }
 
   @Override
   public CompletableFuture<Void> confirm() {
-    return whenProven(RatisServer::read);
+    return whenProven(server -> server.client().read());
   }
 
   @Override
@@ -161,19 +163,19 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
-  public boolean replace(NodeId lost, NodeId successor) {
-    RatisServer server = proven().orElse(null);
-    if (server == null || !replacement.isDone()) {
-      return false;
-    }
-    replacement =
-        replacement
-            .thenComposeAsync(_ -> server.replace(lost, successor), serving)
-            .exceptionally(failure -> {
-              LOG.warning(successor + " could not replace " + lost + ": " + cause(failure));
-              return null;
-            });
-    return true;
+  public boolean replace(NodeId leaving, NodeId successor) {
+    ElectionMonitor current = monitor;
+    return current != null && caughtUp() && replacement.begin(current, leaving, successor);
+  }
+
+  @Override
+  public boolean isSuccessor(NodeId node) {
+    return replacement.isUnderWayFor(node)
+        || proven()
+            .map(RatisServer::configuration)
+            .filter(voters -> voters.isJoint() && !voters.previous().contains(node))
+            .filter(voters -> voters.contains(node))
+            .isPresent();
   }
 
   /** A cluster whose coordinators are all among the founders cannot be a rival: it is theirs. */
@@ -223,7 +225,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   private byte[] serve(NodeId from, byte[] bytes) throws IOException {
     ConsensusRequest.Envelope envelope = Codec.decode(ConsensusRequest.Envelope.class, bytes);
-    requireSameCluster(from, envelope.cluster());
+    peers.histories().requireSameCluster(from, envelope.cluster(), peers.cluster());
     if (envelope.cluster() != 0 && !mayJoin(envelope.configuration().all())) {
       throw new IOException(peers.self() + " is founding another cluster");
     }
@@ -233,42 +235,35 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
         && seeds.containsAll(envelope.configuration().all())) {
       throw new IOException(peers.self() + " no longer helps to found a cluster");
     }
-    wakeFor(envelope);
+    ConsensusRequest.Answer answer =
+        switch (envelope.request()) {
+          case ConsensusRequest.GetToken _ ->
+              new ConsensusRequest.Answer(HistoryPosition.NONE, reset.token());
+          case ConsensusRequest.DropLog(byte[] token) -> {
+            CompletableFuture<Void> dropped = reset.request(token);
+            LockSupport.unpark(watcher);
+            RpcChannel.await(dropped);
+            yield new ConsensusRequest.Answer(HistoryPosition.NONE, new byte[0]);
+          }
+          case ConsensusRequest.ForLog request -> serveFromLog(from, envelope, request);
+        };
+    return Codec.encode(ConsensusRequest.Answer.class, answer);
+  }
+
+  private ConsensusRequest.Answer serveFromLog(
+      NodeId from, ConsensusRequest.Envelope envelope, ConsensusRequest.ForLog request)
+      throws IOException {
     ElectionMonitor current = monitor;
+    peers.histories().requireSameHistory(from, envelope.applied());
+    if (!(request instanceof ConsensusRequest.GetStatus)) {
+      reset.noteUse();
+    }
+    wakeFor(envelope);
     if (current == null) {
       throw new IOException(peers.self() + " has no log open");
     }
-    RatisServer server = current.server();
-    VoterConfiguration senders = envelope.configuration();
-    return switch (envelope.request()) {
-      case ConsensusRequest.GetStatus _ ->
-          Codec.encode(CoordinatorStatus.class, current.status(senders));
-      case ConsensusRequest.Vote(byte[] message) ->
-          server.vote(message, senders, current.hearsALeader());
-      case ConsensusRequest.Append(byte[] message) -> server.appendEntries(message, senders);
-      case ConsensusRequest.Install(byte[] message) -> server.installSnapshot(message, senders);
-      case ConsensusRequest.ReadIndex(byte[] message) -> server.readIndex(message);
-    };
-  }
-
-  private void requireSameCluster(NodeId from, long cluster) throws IOException {
-    if (cluster == 0 || peers.cluster() == 0 || cluster == peers.cluster()) {
-      peersOfOtherClusters.remove(from);
-      return;
-    }
-    if (peersOfOtherClusters.put(from, cluster) == null) {
-      LOG.warning(foreign(from));
-    }
-    throw new IOException(foreign(from));
-  }
-
-  private String foreign(NodeId node) {
-    return "the folder of %s belongs to cluster %s, and that of %s to cluster %s, so they refuse each other; see 'A wrong folder' in docs/operations.md"
-        .formatted(
-            node,
-            HistoryPosition.format(peersOfOtherClusters.getOrDefault(node, 0L)),
-            peers.self(),
-            HistoryPosition.format(peers.cluster()));
+    byte[] body = current.serve(request, envelope.configuration());
+    return new ConsensusRequest.Answer(peers.histories().position(), body);
   }
 
   /** A node is needed if the sender counts it as a coordinator, or is copying the log to it. */
@@ -286,21 +281,23 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   private void run() {
     while (!closed) {
+      reset.requested().ifPresent(this::dropLog);
       if (resting) {
         LockSupport.park();
         continue;
       }
       try {
         try (RatisServer server = open()) {
-          live(new ElectionMonitor(peers, server));
+          live(server);
         }
         if (mustStopFounding()) {
           folder.setLogAside();
           founding = false;
           resting = true;
         }
-      } catch (IOException e) {
-        String cause = folder.isFull() ? "the disk is full; free some space" : cause(e);
+      } catch (IOException | RuntimeException e) {
+        // Ratis throws unchecked exceptions too, for a full disk or a log that it has closed.
+        String cause = folder.isFull() ? "the disk is full; free some space" : Failures.cause(e);
         warnOnce("the coordinators' log in " + folder.root() + " is out of use: " + cause);
         LockSupport.parkNanos(REOPEN_NANOS);
         resting = isUnneeded();
@@ -308,37 +305,50 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     }
   }
 
-  private RatisServer open() throws IOException {
-    // The log's own configuration takes precedence, so this counts only while the log is empty.
-    List<NodeId> group = founding ? seeds : List.of();
-    boolean alone = seeds.equals(List.of(peers.self())) && knownCoordinators().size() <= 1;
-    folder.prepare();
+  private void dropLog(CompletableFuture<Void> dropped) {
     try {
-      return new RatisServer(folder, peers, group, alone, applied.join());
+      folder.retireLog();
+      applied.join().clear();
+      founding = false;
+      resting = true;
+      dropped.complete(null);
     } catch (IOException e) {
-      if (alone || folder.isFull() || isPassing(cause(e))) {
-        throw e;
-      }
-      folder.setLogAside();
-      warnOnce(
-          "the coordinators' log is damaged (%s); moved it to %s, and fetching it from the others"
-              .formatted(cause(e), folder.damaged()));
-      folder.prepare();
-      return new RatisServer(folder, peers, group, alone, applied.join());
+      dropped.completeExceptionally(e);
     }
   }
 
+  private RatisServer open() throws IOException {
+    boolean alone = seeds.equals(List.of(peers.self())) && knownCoordinators().size() <= 1;
+    LogRecovery.Outcome found = LogRecovery.run(folder, alone);
+    folder.keepReserve();
+    // The log's own configuration takes precedence, so this counts only while it has none.
+    List<NodeId> group = founding || (alone && found.snapshotIndex() >= 0) ? seeds : List.of();
+    return new RatisServer(folder, found, peers, group, applied.join());
+  }
+
   /** Returns when the server should be closed, and opened again unless this node rests. */
-  private void live(ElectionMonitor current) throws IOException {
-    RestartGuard restartGuard = current.server().restartGuard();
+  private void live(RatisServer server) throws IOException {
+    // Until then, HistoryCheck would judge this log by its beginning.
+    while (!closed && !server.hasReplayed()) {
+      server.mustBeAlive();
+      LockSupport.parkNanos(REPLAY_POLL_NANOS);
+    }
+    RestartGuard restartGuard = server.restartGuard();
+    ElectionMonitor current = new ElectionMonitor(peers, server);
+    LogScrubber scrubber = new LogScrubber(folder, server, serving);
     monitor = current;
     try {
-      while (!closed && !resting && !mustStopFounding()) {
-        current.server().mustBeAlive();
+      while (!closed && !resting && !mustStopFounding() && reset.requested().isEmpty()) {
+        server.mustBeAlive();
+        folder.requireRoom();
         if (Files.deleteIfExists(folder.trustFile()) && !restartGuard.proven()) {
           LOG.warning("voting at once, on the operator's word that this disk is not an old one");
           restartGuard.admit(restartGuard.openingId());
         }
+        Voters voters = current.voters();
+        scrubber.step(
+            server.leads()
+                && (replacement.isUnderWay() || voters.voting().size() < voters.members().size()));
         LockSupport.parkNanos(current.round());
         resting = !restartGuard.proven() && isUnneeded();
       }
@@ -369,17 +379,5 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
       LOG.warning(message);
     }
     lastWarning = message;
-  }
-
-  /** Whether the system, and not the log's contents, is at fault. */
-  private static boolean isPassing(String cause) {
-    return Stream.of(
-            "No space left", "quota exceeded", "Too many open", "Permission denied", "Read-only")
-        .anyMatch(cause::contains);
-  }
-
-  private static String cause(Throwable failure) {
-    Throwable cause = failure.getCause();
-    return cause == null ? String.valueOf(failure.getMessage()) : cause(cause);
   }
 }

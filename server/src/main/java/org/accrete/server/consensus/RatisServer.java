@@ -1,11 +1,11 @@
 package org.accrete.server.consensus;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
@@ -15,69 +15,99 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.util.function.CheckedSupplier;
+import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.LifeCycle;
 
 /** A coordinator's Ratis server, from opening its log until it stops or fails. */
 final class RatisServer implements AutoCloseable {
-  private final ClientId client = ClientId.randomId();
-  private final AtomicLong callNumbers = new AtomicLong();
+  /** How many failure timeouts a candidate may go without asking for a vote. */
+  private static final int TIMEOUTS_OF_SILENT_CANDIDATE = 20;
+
+  private static final long PAUSE_NANOS = 200_000_000;
+  private static final long CLOSING_NANOS = 10_000_000_000L;
+
+  private final AtomicLong silentCandidateNanos = new AtomicLong();
+  private final LogFolder folder;
   private final RestartGuard restartGuard;
+  private final Voter voter;
   private final RatisStateMachine reader;
   private final CoordinatorPeers peers;
   private final boolean hadLog;
+  private final SecondHost secondHost = new SecondHost();
   private final RaftServer server;
+  private final RatisClient client;
   private final RaftServer.Division division;
   private volatile boolean started;
+  private long checkedAtNanos = System.nanoTime();
 
   /**
-   * Fails if the log is damaged or the disk is full.
+   * Opens a log that {@link LogRecovery} has just been through.
    *
    * @param group the coordinators, unless the log says otherwise; none if they are not known
-   * @param alone whether this is the only coordinator, so that no other has the log
    */
   RatisServer(
       LogFolder folder,
+      LogRecovery.Outcome expected,
       CoordinatorPeers peers,
       List<NodeId> group,
-      boolean alone,
       AppliedState applied)
       throws IOException {
+    this.folder = folder;
     this.peers = peers;
     restartGuard = new RestartGuard(peers.self());
-    reader = new RatisStateMachine(applied, restartGuard);
+    voter = new Voter(this, peers.self());
+    reader = new RatisStateMachine(folder, expected.snapshotIndex(), applied, restartGuard);
     hadLog = folder.hadLog();
     server =
         RaftServer.newBuilder()
             .setServerId(RatisIds.id(peers.self()))
             .setGroup(RaftGroup.valueOf(RatisIds.GROUP, RatisIds.peers(group)))
             .setStateMachine(reader)
-            .setProperties(RatisSettings.of(folder.log(), alone, peers.timeout()))
-            .setParameters(
-                LinkRpcType.parameters(new LinkRpc(peers, restartGuard, this::configuration)))
+            .setProperties(RatisSettings.of(folder.log(), peers.timeout()))
+            .setParameters(LinkRpcType.parameters(new LinkRpc(peers, restartGuard, this)))
             .setOption(StartupOption.RECOVER)
             .build();
+    client = new RatisClient(server, peers.timeout());
     try {
       server.start();
       division = server.getDivision(RatisIds.GROUP);
+      if (division.getRaftConf().getLogEntryIndex() < expected.configurationIndex()) {
+        throw new IOException("cannot read " + folder.configurationFile());
+      }
       started = true;
     } catch (IOException | RuntimeException e) {
       server.close();
+      releaseWriteBuffer(peers.self());
       throw new IOException(e);
     }
+  }
+
+  /** A log that fails to open leaves a thread behind, which holds on to 16 MiB of direct memory. */
+  private static void releaseWriteBuffer(NodeId self) {
+    String name = RaftGroupMemberId.valueOf(RatisIds.id(self), RatisIds.GROUP) + "-cacheEviction";
+    Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith(name))
+        .forEach(Thread::interrupt);
+  }
+
+  RatisClient client() {
+    return client;
+  }
+
+  SecondHost secondHost() {
+    return secondHost;
   }
 
   RestartGuard restartGuard() {
@@ -108,11 +138,32 @@ final class RatisServer implements AutoCloseable {
         .map(id -> RatisIds.node(id.toByteString()));
   }
 
-  /** Throws the reason, if the server has stopped. */
+  /** False until the log has named this node in both groups, or a leader has counted on it. */
+  boolean isRunning() {
+    return division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING;
+  }
+
+  /** Whether it has applied every entry that it knows to be committed. */
+  boolean hasReplayed() {
+    return division.getInfo().getLastAppliedIndex()
+        >= division.getRaftLog().getLastCommittedIndex();
+  }
+
+  /** Throws the reason, if the server has stopped. Called by one thread, several times a second. */
   void mustBeAlive() throws IOException {
     Optional<Throwable> failure = reader.failure();
-    if (failure.isPresent() || !division.getInfo().isAlive()) {
+    if (failure.isPresent() || !division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
       throw new IOException("its server stopped", failure.orElse(null));
+    }
+    // A candidate that fails to write its own vote stays one for good, and asks nobody.
+    long now = System.nanoTime();
+    long awakeNanos = Math.min(now - checkedAtNanos, PAUSE_NANOS);
+    checkedAtNanos = now;
+    if (!division.getInfo().isCandidate()) {
+      silentCandidateNanos.set(0);
+    } else if (silentCandidateNanos.addAndGet(awakeNanos)
+        > TIMEOUTS_OF_SILENT_CANDIDATE * peers.timeout().toNanos()) {
+      throw new IOException("it could not stand for election");
     }
   }
 
@@ -120,10 +171,11 @@ final class RatisServer implements AutoCloseable {
   CoordinatorStatus status(VoterConfiguration askers, BooleanSupplier leaderless) {
     TermIndex last = lastEntry();
     return new CoordinatorStatus(
+        peers.host(),
         restartGuard.openingId(),
         restartGuard.witnessed(askers),
         restartGuard.proven(),
-        term(),
+        voter.term(),
         last.getTerm(),
         last.getIndex(),
         division.getRaftLog().getFlushIndex(),
@@ -131,31 +183,9 @@ final class RatisServer implements AutoCloseable {
         leads());
   }
 
-  CompletableFuture<Void> append(Message entry) {
-    return submit(RaftClientRequest.writeRequestType(), entry);
-  }
-
-  CompletableFuture<Void> read() {
-    return submit(RaftClientRequest.readRequestType(), Message.EMPTY);
-  }
-
-  /** Ratis first copies the log to the successor, and gives up if that makes no progress. */
-  CompletableFuture<Void> replace(NodeId lost, NodeId successor) {
-    List<NodeId> before = configuration().current();
-    List<NodeId> after = before.stream().map(node -> node.equals(lost) ? successor : node).toList();
-    if (before.contains(successor)) {
-      return CompletableFuture.completedFuture(null);
-    }
-    SetConfigurationRequest.Arguments change =
-        SetConfigurationRequest.Arguments.newBuilder()
-            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
-            .setServersInCurrentConf(RatisIds.peers(before))
-            .setServersInNewConf(RatisIds.peers(after))
-            .build();
-    return succeeded(() ->
-        server.setConfigurationAsync(
-            new SetConfigurationRequest(
-                client, server.getId(), RatisIds.GROUP, callNumbers.incrementAndGet(), change)));
+  Optional<Path> snapshotFile() {
+    return Optional.ofNullable(reader.getLatestSnapshot())
+        .map(snapshot -> snapshot.getFiles().getFirst().getPath());
   }
 
   /**
@@ -193,39 +223,88 @@ final class RatisServer implements AutoCloseable {
     if ((hadLog || peers.cluster() != 0) && request.getCandidateLastEntry().getTerm() <= 0) {
       throw new IOException("this cluster had a log, and must not start again without one");
     }
-    boolean proven = restartGuard.proven();
-    Optional<byte[]> reply =
-        endorses(request)
-            ? Optional.empty()
-            : Optional.of(server.requestVote(request).toByteArray());
-    return Codec.encode(ConsensusRequest.Ballot.class, new ConsensusRequest.Ballot(reply, proven));
+    folder.requireRoom();
+    return Codec.encode(ConsensusRequest.Ballot.class, voter.vote(request));
   }
 
-  /**
-   * Ratis votes only for a candidate that its log names, and an old or empty log may name none. It
-   * can still confirm that it knows of nothing that the candidate lacks, which is all that the vote
-   * beyond a majority is for.
-   */
-  private boolean endorses(RequestVoteRequestProto request) {
-    return !configuration().contains(RatisIds.node(request.getServerRequest().getRequestorId()))
-        && (request.getPreVote() || request.getCandidateTerm() > term())
-        && TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(lastEntry()) >= 0;
+  boolean canVoteFor(NodeId candidate) {
+    return isRunning() && configuration().current().containsAll(List.of(peers.self(), candidate));
+  }
+
+  RequestVoteReplyProto askRatis(RequestVoteRequestProto request) throws IOException {
+    RequestVoteReplyProto reply = server.requestVote(request);
+    if (!request.getPreVote()) {
+      LogFiles.sync(folder.segments());
+    }
+    return reply;
+  }
+
+  /** Stores a vote that Ratis did not give, unless Ratis has meanwhile reached that term. */
+  boolean storeVote(long term, NodeId candidate) throws IOException {
+    synchronized (division) {
+      if (term() >= term || !division.getInfo().isAlive()) {
+        return false;
+      }
+      division
+          .getRaftLog()
+          .persistMetadata(RaftStorageMetadata.valueOf(term, RatisIds.id(candidate)));
+    }
+    LogFiles.sync(folder.segments());
+    return true;
+  }
+
+  /** Ratis is about to ask another coordinator for its vote, and has stored its own. */
+  void beforeCanvassing(RequestVoteRequestProto request) throws IOException {
+    silentCandidateNanos.set(0);
+    if (!request.getPreVote()) {
+      voter.requireMayElect(peers.self(), request.getCandidateTerm());
+      LogFiles.sync(folder.segments());
+    }
+  }
+
+  byte[] takeOver(byte[] message) throws IOException {
+    return server
+        .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(message))
+        .toByteArray();
   }
 
   byte[] appendEntries(byte[] message, VoterConfiguration senders) throws IOException {
     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message);
     requireCurrentTerm(request.getLeaderTerm(), senders);
-    return server.appendEntries(request).toByteArray();
+    voter.requireMayFollow(request.getLeaderTerm());
+    byte[] reply = server.appendEntries(request).toByteArray();
+    voter.requireMayFollow(request.getLeaderTerm());
+    return reply;
   }
 
-  byte[] installSnapshot(byte[] message, VoterConfiguration senders) throws IOException {
+  synchronized byte[] installSnapshot(byte[] message, VoterConfiguration senders)
+      throws IOException {
     InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message);
     requireCurrentTerm(request.getLeaderTerm(), senders);
+    voter.requireMayFollow(request.getLeaderTerm());
     if (reader.isReloading()) {
       // Ratis would take it, forget to load it, and wait for ever for the entries that it covers.
       throw new IOException("still loading the last snapshot");
     }
-    return server.installSnapshot(request).toByteArray();
+    if (request.getSnapshotChunk().getRequestIndex() == 0) {
+      FileUtils.deleteFully(folder.incoming());
+    }
+    byte[] reply = server.installSnapshot(request).toByteArray();
+    if (request.getSnapshotChunk().getDone()) {
+      syncInstalledNames();
+    }
+    return reply;
+  }
+
+  /** Ratis would answer a repeat with "already installed", so a failure here fails the log. */
+  private void syncInstalledNames() throws IOException {
+    try {
+      LogFiles.sync(folder.group());
+      LogFiles.sync(folder.segments());
+    } catch (IOException e) {
+      reader.notifyLogFailed(e, null);
+      throw e;
+    }
   }
 
   byte[] readIndex(byte[] message) throws IOException {
@@ -236,6 +315,12 @@ final class RatisServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     server.close();
+    // That returns at once if Ratis is already closing itself, and its files may be moved next.
+    long deadline = System.nanoTime() + CLOSING_NANOS;
+    while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING
+        && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(1_000_000);
+    }
   }
 
   /** Once proven, Ratis's own term is high enough, and it tells stale leaders to step down. */
@@ -252,39 +337,11 @@ final class RatisServer implements AutoCloseable {
         .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RatisIds.GROUP.toByteString()));
   }
 
-  private TermIndex lastEntry() {
+  TermIndex lastEntry() {
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
     SnapshotInfo snapshot = reader.getLatestSnapshot();
     return last != null
         ? last
         : snapshot != null ? snapshot.getTermIndex() : TermIndex.PROTO_DEFAULT;
-  }
-
-  private CompletableFuture<Void> submit(RaftClientRequest.Type type, Message message) {
-    RaftClientRequest request =
-        RaftClientRequest.newBuilder()
-            .setClientId(client)
-            .setServerId(server.getId())
-            .setGroupId(RatisIds.GROUP)
-            .setCallId(callNumbers.incrementAndGet())
-            .setType(type)
-            .setMessage(message)
-            .build();
-    return succeeded(() -> server.submitClientRequestAsync(request));
-  }
-
-  private static CompletableFuture<Void> succeeded(
-      CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> request) {
-    try {
-      return request
-          .get()
-          .thenAccept(reply -> {
-            if (!reply.isSuccess()) {
-              throw new CompletionException(reply.getException());
-            }
-          });
-    } catch (IOException | RuntimeException e) {
-      return CompletableFuture.failedFuture(e);
-    }
   }
 }

@@ -25,19 +25,19 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  static RaftProperties of(Path folder, boolean alone, Duration failureTimeout) {
+  static RaftProperties of(Path folder, Duration failureTimeout) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new LinkRpcType());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
+    // Given one folder that it fails to list, Ratis takes the log for new and erases it. Given
+    // two, it fails instead. The second never exists.
+    RaftServerConfigKeys.setStorageDir(
+        properties, List.of(folder.toFile(), folder.resolve("none").toFile()));
+    // Otherwise Ratis deletes what it fails to read. LogRecovery has dealt with real damage.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
     Read.setOption(properties, Read.Option.LINEARIZABLE);
     // One thread hands proposals over, so that they reach the log in the order they were made.
     ThreadPool.setClientCached(properties, false);
     ThreadPool.setClientSize(properties, 1);
-    if (!alone) {
-      // A power cut can tear the last entry on every disk at once. Keeping the good prefix is
-      // safe: it is a rolled-back log, which is what RestartGuard is for.
-      Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
-    }
     timing(properties, failureTimeout);
     sizes(properties);
     return properties;

@@ -2,10 +2,12 @@ package org.accrete.server.consensus;
 
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -19,7 +21,6 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Ratis's state machine: hands committed entries on, and keeps checksummed snapshots. */
@@ -27,17 +28,27 @@ final class RatisStateMachine extends BaseStateMachine {
   private static final byte CHANGE = 0;
   private static final byte ADMISSION = 1;
 
+  /** An entry that does nothing: it admits an opening that, as good as certainly, never was. */
+  static final Message NO_CHANGE = admission(0);
+
   /** Ratis gives no sign when it has finished with a reload, a few statements after we have. */
   private static final long SETTLING_NANOS = 500_000_000;
 
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+  private final LogFolder folder;
+  private final long snapshotIndex;
   private final AppliedState applied;
   private final RestartGuard restartGuard;
   private volatile boolean paused;
   private volatile long settledNanos = System.nanoTime();
   private volatile @Nullable Throwable failure;
+  private volatile @Nullable LogEntryProto configuration;
 
-  RatisStateMachine(AppliedState applied, RestartGuard restartGuard) {
+  /** Takes the index of the snapshot that the folder is known to hold, or -1. */
+  RatisStateMachine(
+      LogFolder folder, long snapshotIndex, AppliedState applied, RestartGuard restartGuard) {
+    this.folder = folder;
+    this.snapshotIndex = snapshotIndex;
     this.applied = applied;
     this.restartGuard = restartGuard;
   }
@@ -69,7 +80,9 @@ final class RatisStateMachine extends BaseStateMachine {
     snapshots.init(storage);
     reinitialize();
     SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
-    LogGapCheck.refuse(storage, snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex());
+    if (snapshot == null && snapshotIndex >= 0) {
+      throw new IOException("cannot read the snapshot in " + folder.snapshots());
+    }
   }
 
   @Override
@@ -98,14 +111,57 @@ final class RatisStateMachine extends BaseStateMachine {
     if (!applied.snapshot(last.getIndex(), file.toPath())) {
       return RaftLog.INVALID_LOG_INDEX;
     }
-    MD5FileUtil.computeAndSaveMd5ForFile(file);
+    folder.keepDigestOf(Optional.of(file.toPath()));
+    keepConfiguration();
     snapshots.loadLatestSnapshot();
     return last.getIndex();
   }
 
-  /** Ratis pauses a state machine while it installs a leader's snapshot, then reinitialises it. */
+  /** Its entry may be deleted next, and Ratis ignores a failure to write the file. */
+  private void keepConfiguration() throws IOException {
+    LogEntryProto latest = configuration;
+    if (latest != null
+        && folder
+            .storedConfiguration()
+            .filter(it -> it.getIndex() >= latest.getIndex())
+            .isEmpty()) {
+      LogFiles.replace(folder.configurationFile(), latest.toByteArray());
+    }
+    LogFiles.sync(folder.segments());
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto members) {
+    configuration =
+        LogEntryProto.newBuilder()
+            .setTerm(term)
+            .setIndex(index)
+            .setConfigurationEntry(members)
+            .build();
+  }
+
+  /** Ratis calls this whenever it syncs entries. It never syncs the names of their files. */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    try {
+      LogFiles.sync(folder.segments());
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /**
+   * Ratis calls this when it has received a leader's snapshot, which it never syncs. It then
+   * deletes the old snapshot and the entries, and has the new one loaded.
+   */
   @Override
   public void pause() {
+    try {
+      LogFiles.syncTree(folder.incoming());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     paused = true;
   }
 

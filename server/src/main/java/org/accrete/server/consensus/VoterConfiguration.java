@@ -32,6 +32,15 @@ record VoterConfiguration(long index, List<NodeId> current, List<NodeId> previou
     return current.contains(node) || previous.contains(node);
   }
 
+  boolean isJoint() {
+    return !previous.isEmpty();
+  }
+
+  /** Whether the node is in both groups. Ratis lets no other stand for election after a restart. */
+  boolean stays(NodeId node) {
+    return groups().allMatch(group -> group.contains(node));
+  }
+
   boolean isMajority(Collection<NodeId> nodes) {
     return !current.isEmpty() && groups().allMatch(group -> count(group, nodes) > group.size() / 2);
   }

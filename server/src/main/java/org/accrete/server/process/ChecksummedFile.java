@@ -56,16 +56,21 @@ public final class ChecksummedFile {
     }
   }
 
-  /** The contents, all of which have been checked. */
-  public static InputStream open(Path file) throws IOException {
+  /** Throws only if the file cannot be read. */
+  public static boolean isIntact(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       byte[] expected = in.readNBytes(Integer.BYTES);
       CRC32C checksum = new CRC32C();
       in.transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
-      if (expected.length < Integer.BYTES
-          || ByteBuffer.wrap(expected).getInt() != (int) checksum.getValue()) {
-        throw new IOException(file + " does not match its checksum");
-      }
+      return expected.length == Integer.BYTES
+          && ByteBuffer.wrap(expected).getInt() == (int) checksum.getValue();
+    }
+  }
+
+  /** The contents, all of which have been checked. */
+  public static InputStream open(Path file) throws IOException {
+    if (!isIntact(file)) {
+      throw new IOException(file + " does not match its checksum");
     }
     InputStream in = new BufferedInputStream(Files.newInputStream(file));
     in.skipNBytes(Integer.BYTES);

@@ -101,7 +101,7 @@ class BadDiskTest {
     try (TestCoordinators group = new TestCoordinators(root, 3)) {
       int victim = (group.leader() + 1) % 3;
       Path old = backUp(group, victim);
-      List<String> entries = outrunTheLog(group, "x");
+      List<String> entries = group.outrunTheLog("x");
       befall(group, victim, fate, old);
       group.awaitCaughtUp();
 
@@ -115,7 +115,7 @@ class BadDiskTest {
   void itCatchesUpWhenASecondSnapshotComesWhileItLoadsTheFirst() throws Exception {
     try (TestCoordinators group = new TestCoordinators(root, 3)) {
       int victim = (group.leader() + 1) % 3;
-      outrunTheLog(group, "x");
+      group.outrunTheLog("x");
       CompletableFuture<Void> loading = new CompletableFuture<>();
       CompletableFuture<Void> goOn = new CompletableFuture<>();
       group.beforeRestore =
@@ -126,7 +126,7 @@ class BadDiskTest {
       befall(group, victim, Fate.EMPTIED, root);
       loading.join();
       group.cutOff(victim);
-      String last = outrunTheLog(group, "y").getLast();
+      String last = group.outrunTheLog("y").getLast();
       group.heal();
       Thread.sleep(TEMPTATION.multipliedBy(2));
       goOn.complete(null);
@@ -223,39 +223,17 @@ class BadDiskTest {
       group.close();
       for (int member = 1; member < 3; member++) {
         FileUtils.deleteFully(group.folder(member));
-        copy(group.folder(0), group.folder(member));
+        TestCoordinators.copy(group.folder(0), group.folder(member));
       }
       IntStream.range(0, 3).forEach(group::start);
       assertEquals(List.of("kept"), group.confirmed(2));
     }
   }
 
-  private static void copy(Path from, Path to) throws IOException {
-    try (Stream<Path> files = Files.walk(from)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, to.resolve(from.relativize(file)));
-      }
-    }
-  }
-
-  /** Commits so much that the earlier entries are to be had only in a snapshot. */
-  private static List<String> outrunTheLog(TestCoordinators group, String filling) {
-    List<String> entries =
-        IntStream.range(0, 3 * RatisSettings.ENTRIES_PER_SNAPSHOT)
-            .mapToObj(i -> i + filling.repeat(4000))
-            .toList();
-    RaftConsensus leader = group.consensus(group.leader());
-    entries.stream()
-        .map(entry -> leader.propose(entry.getBytes(UTF_8)))
-        .toList()
-        .forEach(CompletableFuture::join);
-    return entries;
-  }
-
   private Path backUp(TestCoordinators group, int member) throws IOException {
     Path copy = root.resolve("backup");
     group.stop(member);
-    copy(group.folder(member), copy);
+    TestCoordinators.copy(group.folder(member), copy);
     group.start(member);
     group.awaitCaughtUp();
     return copy;

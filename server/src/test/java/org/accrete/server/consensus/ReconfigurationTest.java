@@ -1,6 +1,7 @@
 package org.accrete.server.consensus;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -163,6 +164,76 @@ class ReconfigurationTest {
     }
   }
 
+  @Test
+  void aLeaderThatIsToLeaveHandsOverFirst() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("before");
+      int leaving = group.leader();
+      group.start(3);
+      group.replace(leaving, 3);
+      group.stop(leaving);
+      group.stop((leaving + 1) % 3);
+      group.commit("after");
+      assertEquals(List.of("before", "after"), group.confirmed(3));
+    }
+  }
+
+  @Test
+  void aSuccessorDropsItsLogOfAHistoryThatWasGivenUp() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("first");
+      backUp(group, 3);
+      replace(group, 2, 3);
+      List.of("abandoned", "abandoned too").forEach(group::commit);
+      group.confirmed(3);
+      restore(group, 3);
+      List.of("a", "b", "c", "d", "e", "f").forEach(group::commit);
+
+      replace(group, 1, 3);
+      assertEquals(List.of("first", "a", "b", "c", "d", "e", "f", "1"), group.confirmed(3));
+    }
+  }
+
+  @Test
+  void aCoordinatorWithALogOfAHistoryThatWasGivenUpIsRefused() throws Exception {
+    try (TestCoordinators group = new TestCoordinators(root, 5)) {
+      group.commit("first");
+      backUp(group, 5);
+      List.of("abandoned", "abandoned too").forEach(group::commit);
+      group.confirmed(4);
+      restore(group, 4);
+      List.of("a", "b", "c").forEach(group::commit);
+
+      group.start(4);
+      RaftConsensus returned = group.consensus(4);
+      TestCoordinators.await(
+          "an outcome",
+          () ->
+              returned.caughtUp()
+                  || group.consensus(0).obstacle().orElse("").contains("different decisions"));
+      Thread.sleep(TEMPTATION);
+      assertFalse(returned.caughtUp());
+      assertEquals(List.of("first", "a", "b", "c"), group.confirmed(0));
+    }
+  }
+
+  private void backUp(TestCoordinators group, int members) throws IOException {
+    group.close();
+    for (int member = 0; member < members; member++) {
+      TestCoordinators.copy(group.folder(member), root.resolve("backup" + member));
+      group.start(member);
+    }
+    group.awaitCaughtUp();
+  }
+
+  private void restore(TestCoordinators group, int members) {
+    group.close();
+    for (int member = 0; member < members; member++) {
+      group.start(member, root.resolve("backup" + member));
+    }
+    group.awaitCaughtUp();
+  }
+
   private static void replaceAll(TestCoordinators group) {
     for (int founder = 0; founder < 3; founder++) {
       replace(group, founder, founder + 3);
@@ -173,12 +244,6 @@ class ReconfigurationTest {
     group.stop(lost);
     group.commit(Integer.toString(lost));
     group.start(successor);
-    TestCoordinators.await(
-        "a successor that votes",
-        () -> {
-          RaftConsensus leader = group.consensus(group.leader());
-          leader.replace(group.id(lost), group.id(successor));
-          return leader.voters().voting().contains(group.id(successor));
-        });
+    group.replace(lost, successor);
   }
 }

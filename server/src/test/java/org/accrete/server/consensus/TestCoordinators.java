@@ -6,10 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,13 +25,19 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.HeartbeatSettings;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.Codec;
+import org.apache.ratis.util.FileUtils;
 
 /** Real Ratis servers on real folders, joined by a network that a test can cut. */
 final class TestCoordinators implements AutoCloseable {
@@ -37,8 +45,13 @@ final class TestCoordinators implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
   /** A state machine that lists its entries. */
-  private final class Entries implements Consensus.StateMachine {
+  static final class Entries implements Consensus.StateMachine {
     final List<String> applied = new CopyOnWriteArrayList<>();
+    private final Runnable beforeRestore;
+
+    Entries(Runnable beforeRestore) {
+      this.beforeRestore = beforeRestore;
+    }
 
     @Override
     public void apply(byte[] entry) {
@@ -56,12 +69,32 @@ final class TestCoordinators implements AutoCloseable {
       applied.clear();
       applied.addAll(List.of(new String(snapshot.readAllBytes(), UTF_8).split(",")));
     }
+
+    @Override
+    public void clear() {
+      applied.clear();
+    }
+
+    @Override
+    public HistoryPosition position() {
+      List<String> all = List.copyOf(applied);
+      return new HistoryPosition(1, all.isEmpty() ? 0 : all.getLast().hashCode(), all.size());
+    }
+
+    @Override
+    public boolean contradicts(HistoryPosition other) {
+      return applied.stream()
+          .skip(Math.max(0, other.version() - 1))
+          .limit(Math.min(1, other.version()))
+          .anyMatch(entry -> entry.hashCode() != other.term());
+    }
   }
 
   private record Member(RaftConsensus consensus, Entries entries) {}
 
   private final Path root;
   private final int size;
+  private final IntFunction<String> hosts;
   private final List<NodeId> ids;
   private final Map<Integer, FolderIdentity> identities = new ConcurrentHashMap<>();
   private final Map<Integer, Member> running = new ConcurrentHashMap<>();
@@ -74,7 +107,15 @@ final class TestCoordinators implements AutoCloseable {
   /** How late frames of a kilobyte or more arrive, as if the disks were slow to write them. */
   volatile Duration writeDelay = Duration.ZERO;
 
+  /** Whether a request is delivered to the member that it is for. */
+  volatile BiPredicate<Integer, ConsensusRequest> passes = (_, _) -> true;
+
   TestCoordinators(Path root, int size) {
+    this(root, size, member -> "host" + member);
+  }
+
+  TestCoordinators(Path root, int size, IntFunction<String> hosts) {
+    this.hosts = hosts;
     this.root = root;
     this.size = size;
     ids =
@@ -98,18 +139,40 @@ final class TestCoordinators implements AutoCloseable {
     return root.resolve("member" + member);
   }
 
+  /** The files in a member's folder whose names begin so, in order. */
+  List<Path> files(int member, String prefix) throws IOException {
+    try (Stream<Path> files = Files.walk(folder(member))) {
+      return files.filter(file -> file.toFile().getName().startsWith(prefix)).sorted().toList();
+    }
+  }
+
+  /** Gives a member that has been stopped an empty disk. */
+  void wipe(int member) throws IOException {
+    FileUtils.deleteFully(folder(member));
+    identities.remove(member);
+  }
+
+  static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+
   void start(int member) {
     start(member, folder(member));
   }
 
   /** Takes the member's place at once. Its earlier life, if any, is heard no more. */
   void start(int member, Path folder) {
-    Entries entries = new Entries();
+    Entries entries = new Entries(() -> beforeRestore.run());
     Network network = (to, _, frame) -> deliver(member, entries, ids.indexOf(to), frame);
     RaftConsensus consensus =
         new RaftConsensus(
             folder,
             ids.get(member),
+            hosts.apply(member),
             ids.subList(0, size),
             identity(member),
             network,
@@ -168,6 +231,31 @@ final class TestCoordinators implements AutoCloseable {
     await(entry, () -> succeeds(consensus(leader()).propose(entry.getBytes(UTF_8))));
   }
 
+  /** Commits so much that the earlier entries are to be had only in a snapshot. */
+  List<String> outrunTheLog(String filling) {
+    List<String> entries =
+        IntStream.range(0, 3 * RatisSettings.ENTRIES_PER_SNAPSHOT)
+            .mapToObj(i -> i + filling.repeat(4000))
+            .toList();
+    RaftConsensus leader = consensus(leader());
+    entries.stream()
+        .map(entry -> leader.propose(entry.getBytes(UTF_8)))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return entries;
+  }
+
+  /** Asks until the successor, which must be running, votes in the other's place. */
+  void replace(int leaving, int successor) {
+    await(
+        "a successor that votes",
+        () -> {
+          RaftConsensus leader = consensus(leader());
+          leader.replace(id(leaving), id(successor));
+          return leader.voters().voting().contains(id(successor));
+        });
+  }
+
   void awaitCaughtUp() {
     await("catching up", () -> running.values().stream().allMatch(m -> m.consensus().caughtUp()));
   }
@@ -198,10 +286,19 @@ final class TestCoordinators implements AutoCloseable {
     }
   }
 
+  /** See {@link org.accrete.server.rpc.RpcChannel} for the header. */
+  private static ConsensusRequest requestIn(byte[] frame) {
+    byte[] body = Arrays.copyOfRange(frame, 1 + Long.BYTES, frame.length);
+    return Codec.decode(ConsensusRequest.Envelope.class, body).request();
+  }
+
   private void deliver(int from, Entries life, int to, byte[] frame) {
     Member sender = running.get(from);
     Member receiver = running.get(to);
     if (sender == null || sender.entries() != life || cut.contains(from) || cut.contains(to)) {
+      return;
+    }
+    if (frame[0] == 0 && !passes.test(to, requestIn(frame))) {
       return;
     }
     if (receiver == null) {

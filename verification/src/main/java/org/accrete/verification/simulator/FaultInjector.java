@@ -182,9 +182,7 @@ final class FaultInjector {
     };
   }
 
-  /**
-   * A drained node that is then lost has left the cluster, and is no longer draining if it returns.
-   */
+  /** Only a node that has never joined is unknown: one that left stays drained. */
   private CompletableFuture<Void> takeBack(SimulatedMachine drained) {
     List<byte[]> log = cluster.log.entries();
     int asked = log.size();

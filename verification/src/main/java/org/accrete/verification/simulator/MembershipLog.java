@@ -12,10 +12,7 @@ import org.accrete.core.wire.StoredCodec;
 final class MembershipLog {
   private MembershipLog() {}
 
-  /**
-   * Whether the node was no member at some time since the log had {@code since} entries, and has
-   * only ever left by being evicted when it was drained of every partition.
-   */
+  /** Whether the node had not yet joined at some time since the log had {@code since} entries. */
   static boolean wasRightlyAbsent(NodeId node, List<byte[]> log, int since) {
     Catalogue state = new Catalogue();
     long version = 0;
@@ -23,17 +20,12 @@ final class MembershipLog {
     for (int entries = 1; entries <= log.size(); entries++) {
       LogEntry logEntry = StoredCodec.decode(LogEntry.class, log.get(entries - 1));
       Optional<Member> before = state.find(Member.class, node.address());
-      boolean drained =
-          before.filter(Member::draining).isPresent()
-              && state.view().placement().stream()
-                  .noneMatch(replicaSet -> replicaSet.holders().contains(node));
-      long epoch = state.epoch().number();
       if (logEntry.version() == version + 1) {
         version++;
         state.apply(logEntry.edits());
       }
       if (state.find(Member.class, node.address()).isEmpty()) {
-        if (before.isPresent() && !(drained && state.epoch().number() > epoch)) {
+        if (before.isPresent()) {
           return false;
         }
         absent |= entries >= since;

@@ -3,6 +3,7 @@ package org.accrete.cli.command.cluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import org.accrete.cli.command.ClusterLocation;
 import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.command.Subcommand;
@@ -96,7 +97,8 @@ public final class ClusterCommand {
 
   @Command(
       name = "drain",
-      description = "Move a node's partitions to the others, and wait until it can be stopped.",
+      description =
+          "Move a node's partitions and its vote to others; wait until it can be stopped.",
       footer = "%nExample:%n  accrete cluster drain rack7-3:7400")
   static final class Drain extends OfCluster {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -110,15 +112,18 @@ public final class ClusterCommand {
       client.drain(node);
       while (true) {
         ClusterStatus status = client.cluster();
-        int left =
-            status.nodes().stream()
-                .filter(each -> each.id().equals(node))
-                .mapToInt(ClusterStatus.Member::held)
-                .sum();
-        if (left == 0 && status.underReplicated() == 0) {
+        Optional<ClusterStatus.Member> member =
+            status.nodes().stream().filter(each -> each.id().equals(node)).findAny();
+        int left = member.map(ClusterStatus.Member::held).orElse(0);
+        boolean votes = member.filter(ClusterStatus.Member::coordinator).isPresent();
+        if (left == 0 && !votes && status.underReplicated() == 0) {
           return done(status, node + " is drained, and can be stopped.");
         }
-        terminal().progress("Draining: " + node + " still has " + Units.plural(left, "partition"));
+        String rest =
+            votes && left == 0
+                ? "is still a coordinator"
+                : "still has " + Units.plural(left, "partition");
+        terminal().progress("Draining: " + node + " " + rest);
         Thread.sleep(POLL_INTERVAL);
       }
     }

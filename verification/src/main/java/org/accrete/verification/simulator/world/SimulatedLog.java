@@ -84,6 +84,10 @@ public final class SimulatedLog {
     if (replacing) {
       return false;
     }
+    if (lost.equals(asking.node())) {
+      handOver(asking, inTerm);
+      return true;
+    }
     replacing = true;
     timeline.after(
         random.logUniform(TICK, 25 * TICK),
@@ -99,6 +103,24 @@ public final class SimulatedLog {
           }
         });
     return true;
+  }
+
+  /** A leader never replaces itself. */
+  private void handOver(LogReplica asking, long inTerm) {
+    timeline.after(
+        TICK,
+        () ->
+            replicas().stream()
+                .filter(other -> leads(asking, inTerm) && !other.equals(asking) && hasQuorum(other))
+                .findFirst()
+                .ifPresent(this::elect));
+  }
+
+  private void elect(LogReplica winner) {
+    leader = winner;
+    timeline.log(winner.node() + " is elected in term " + ++term);
+    winner.elect(term);
+    believers.add(winner);
   }
 
   public Optional<NodeId> leader() {
@@ -154,10 +176,7 @@ public final class SimulatedLog {
     } else if (patience-- <= 0) {
       List<LogReplica> candidates = replicas().stream().filter(this::hasQuorum).toList();
       if (!candidates.isEmpty()) {
-        leader = random.pick(candidates);
-        timeline.log(leader.node() + " is elected in term " + ++term);
-        leader.elect(term);
-        believers.add(leader);
+        elect(random.pick(candidates));
       }
     }
     Set<LogReplica> ticking = new LinkedHashSet<>(replicas());

@@ -1,0 +1,107 @@
+package org.accrete.server.consensus;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.logging.Logger;
+import org.accrete.control.port.Consensus;
+import org.accrete.core.env.NodeId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's side of replacing a coordinator, one at a time.
+ *
+ * <p>A successor may have a log from an earlier time as a coordinator, even from a history that was
+ * given up for a backup, so it is first told to drop it. That is safe only if it is no coordinator
+ * now, which a deposed leader cannot know. So the leader asks it for a token, which changes with
+ * every vote or entry that it is asked for, then proves that it still leads, and then sends the
+ * token back.
+ */
+final class Replacement {
+  private static final Logger LOG = Logger.getLogger(Replacement.class.getName());
+
+  private final CoordinatorPeers peers;
+  private final Executor executor;
+  private volatile CompletableFuture<?> running = CompletableFuture.completedFuture(null);
+  private volatile @Nullable NodeId successor;
+
+  Replacement(CoordinatorPeers peers, Executor executor) {
+    this.peers = peers;
+    this.executor = executor;
+  }
+
+  boolean isUnderWay() {
+    return !running.isDone();
+  }
+
+  boolean isUnderWayFor(NodeId node) {
+    return isUnderWay() && node.equals(successor);
+  }
+
+  /** See {@link Consensus#replace}. */
+  boolean begin(ElectionMonitor monitor, NodeId leaving, NodeId successor) {
+    if (isUnderWay()) {
+      return false;
+    }
+    this.successor = successor;
+    running =
+        running
+            .thenComposeAsync(_ -> run(monitor, leaving, successor), executor)
+            .exceptionally(failure -> {
+              LOG.warning(
+                  successor + " could not replace " + leaving + ": " + Failures.cause(failure));
+              return null;
+            });
+    return true;
+  }
+
+  private CompletableFuture<Void> run(ElectionMonitor monitor, NodeId leaving, NodeId successor) {
+    RatisServer server = monitor.server();
+    List<NodeId> staying =
+        monitor.voters().voting().stream().filter(node -> !node.equals(leaving)).sorted().toList();
+    if (!server.configuration().isMajority(staying)) {
+      // The successor may follow nobody until it has heard from them.
+      return CompletableFuture.failedFuture(new IOException("too few of the others can vote"));
+    }
+    // Ratis would not let a leader that is leaving stand again, though it had the longest log.
+    return leaving.equals(peers.self())
+        ? server.client().handOver(staying.getFirst())
+        : swap(server, staying, leaving, successor);
+  }
+
+  private CompletableFuture<Void> swap(
+      RatisServer server, List<NodeId> staying, NodeId leaving, NodeId successor) {
+    VoterConfiguration before = server.configuration();
+    if (before.contains(successor) || before.isJoint()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    Duration timeout = peers.timeout().multipliedBy(3);
+    return peers
+        .ask(successor, before, new ConsensusRequest.GetToken(), timeout)
+        .thenComposeAsync(
+            token ->
+                server
+                    .client()
+                    .append(RatisStateMachine.NO_CHANGE)
+                    .thenApply(_ -> new ConsensusRequest.DropLog(token)),
+            executor)
+        .thenCompose(drop ->
+            before.equals(server.configuration())
+                ? peers.ask(successor, before, drop, timeout)
+                : CompletableFuture.failedFuture(new IOException("the leader changed")))
+        .thenCompose(_ -> allAnswer(staying, before))
+        .thenComposeAsync(
+            _ -> server.client().replace(before.current(), leaving, successor), executor);
+  }
+
+  /** The change cannot end without them, and one may have gone silent only a moment ago. */
+  private CompletableFuture<Void> allAnswer(List<NodeId> staying, VoterConfiguration own) {
+    return CompletableFuture.allOf(
+        staying.stream()
+            .filter(node -> !node.equals(peers.self()))
+            .map(node -> peers.ask(node, own, new ConsensusRequest.GetStatus(), peers.timeout()))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+}

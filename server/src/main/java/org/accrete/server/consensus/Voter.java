@@ -1,0 +1,105 @@
+package org.accrete.server.consensus;
+
+import java.io.IOException;
+import java.util.Optional;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.consensus.ConsensusRequest.Ballot;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Answers candidates.
+ *
+ * <p>In Raft a server votes whatever its own configuration says. Ratis does not: it votes only if
+ * its log names both itself and the candidate. But a successor may not have the entry that names it
+ * yet, and an old disk may name nobody who is left, and after a restart every vote is needed. So
+ * this class gives the votes that Ratis will not, and keeps what they promise: no second vote in
+ * that term, and nothing accepted from the leader of an earlier one.
+ */
+final class Voter {
+  private record Vote(long term, NodeId candidate) {}
+
+  private final RatisServer server;
+  private final NodeId self;
+
+  /** The last vote that was given here, and not by Ratis. */
+  private volatile Vote given;
+
+  Voter(RatisServer server, NodeId self) {
+    this.server = server;
+    this.self = self;
+    given = new Vote(0, self);
+  }
+
+  /** The latest term that this coordinator knows of. */
+  long term() {
+    return Math.max(server.term(), given.term());
+  }
+
+  /** Throws if a vote has been given in a later term than this leader's. */
+  void requireMayFollow(long term) throws IOException {
+    if (term < given.term()) {
+      throw new IOException("this coordinator has voted in a later term than " + term);
+    }
+  }
+
+  /** Throws if a vote that was given here rules out one for this candidate. */
+  void requireMayElect(NodeId candidate, long term) throws IOException {
+    requireMayFollow(term);
+    if (term == given.term() && !candidate.equals(given.candidate())) {
+      throw new IOException("this coordinator has already voted in term " + term);
+    }
+  }
+
+  synchronized Ballot vote(RequestVoteRequestProto request) throws IOException {
+    NodeId candidate = RatisIds.node(request.getServerRequest().getRequestorId());
+    Vote vote = new Vote(request.getCandidateTerm(), candidate);
+    if (!request.getPreVote()) {
+      requireMayElect(candidate, vote.term());
+    }
+    if (server.canVoteFor(candidate)) {
+      boolean proven = server.restartGuard().proven();
+      return new Ballot(Optional.of(server.askRatis(request).toByteArray()), proven);
+    }
+    boolean timely = request.getPreVote() || vote.term() > server.term() || vote.equals(given);
+    if (!timely || !isUpToDate(request)) {
+      return ballot(server.isRunning() ? server.askRatis(request) : reply(request, false));
+    }
+    if (server.lastEntry().getTerm() <= 0) {
+      // It may have lost any entry, so it can only be the vote beyond a majority.
+      return new Ballot(Optional.empty(), false);
+    }
+    if (request.getPreVote()) {
+      return ballot(reply(request, true));
+    }
+    given = vote;
+    // An entry that the old leader had acknowledged just before this vote is in the log by now.
+    return ballot(reply(request, isUpToDate(request) && server.storeVote(vote.term(), candidate)));
+  }
+
+  private boolean isUpToDate(RequestVoteRequestProto request) {
+    return TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(server.lastEntry()) >= 0;
+  }
+
+  private RequestVoteReplyProto reply(RequestVoteRequestProto request, boolean granted) {
+    RaftRpcRequestProto asked = request.getServerRequest();
+    return RequestVoteReplyProto.newBuilder()
+        .setServerReply(
+            RaftRpcReplyProto.newBuilder()
+                .setRequestorId(asked.getRequestorId())
+                .setReplyId(RatisIds.id(self).toByteString())
+                .setRaftGroupId(asked.getRaftGroupId())
+                .setSuccess(granted))
+        .setTerm(term())
+        .setLastEntry(server.lastEntry().toProto())
+        .build();
+  }
+
+  /** A voter with another configuration has not caught up with this candidate. */
+  private static Ballot ballot(RequestVoteReplyProto reply) {
+    return new Ballot(Optional.of(reply.toByteArray()), false);
+  }
+}

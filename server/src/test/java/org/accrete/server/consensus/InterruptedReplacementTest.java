@@ -1,0 +1,153 @@
+package org.accrete.server.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToIntFunction;
+import java.util.logging.Level;
+import java.util.stream.IntStream;
+import org.accrete.control.port.LastSeen;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.process.Logs;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * A replacement gets as far as one of its steps, which reaches only some nodes. Then every node
+ * crashes, and one may lose its disk. They must elect a leader once all are back.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class InterruptedReplacementTest {
+  private static final int SUCCESSOR = 3;
+
+  /** For the nodes that are reached to write what they were sent. */
+  private static final Duration SETTLING = Duration.ofMillis(500);
+
+  /** What the leader sends, in order. */
+  enum Step {
+    COPY_OF_THE_LOG,
+    JOINT_CONFIGURATION,
+    NEW_CONFIGURATION
+  }
+
+  enum Role {
+    LEADER,
+    STAYING,
+    LEAVING,
+    SUCCESSOR
+  }
+
+  @TempDir Path root;
+
+  @BeforeAll
+  static void quiet() {
+    Logs.configure(Level.SEVERE);
+  }
+
+  static List<Arguments> cases() {
+    List<Arguments> cases = new ArrayList<>();
+    cases.add(Arguments.of(Step.COPY_OF_THE_LOG, Set.of(), Set.of()));
+    cases.add(Arguments.of(Step.COPY_OF_THE_LOG, Set.of(), Set.of(Role.LEADER)));
+    for (Step step : List.of(Step.JOINT_CONFIGURATION, Step.NEW_CONFIGURATION)) {
+      for (Set<Role> reached :
+          List.<Set<Role>>of(
+              Set.of(), Set.of(Role.STAYING), Set.of(Role.SUCCESSOR, Role.LEAVING))) {
+        for (Set<Role> wiped :
+            List.<Set<Role>>of(
+                Set.of(), Set.of(Role.LEADER), Set.of(Role.STAYING), Set.of(Role.SUCCESSOR))) {
+          cases.add(Arguments.of(step, reached, wiped));
+        }
+      }
+    }
+    return cases;
+  }
+
+  @ParameterizedTest(name = "{0} reaches {1}, and {2} is wiped")
+  @MethodSource("cases")
+  void everyNodeCrashes(Step step, Set<Role> reached, Set<Role> wiped) throws Exception {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("kept");
+      IntStream.rangeClosed(0, SUCCESSOR)
+          .forEach(member -> group.identity(member).record(LastSeen.only(1)));
+      group.start(SUCCESSOR);
+      int leader = group.leader();
+      ToIntFunction<Role> member =
+          role -> role == Role.SUCCESSOR ? SUCCESSOR : (leader + role.ordinal()) % 3;
+      Set<Integer> addressed = ConcurrentHashMap.newKeySet();
+      group.passes =
+          (to, request) -> {
+            if (step != Step.NEW_CONFIGURATION && carries(request, Step.NEW_CONFIGURATION, to)) {
+              return false;
+            } else if (!carries(request, step, to)) {
+              return true;
+            }
+            addressed.add(to);
+            return reached.stream().anyMatch(role -> member.applyAsInt(role) == to);
+          };
+      NodeId leaving = group.id(member.applyAsInt(Role.LEAVING));
+      TestCoordinators.await(
+          step.toString(),
+          () -> {
+            group.consensus(leader).replace(leaving, group.id(SUCCESSOR));
+            return !addressed.isEmpty();
+          });
+      Thread.sleep(SETTLING);
+
+      group.close();
+      for (Role role : wiped) {
+        group.wipe(member.applyAsInt(role));
+      }
+      group.passes = (_, _) -> true;
+      IntStream.rangeClosed(0, SUCCESSOR).forEach(group::start);
+      group.commit("after");
+      assertEquals(List.of("kept", "after"), group.confirmed(group.leader()));
+    }
+  }
+
+  private static boolean carries(ConsensusRequest request, Step step, int to) {
+    if (!(request instanceof ConsensusRequest.Append(byte[] message))) {
+      return false;
+    }
+    List<RaftConfigurationProto> configurations =
+        entries(message).stream()
+            .filter(LogEntryProto::hasConfigurationEntry)
+            .map(LogEntryProto::getConfigurationEntry)
+            .toList();
+    return switch (step) {
+      case COPY_OF_THE_LOG -> to == SUCCESSOR && !configurations.isEmpty();
+      case JOINT_CONFIGURATION ->
+          configurations.stream().anyMatch(each -> each.getOldPeersCount() > 0);
+      case NEW_CONFIGURATION ->
+          configurations.stream()
+              .anyMatch(each -> each.getOldPeersCount() == 0 && namesTheSuccessor(each));
+    };
+  }
+
+  private static boolean namesTheSuccessor(RaftConfigurationProto configuration) {
+    return configuration.getPeersList().stream()
+        .anyMatch(peer -> peer.getAddress().startsWith("coordinator" + SUCCESSOR));
+  }
+
+  private static List<LogEntryProto> entries(byte[] append) {
+    try {
+      return AppendEntriesRequestProto.parseFrom(append).getEntriesList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

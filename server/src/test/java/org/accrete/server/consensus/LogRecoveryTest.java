@@ -1,0 +1,200 @@
+package org.accrete.server.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.logging.Level;
+import org.accrete.server.process.Logs;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Logs that cannot be read, or were left half written. Nothing that was committed may be lost. */
+@Execution(ExecutionMode.CONCURRENT)
+class LogRecoveryTest {
+  @TempDir Path root;
+
+  @BeforeAll
+  static void quiet() {
+    Logs.configure(Level.SEVERE);
+  }
+
+  /** A link to a folder fails to open whoever runs the test, as a file without permission does. */
+  @ParameterizedTest
+  @ValueSource(strings = {"log_inprogress_", "raft-meta"})
+  void filesThatCannotBeReadForAWhileAreKept(String name) throws Exception {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("kept");
+      group.close();
+      List<Path> files = new ArrayList<>();
+      for (int member = 0; member < 3; member++) {
+        Path file = group.files(member, name).getFirst();
+        files.add(file);
+        Files.move(file, root.resolve("intact" + member));
+        Files.createSymbolicLink(file, root);
+        group.start(member);
+      }
+      for (int member = 0; member < 3; member++) {
+        awaitObstacle(group, member, "is out of use");
+      }
+      for (int member = 0; member < 3; member++) {
+        Files.move(
+            root.resolve("intact" + member), files.get(member), StandardCopyOption.ATOMIC_MOVE);
+      }
+      assertEquals(List.of("kept"), group.confirmed(group.leader()));
+      assertFalse(Files.exists(group.folder(0).resolve("damaged")));
+    }
+  }
+
+  @Test
+  void aDamagedLogNeverTakesThePlaceOfAnEarlierOne() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      for (String entry : List.of("a", "b")) {
+        group.commit(entry);
+        group.stop(0);
+        for (Path file : group.files(0, "log_")) {
+          if (file.startsWith(group.folder(0).resolve("log"))) {
+            Files.writeString(file, "garbled " + entry);
+          }
+        }
+        group.start(0);
+        group.awaitCaughtUp();
+      }
+      assertEquals(2, LogFiles.list(group.folder(0).resolve("damaged")).size());
+    }
+  }
+
+  /** Ratis leaves them so if it writes them on a full disk. */
+  @ParameterizedTest
+  @ValueSource(strings = {"raft-meta", "raft-meta.conf"})
+  void everyCoordinatorHasAnEmptyFile(String name) throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("kept");
+      group.close();
+      for (int member = 0; member < 3; member++) {
+        Files.write(group.files(member, name).getFirst(), new byte[0]);
+        group.start(member);
+      }
+      assertEquals(List.of("kept"), group.confirmed(group.leader()));
+    }
+  }
+
+  /** Ratis throws an unchecked exception, as it does once it has closed a replaced one's log. */
+  @Test
+  void anElectionThatCannotBeWrittenDownIsHeldLater() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("kept");
+      int leader = group.leader();
+      List<Integer> followers = List.of((leader + 1) % 3, (leader + 2) % 3);
+      for (int member : followers) {
+        Files.createDirectories(draftOfTermFile(group, member).resolve("obstacle"));
+      }
+      group.stop(leader);
+      TestCoordinators.await(
+          "a failure", () -> followers.stream().anyMatch(it -> !group.consensus(it).caughtUp()));
+      for (int member : followers) {
+        FileUtils.deleteFully(draftOfTermFile(group, member));
+      }
+      group.start(leader);
+      assertEquals(List.of("kept"), group.confirmed(group.leader()));
+    }
+  }
+
+  @Test
+  void theOnlyCoordinatorDropsATornEntryAndKeepsACopy() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 1)) {
+      group.commit("kept");
+      group.stop(0);
+      Path segment = group.files(0, "log_inprogress_").getFirst();
+      byte[] torn = new byte[8000];
+      System.arraycopy(new byte[] {(byte) 0x88, 0x27, 8, 1, 'x'}, 0, torn, 0, 5);
+      Files.write(segment, torn, StandardOpenOption.APPEND);
+      byte[] before = Files.readAllBytes(segment);
+      group.start(0);
+
+      assertEquals(List.of("kept"), group.confirmed(0));
+      Path copy = group.folder(0).resolve("cut-off/1").resolve(segment.getFileName());
+      assertArrayEquals(before, Files.readAllBytes(copy));
+    }
+  }
+
+  @Test
+  void theOnlyCoordinatorGivesUpCommittedEntriesOnlyOnTheOperatorsWord() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 1)) {
+      List.of("kept", "rotten", "later").forEach(group::commit);
+      group.stop(0);
+      Path segment = group.files(0, "log_inprogress_").getFirst();
+      String bytes = Files.readString(segment, StandardCharsets.ISO_8859_1);
+      Files.writeString(segment, bytes.replace("rotten", "Rotten"), StandardCharsets.ISO_8859_1);
+      group.start(0);
+      awaitObstacle(group, 0, "no other coordinator has a copy");
+      assertEquals(Optional.empty(), group.findLeader());
+
+      Files.createFile(new LogFolder(group.folder(0)).trustFile());
+      assertEquals(List.of("kept"), group.confirmed(0));
+    }
+  }
+
+  @Test
+  void aSnapshotSurvivesDamageToItsDigestAndACrashWhileAnotherTakesItsPlace() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 1)) {
+      List<String> entries = group.outrunTheLog("x");
+      group.stop(0);
+      Path digest = group.files(0, "snapshot.").getLast();
+      assertTrue(digest.toString().endsWith(".md5"));
+      Files.write(digest, new byte[0]);
+      Path snapshots = group.files(0, "sm").getFirst();
+      Files.move(snapshots, snapshots.resolveSibling("sm.tmp20270101-000000_000"));
+      group.start(0);
+      assertEquals(entries, group.confirmed(0));
+    }
+  }
+
+  @Test
+  void aLeaderWhoseSnapshotHasRottedWritesAnother() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.stop((group.leader() + 1) % 3);
+      List<String> entries = group.outrunTheLog("x");
+      group.commit("last");
+      int leader = group.leader();
+      for (Path file : LogFiles.list(new LogFolder(group.folder(leader)).snapshots())) {
+        if (!file.toString().endsWith(".md5")) {
+          Files.write(file, "rot".getBytes(UTF_8), StandardOpenOption.WRITE);
+        }
+      }
+      int victim = (leader + 1) % 3;
+      group.wipe(victim);
+      group.start(victim);
+
+      group.awaitCaughtUp();
+      assertEquals(entries, group.confirmed(victim).subList(0, entries.size()));
+      assertEquals(List.of(), group.files(victim, "snapshot-"));
+    }
+  }
+
+  private static Path draftOfTermFile(TestCoordinators group, int member) {
+    return new LogFolder(group.folder(member)).termFile().resolveSibling("raft-meta.tmp");
+  }
+
+  private static void awaitObstacle(TestCoordinators group, int member, String words) {
+    TestCoordinators.await(
+        words, () -> group.consensus(member).obstacle().orElse("").contains(words));
+  }
+}
