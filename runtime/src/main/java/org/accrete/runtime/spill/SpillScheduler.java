@@ -3,10 +3,8 @@ package org.accrete.runtime.spill;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.accrete.core.plan.Store;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.WorkCounters;
@@ -72,12 +70,7 @@ public final class SpillScheduler implements AutoCloseable {
     onlyCollects = channels.stream().allMatch(channel -> channel.merge() == Store.Merge.COLLECT);
     onlyAppends = onlyCollects && fragmentedPlan.onlyMovesRows();
     partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
-    // Otherwise each new epoch would begin with the same partitions, however long others had
-    // waited.
-    queue =
-        ownedPartitions.stream()
-            .sorted(Comparator.comparingLong(owned -> -owned.waiting(false)))
-            .collect(Collectors.toCollection(ArrayDeque::new));
+    queue = new ArrayDeque<>(ownedPartitions);
   }
 
   /** Says whether the partitions take turns, as they then will for the rest of the epoch. */
