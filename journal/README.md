@@ -164,6 +164,22 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [On a slow disk, partitions that took turns recovered from "a message was lost" for ever](bug-turns-on-a-slow-disk.md) | fixed |
 | [Without TLS, frames and loaded blocks had only TCP's checksum](bug-unchecked-frames.md) | fixed |
 | **Recovery** | |
+| [a crash repeated all of a long firing](bug-long-firing-redone.md) | partly fixed |
+| [`lost_seconds` left out an interrupted firing](bug-lost-seconds-understated.md) | fixed |
+| [parked rows were never freed](bug-parked-rows.md) | partly fixed |
+| [an owner and its backup that restarted together lost the whole stage](bug-both-holders-restarted.md) | fixed |
+| [nodes that returned were given other partitions than before](bug-another-even-placement.md) | fixed |
+| [handovers waited for checkpoints that never came](bug-handovers-starved.md) | fixed |
+| [a crash in a long index build costs over a minute](bug-crash-in-an-index-build.md) | open |
+| [the loss of a node sent a query back to the queue](bug-lost-node-requeues-a-query.md) | fixed |
+| [a new leader gave up a long recursion](bug-new-leader-replans.md) | fixed |
+| [undoing a drain changed owners without an epoch](bug-owners-changed-within-an-epoch.md) | fixed |
+| [one lost batch stopped all checkpoints](bug-vanished-batch.md) | fixed |
+| [a node that kept pausing was never evicted](bug-stuttering-node.md) | fixed |
+| [a single pass went without checkpoints on a hopeful forecast](bug-checkpoint-forecast.md) | fixed |
+| [work goes on unsaved while a backup refuses checkpoints](bug-refusing-backup.md) | open |
+| [a crash can fail a query that holds many symbols](bug-inherited-symbols.md) | open |
+| [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | open |
 | **Backups and the nodes' files** | |
 | [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |
 | [a link with the name of a backup's marker emptied any file](bug-backup-marker-link.md) | fixed |

@@ -11,8 +11,8 @@ import org.accrete.runtime.port.StageFailure;
 /** Carries the engine's decisions from its threads to whoever leads on this node. */
 record DeferredDecisions(Consumer<Consumer<StageDecisions>> leader) implements StageDecisions {
   @Override
-  public void rewind(long stage, Rewind rewind) {
-    leader.accept(decisions -> decisions.rewind(stage, rewind));
+  public void rewind(long stage, Rewind rewind, Map<Integer, Integer> staleCovers) {
+    leader.accept(decisions -> decisions.rewind(stage, rewind, staleCovers));
   }
 
   @Override

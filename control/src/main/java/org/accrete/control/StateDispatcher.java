@@ -2,8 +2,10 @@ package org.accrete.control;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -147,13 +149,15 @@ final class StateDispatcher {
 
   private void report(ReplicaReport holdings) {
     Set<Integer> partial = new TreeSet<>();
-    Set<Integer> uncheckpointed = new TreeSet<>();
+    Map<Integer, Long> uncheckpointed = new TreeMap<>();
     for (ReplicaSet held : replicaSet) {
       if (!holdings.completePartitions().contains(held.partition())) {
         partial.add(held.partition());
       }
-      if (held.backups().contains(self.id()) && !engine.holdsCheckpoints(held.partition())) {
-        uncheckpointed.add(held.partition());
+      if (held.backups().contains(self.id())) {
+        engine
+            .oldestUncheckpointed(held.partition())
+            .ifPresent(stage -> uncheckpointed.put(held.partition(), stage));
       }
     }
     Set<Long> unavailable = new TreeSet<>();

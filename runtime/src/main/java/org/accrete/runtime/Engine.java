@@ -180,10 +180,11 @@ public final class Engine implements Network.Receiver {
     return waves.progress(stage);
   }
 
-  /** Whether this node, as a backup, has a recent checkpoint of every running stage. */
-  public boolean holdsCheckpoints(int partition) {
+  /** The oldest running stage of which this node, as a backup, has no recent checkpoint. */
+  public Optional<Long> oldestUncheckpointed(int partition) {
     return assignments.keySet().stream()
-        .allMatch(stage -> checkpointReceiver.holds(stage, partition));
+        .filter(stage -> !checkpointReceiver.holds(stage, partition))
+        .min(Long::compare);
   }
 
   private void receive(NodeId from, CheckpointMessage message) {

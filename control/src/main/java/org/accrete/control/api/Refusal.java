@@ -1,10 +1,10 @@
 package org.accrete.control.api;
 
-import org.accrete.core.table.CorruptBlock;
-import org.accrete.core.memory.CorruptSpill;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import org.accrete.core.memory.CorruptSpill;
 import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.wire.Tag;
 
 /** Why a request was not done. The message is for the user. */

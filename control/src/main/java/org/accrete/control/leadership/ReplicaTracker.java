@@ -72,8 +72,15 @@ public final class ReplicaTracker {
 
   /** Whether it has the partition's checkpoints too. */
   public boolean couldTakeOver(NodeId node, int partition) {
+    return couldTakeOver(node, partition, Long.MAX_VALUE - 1);
+  }
+
+  /** The same, if any stage after this one may be done again. */
+  public boolean couldTakeOver(NodeId node, int partition, long lastStage) {
     return hasItsParts(node, partition)
-        && hasReported(node, report -> !report.uncheckpointed().contains(partition));
+        && hasReported(
+            node,
+            report -> report.uncheckpointed().getOrDefault(partition, Long.MAX_VALUE) > lastStage);
   }
 
   /** Whether every part of the table would survive the loss of a host. */

@@ -3,6 +3,7 @@ package org.accrete.control.membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.accrete.control.leadership.LeaderContext;
@@ -32,11 +33,14 @@ final class HandoverScheduler {
    */
   private static final long HANDOVER_INTERVAL_MILLIS = 30_000;
 
+  private static final long NO_STAGE = -1;
+
   private final LeaderContext context;
   private final WorkingState workingState;
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
   private final FullDiskExclusions fullDisks;
+  private final UsualPlacement usual;
   private List<ReplicaSet> target = List.of();
   private List<ReplicaSet> moving = List.of();
   private boolean targetsAreBackups;
@@ -44,7 +48,7 @@ final class HandoverScheduler {
   private boolean awaitsSeal;
   private long targetChosenAtMillis;
   private long waitingSinceMillis;
-  private long nextHandoverMillis = Long.MIN_VALUE;
+  private OptionalLong handedOverAtMillis = OptionalLong.empty();
 
   HandoverScheduler(
       LeaderContext context,
@@ -56,11 +60,19 @@ final class HandoverScheduler {
     this.state = workingState.state();
     this.replicaTracker = replicaTracker;
     this.fullDisks = fullDisks;
+    usual = new UsualPlacement(state);
+    if (!state.view().placement().isEmpty()) {
+      usual.evenFor(state.view().placement(), state.view().live());
+    }
   }
 
   /** How many partitions have yet to move. */
   int moving() {
     return moving.size();
+  }
+
+  NodeId intendedOwner(int partition) {
+    return (moving.isEmpty() ? state.view().placement() : target).get(partition).owner();
   }
 
   long targetChosenAtMillis() {
@@ -70,12 +82,13 @@ final class HandoverScheduler {
   /** Commits a placement at once, in a new epoch, and moves nothing afterwards. */
   void jumpTo(List<ReplicaSet> placement) {
     moving = List.of();
+    usual.remember(placement, fullDisks.eligible());
     commitPlacement(placement, true);
   }
 
   /** Commits the repaired placement, and aims at an even one among the live members. */
   void evenOut(List<ReplicaSet> repaired, List<Member> live, boolean atOnce) {
-    target = Placement.balanced(repaired, live);
+    target = usual.evenFor(repaired, live);
     if (moving.isEmpty()) {
       waitingSinceMillis = workingState.millis();
     }
@@ -105,9 +118,12 @@ final class HandoverScheduler {
           || workingState.millis() - targetChosenAtMillis >= RunningStage.LONG_MILLIS) {
         addTargetsAsBackups(state.view().placement());
       }
-    } else if (isOverdue()) {
-      handOver(moving.stream().filter(this::hasItsParts).toList());
-    } else if (state.all(RunningStage.class).stream().anyMatch(this::isLongAndSealing)) {
+      return;
+    }
+    if (handOverIfOverdue()) {
+      return;
+    }
+    if (state.all(RunningStage.class).stream().anyMatch(this::isLongAndSealing)) {
       awaitsSeal = true;
     } else if (awaitsSeal) {
       // Those that said they were ready have yet to fetch the new tables.
@@ -124,46 +140,64 @@ final class HandoverScheduler {
    * ready do not wait long for the rest.
    */
   private void handOverIfDue() {
-    if (workingState.millis() < nextHandoverMillis && hasLongStage()) {
+    if (isTooSoon() && hasLongStage()) {
       return;
     }
     long waitedMillis = workingState.millis() - waitingSinceMillis;
 
     if (isGoodTime() && moving.stream().allMatch(this::isReady)) {
-      handOver(moving);
+      handOver(moving, lastLongStage());
     } else if (waitedMillis >= (worthAnEpoch ? RunningStage.LONG_MILLIS : LONGEST_DELAY_MILLIS)) {
       List<ReplicaSet> ready = moving.stream().filter(this::isReady).toList();
       if (2 * ready.size() >= moving.size()
           || (!ready.isEmpty() && waitedMillis >= LONGEST_DELAY_MILLIS)) {
-        handOver(ready);
+        handOver(ready, lastLongStage());
       }
     }
   }
 
   /**
-   * Among many queries, some stage is always sealing or has no checkpoints yet. That is not waited
-   * for indefinitely if the even placement could soon do every running stage again.
+   * Among many queries, some stage is always sealing or has no checkpoints yet. After a long wait,
+   * only those stages count that the even placement could not soon do again.
    */
-  private boolean isOverdue() {
+  private boolean handOverIfOverdue() {
     long now = workingState.millis();
-    if (now - waitingSinceMillis < LONGEST_DELAY_MILLIS || state.count(RunningStage.class) < 2) {
+    if (now - waitingSinceMillis < LONGEST_DELAY_MILLIS || state.count(RunningStage.class) == 0) {
       return false;
     }
     List<Member> live = state.view().live();
     double speedUp =
         Placement.busiestWorker(state.view().placement(), live)
             / Placement.busiestWorker(target, live);
-    return state.all(RunningStage.class).stream()
-            .allMatch(stage -> now - stage.startedAtMillis() < speedUp * HANDOVER_INTERVAL_MILLIS)
-        && moving.stream().anyMatch(this::hasItsParts);
+    double cheapMillis = Math.max(1, speedUp) * HANDOVER_INTERVAL_MILLIS;
+    List<RunningStage> costly =
+        state.all(RunningStage.class).stream()
+            .filter(stage -> now - stage.startedAtMillis() >= cheapMillis)
+            .toList();
+    if (costly.stream().anyMatch(this::isLongAndSealing)) {
+      return false;
+    }
+    long lastCostly = costly.stream().mapToLong(RunningStage::id).max().orElse(NO_STAGE);
+    List<ReplicaSet> ready = moving.stream().filter(aim -> isReady(aim, lastCostly)).toList();
+    if (ready.isEmpty()) {
+      addStandInBackups();
+      return false;
+    }
+    handOver(ready, lastCostly);
+    return true;
   }
 
-  private boolean hasItsParts(ReplicaSet aim) {
-    return aim.holders().stream()
-        .allMatch(node -> replicaTracker.hasItsParts(node, aim.partition()));
+  /** What the last handover left behind need not wait as long, unless a fault has come since. */
+  private boolean isTooSoon() {
+    return handedOverAtMillis.stream()
+        .anyMatch(last ->
+            workingState.millis() - last
+                < (worthAnEpoch && targetChosenAtMillis <= last
+                    ? RunningStage.LONG_MILLIS
+                    : HANDOVER_INTERVAL_MILLIS));
   }
 
-  private void handOver(List<ReplicaSet> ready) {
+  private void handOver(List<ReplicaSet> ready, long lastStage) {
     List<ReplicaSet> now = state.view().placement();
     boolean ownersChange =
         ready.stream()
@@ -171,12 +205,12 @@ final class HandoverScheduler {
                 replicaSet -> !replicaSet.owner().equals(now.get(replicaSet.partition()).owner()));
     workingState.logAfterCommit(ready.size() + " partitions moved, to even out the load");
     List<ReplicaSet> next =
-        ready.stream().map(aim -> towards(aim, now.get(aim.partition()))).toList();
+        ready.stream().map(aim -> towards(aim, now.get(aim.partition()), lastStage)).toList();
     Set<ReplicaSet> moved = Set.copyOf(next);
     moving = moving.stream().filter(replicaSet -> !moved.contains(replicaSet)).toList();
     waitingSinceMillis = workingState.millis();
     if (ownersChange) {
-      nextHandoverMillis = workingState.millis() + HANDOVER_INTERVAL_MILLIS;
+      handedOverAtMillis = OptionalLong.of(workingState.millis());
     }
     commitPlacement(moving.isEmpty() ? target : next, ownersChange);
   }
@@ -185,14 +219,15 @@ final class HandoverScheduler {
    * An owner has no recent checkpoint of its own partition, so it cannot go straight to being the
    * backup of a long stage. A backup that has one stays the backup until the old owner has too.
    */
-  private ReplicaSet towards(ReplicaSet aim, ReplicaSet now) {
-    if (!aim.backups().contains(now.owner()) || !hasLongStage()) {
+  private ReplicaSet towards(ReplicaSet aim, ReplicaSet now, long lastStage) {
+    if (!aim.backups().contains(now.owner()) || lastStage == NO_STAGE) {
       return aim;
     }
     List<NodeId> holders = aim.holders();
     now.backups().stream()
-        .filter(
-            node -> !holders.contains(node) && replicaTracker.couldTakeOver(node, aim.partition()))
+        .filter(node ->
+            !holders.contains(node)
+                && replicaTracker.couldTakeOver(node, aim.partition(), lastStage))
         .findFirst()
         .ifPresent(backup -> holders.add(1, backup));
     return ReplicaSet.of(aim.partition(), holders, aim.formerHolders());
@@ -219,14 +254,7 @@ final class HandoverScheduler {
     for (ReplicaSet aim : hasLongStage() ? moving : List.<ReplicaSet>of()) {
       ReplicaSet now = view.placement().get(aim.partition());
       if (aim.backups().contains(now.owner()) && aim.holders().containsAll(now.holders())) {
-        List<NodeId> others =
-            fullDisks.eligible().stream()
-                .filter(member -> !member.draining())
-                .map(Member::id)
-                .filter(node ->
-                    view.hosts(Stream.concat(now.holders().stream(), Stream.of(node)))
-                        > view.hosts(now.holders().stream()))
-                .toList();
+        List<NodeId> others = standIns(now);
         if (!others.isEmpty()) {
           List<NodeId> holders = now.holders();
           holders.add(others.get(aim.partition() % others.size()));
@@ -237,13 +265,38 @@ final class HandoverScheduler {
     }
   }
 
-  /** An owner and its only backup cannot change places in a long stage: see {@link #towards}. */
+  /** The nodes on hosts that do not hold the partition. */
+  private List<NodeId> standIns(ReplicaSet now) {
+    ClusterView view = state.view();
+    return fullDisks.eligible().stream()
+        .filter(member -> !member.draining())
+        .map(Member::id)
+        .filter(node ->
+            view.hosts(Stream.concat(now.holders().stream(), Stream.of(node)))
+                > view.hosts(now.holders().stream()))
+        .toList();
+  }
+
   private boolean isReady(ReplicaSet aim) {
-    ReplicaSet now = state.view().placement().get(aim.partition());
-    boolean backupIsStale = towards(aim, now).backups().indexOf(now.owner()) == 0 && hasLongStage();
-    return !backupIsStale
+    return isReady(aim, lastLongStage())
         && aim.holders().stream()
             .allMatch(node -> replicaTracker.couldTakeOver(node, aim.partition()));
+  }
+
+  /**
+   * Whether the handover would keep the stages up to this one safe. An owner and its only backup
+   * change places only where no third node can stand in. If the new owner is lost before its first
+   * checkpoint, the {@link CheckpointSearch} then waits for it.
+   */
+  private boolean isReady(ReplicaSet aim, long lastStage) {
+    ReplicaSet now = state.view().placement().get(aim.partition());
+    boolean backupIsStale =
+        lastStage != NO_STAGE
+            && towards(aim, now, lastStage).backups().indexOf(now.owner()) == 0
+            && (!aim.holders().containsAll(now.holders()) || !standIns(now).isEmpty());
+    return !backupIsStale
+        && aim.holders().stream()
+            .allMatch(node -> replicaTracker.couldTakeOver(node, aim.partition(), lastStage));
   }
 
   /** It can gain nothing from a handover, and would have to seal the moved partitions again. */
@@ -257,8 +310,15 @@ final class HandoverScheduler {
   }
 
   private boolean hasLongStage() {
+    return lastLongStage() != NO_STAGE;
+  }
+
+  private long lastLongStage() {
     return state.all(RunningStage.class).stream()
-        .anyMatch(stage -> stage.isLong(workingState.millis()));
+        .filter(stage -> stage.isLong(workingState.millis()))
+        .mapToLong(RunningStage::id)
+        .max()
+        .orElse(NO_STAGE);
   }
 
   private boolean isGoodTime() {

@@ -2,6 +2,7 @@ package org.accrete.control.membership;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -23,6 +24,7 @@ import org.accrete.control.state.Epoch;
 import org.accrete.control.state.HistoryConflict;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.NodeIdentity;
+import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.NodeId;
 import org.jspecify.annotations.Nullable;
 
@@ -220,8 +222,13 @@ public final class MembershipManager {
     if (member.draining() != draining) {
       workingState.put(member.withDraining(draining));
       workingState.put(state.epoch().nextReportVersion());
-      rebalancer.membersChanged(Set.of(), true);
+      rebalancer.eligibleChanged(true);
     }
+  }
+
+  /** As {@link CheckpointSearch#goesOn}. */
+  public boolean seeksCheckpoints(RunningStage stage, Map<Integer, Integer> staleCovers) {
+    return rebalancer.seeksCheckpoints(stage, staleCovers);
   }
 
   /** A coordinator is joining until it can vote, so that one that is up makes up the quorum. */

@@ -1,6 +1,8 @@
 package org.accrete.control.membership;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -36,6 +38,7 @@ public final class Rebalancer {
   private final ReplicaTracker replicaTracker;
   private final FullDiskExclusions fullDisks;
   private final HandoverScheduler handovers;
+  private final CheckpointSearch checkpointSearch;
   private boolean repartitioning;
   private long sizeCheckedAtMillis;
   private List<Member> placedFor = List.of();
@@ -48,6 +51,8 @@ public final class Rebalancer {
     this.replicaTracker = replicaTracker;
     fullDisks = new FullDiskExclusions(workingState, replicaTracker);
     handovers = new HandoverScheduler(context, workingState, replicaTracker, fullDisks);
+    checkpointSearch =
+        new CheckpointSearch(workingState, fullDisks, handovers::intendedOwner, this::moveTo);
   }
 
   /**
@@ -159,7 +164,7 @@ public final class Rebalancer {
   }
 
   /**
-   * Reassigns lost replicas, and aims at an even placement.
+   * Reassigns lost replicas, and aims at an even placement. The caller begins an epoch.
    *
    * @param atOnce whether to start copying towards it now. A node that returns must be given its
    *     replicas before it deletes its files; after a loss, the recovery needs the network more.
@@ -171,6 +176,41 @@ public final class Rebalancer {
     handovers.evenOut(repaired, live, atOnce);
   }
 
+  /** The same without a fault. A node with a full disk may now be spared, which needs an epoch. */
+  void eligibleChanged(boolean atOnce) {
+    List<NodeId> before = owners();
+    membersChanged(Set.of(), atOnce);
+    if (!owners().equals(before)) {
+      workingState.put(state.epoch().next());
+    }
+  }
+
+  private List<NodeId> owners() {
+    return state.view().placement().stream().map(ReplicaSet::owner).toList();
+  }
+
+  /** As {@link CheckpointSearch#goesOn}. */
+  boolean seeksCheckpoints(RunningStage stage, Map<Integer, Integer> staleCovers) {
+    return checkpointSearch.goesOn(stage, staleCovers);
+  }
+
+  /** Makes live nodes the owners of some partitions at once, in a new epoch. */
+  private void moveTo(Map<Integer, NodeId> owners) {
+    ClusterView view = state.view();
+    owners.forEach((partition, owner) -> {
+      ReplicaSet now = view.placement().get(partition);
+      List<NodeId> holders = now.holders();
+      holders.remove(owner);
+      // The main backup must be on another host.
+      holders.sort(Comparator.comparingLong(node -> -view.hosts(Stream.of(owner, node))));
+      holders.addFirst(owner);
+      workingState.put(ReplicaSet.of(partition, holders, now.formerHolders()));
+    });
+    workingState.put(state.epoch().next());
+    workingState.logAfterCommit(owners.size() + " partitions moved, to look for their checkpoints");
+    membersChanged(Set.of(), false);
+  }
+
   /**
    * Takes a full node's replicas at once, as if it were lost, and says why if so: that needs an
    * epoch. A node that has room again gets its share as a new one would.
@@ -178,8 +218,10 @@ public final class Rebalancer {
   Optional<String> followDisks() {
     boolean returned = fullDisks.takeBack();
     Optional<String> excluded = fullDisks.excludeAnother();
-    if (returned || excluded.isPresent()) {
-      membersChanged(Set.of(), excluded.isEmpty());
+    if (excluded.isPresent()) {
+      membersChanged(Set.of(), false);
+    } else if (returned) {
+      eligibleChanged(true);
     }
     return excluded;
   }
@@ -193,7 +235,7 @@ public final class Rebalancer {
           .worthActingOn(state.view())
           .ifPresent(rated -> {
             rated.forEach(workingState::put);
-            membersChanged(Set.of(), false);
+            eligibleChanged(false);
           });
     }
   }

@@ -1,5 +1,6 @@
 package org.accrete.control.message;
 
+import java.util.Map;
 import java.util.Set;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DiskUsage;
@@ -12,7 +13,8 @@ import org.accrete.core.storage.DiskUsage;
  * @param partial partitions placed on it of which it lacks some part
  * @param lacking the tables that those parts belong to
  * @param unavailable those of the tables of which no live node has that part
- * @param uncheckpointed partitions that it follows, whose running stages it could not yet take over
+ * @param uncheckpointed by partition that it follows, the oldest running stage that it could not
+ *     yet take over
  */
 public record FileReport(
     NodeId node,
@@ -21,7 +23,7 @@ public record FileReport(
     Set<Integer> partial,
     Set<Long> lacking,
     Set<Long> unavailable,
-    Set<Integer> uncheckpointed,
+    Map<Integer, Long> uncheckpointed,
     DiskUsage disk) {
 
   public FileReport numbered(long next) {

@@ -26,10 +26,16 @@ import org.accrete.core.table.Part;
  *
  * @param workingBytes the disk that data sets, answers and snapshots leave for everything else
  * @param memoryBytes the memory that stages can fill before they spill
+ * @param fullMemoryBytes the same if every node that is away were back
  * @param refusal why some disk has just refused a write
  */
 record ClusterSpace(
-    int nodes, long freeBytes, long workingBytes, long memoryBytes, Optional<String> refusal) {
+    int nodes,
+    long freeBytes,
+    long workingBytes,
+    long memoryBytes,
+    long fullMemoryBytes,
+    Optional<String> refusal) {
   /** The rest of a node's memory is its heap and its buffers. */
   private static final double MEMORY_FOR_STAGES = 2.0 / 3;
 
@@ -54,11 +60,17 @@ record ClusterSpace(
         least.usedBytes() == 0 ? 0 : Math.max(0, least.usedBytes() - lastingBytes(state, node));
     int nodes = Math.max(1, staying.size());
     long memoryBytes = staying.stream().mapToLong(member -> member.identity().memoryBytes()).sum();
+    long awayBytes =
+        state.all(Member.class).stream()
+            .filter(member -> !member.draining() && !staying.contains(member))
+            .mapToLong(member -> member.identity().memoryBytes())
+            .sum();
     return new ClusterSpace(
         nodes,
         nodes * least.freeBytes(),
         nodes * (least.freeBytes() + transientBytes),
         (long) (MEMORY_FOR_STAGES * memoryBytes),
+        (long) (MEMORY_FOR_STAGES * (memoryBytes + awayBytes)),
         least.refusal().map(why -> "on node " + node + ", " + why));
   }
 
@@ -70,6 +82,10 @@ record ClusterSpace(
             .flatMap(table -> state.parts(table).stream())
             .mapToLong(Part::bytes)
             .sum();
+  }
+
+  boolean lacksNodes() {
+    return memoryBytes < fullMemoryBytes;
   }
 
   /** A size of the whole cluster, as users should see it. */

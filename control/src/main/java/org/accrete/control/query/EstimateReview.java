@@ -21,6 +21,8 @@ import org.accrete.runtime.port.StageProgress;
  * Asks the planner, while a recursion runs on, whether the sizes that its relations have reached
  * favour another join order. It asks each time that the joins have doubled, and no more once the
  * recursion has been planned again. So a recursion starts again at most once for this reason.
+ *
+ * <p>The numbers of joins at which it asks are fixed, so a change of leader adds no question.
  */
 final class EstimateReview {
   private long reviewedStage = -1;
@@ -28,17 +30,37 @@ final class EstimateReview {
   private Map<String, Long> rows = Map.of();
   private Future<Boolean> verdict = CompletableFuture.completedFuture(false);
 
+  /** The stage was running when this leader took over, and its joins are not known yet. */
+  private boolean inherited;
+
+  void inherit(RunningStage stage) {
+    reviewedStage = stage.id();
+    inherited = true;
+  }
+
   /** Not unless most of the work so far is of the kind that another order might save. */
   boolean isDue(
       RunningStage stage, StageProgress progress, SealedWork work, PlannerThresholds thresholds) {
+    if (inherited && stage.id() == reviewedStage) {
+      reviewedJoins = progress.joined();
+      inherited = reviewedJoins == 0;
+    }
     long earlierJoins = stage.id() == reviewedStage ? reviewedJoins : 0;
     return verdict.isDone()
         && progress.phase() == StageProgress.Phase.RUNNING
         && sizesToReplanWith(stage).isEmpty()
-        && progress.joined() > Math.max(thresholds.largeRows(), 2 * earlierJoins)
+        && progress.joined() > nextReview(earlierJoins, thresholds.largeRows())
         && stage.plan().stores().stream()
             .noneMatch(store -> work.observedRows().containsKey(store.name()))
         && 2 * joinsOfNonLinearRules(stage, progress) > progress.joined();
+  }
+
+  private static long nextReview(long earlierJoins, long first) {
+    long joins = first;
+    while (joins < earlierJoins) {
+      joins = Math.max(1, 2 * joins);
+    }
+    return joins;
   }
 
   /** Only a rule that joins growing relations has an order that their sizes could change. */
@@ -65,6 +87,7 @@ final class EstimateReview {
           stage.plan().stores().get(store).name(), progress.rowsByStore().get(store), Math::max);
     }
     reviewedStage = stage.id();
+    inherited = false;
     reviewedJoins = progress.joined();
     rows = observed;
     verdict = planner.apply(observed);

@@ -22,6 +22,7 @@ import org.accrete.control.state.TimelineEntry;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.runtime.port.PipelineStats;
+import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageUsage;
 
@@ -75,7 +76,9 @@ final class HistoryRecorder {
                 lost.isRedoneBy(stage.plan())
                     && workingState.millis() - stage.startedAtMillis() >= lost.millis())
             .orElse(!run.rebuilding);
-    if (caughtUp && state.get(QueryHistoryEntry.class, run.id()).openRecovery().isPresent()) {
+    if (caughtUp
+        && hasMadeUpForARestart(run, stage)
+        && state.get(QueryHistoryEntry.class, run.id()).openRecovery().isPresent()) {
       progress(stage)
           .filter(seen -> seen.epoch() == state.epoch().number())
           .ifPresent(seen -> {
@@ -86,6 +89,28 @@ final class HistoryRecorder {
             }
           });
     }
+  }
+
+  /**
+   * A stage that had checkpoints and was rewound to its start has lost all the time since it last
+   * began, even if the survivors' facts let it fire them again sooner.
+   */
+  private boolean hasMadeUpForARestart(ActiveQuery run, RunningStage stage) {
+    if (stage.rewinds().size() == 1
+        || stage.rewinds().getLast().point() > Rewind.NOTHING
+        || stage.plan().recovery() == StagePlan.Recovery.RECOMPUTE) {
+      return true;
+    }
+    List<QueryHistoryEntry.Recovery> recoveries =
+        state.get(QueryHistoryEntry.class, run.id()).recoveries();
+    if (recoveries.isEmpty()) {
+      return true;
+    }
+    long faultMillis = recoveries.getLast().atMillis();
+    long lastFaultMillis =
+        recoveries.size() > 1 ? recoveries.get(recoveries.size() - 2).atMillis() : 0;
+    return workingState.millis() - faultMillis
+        >= faultMillis - Math.max(stage.startedAtMillis(), lastFaultMillis);
   }
 
   void recovered(ActiveQuery run) {

@@ -89,6 +89,7 @@ final class QueryScheduler {
                       submission.caller().analyst(), () -> CompiledQuery.of(submission.request())));
       Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
       run.admitted = stage.isPresent();
+      stage.ifPresent(run.review::inherit);
       run.stageBytes = stage.map(state::bytesOf).orElse(0L);
       runs.put(run.id(), run);
     }

@@ -150,8 +150,10 @@ final class SpaceManager {
     long wanted = refused ? Long.MAX_VALUE : space.workingBytes() / HEADROOM_DIVISOR - free;
     long freed = wanted > 0 ? cache.evict(wanted, isShort, runs) : 0;
     List<ActiveQuery> large = largeOnesOldestFirst();
-    List<ActiveQuery> rivals = isShort ? large : rivalsForMemory(space);
-    if (freed == 0 && (refused || (isShort && large.size() > 1))) {
+    // The copies that replace a lost node's may fill the disks to the brim before a query yields.
+    boolean yieldsDisk = refused || (isShort && !space.lacksNodes());
+    List<ActiveQuery> rivals = yieldsDisk ? large : rivalsForMemory(space);
+    if (freed == 0 && (refused || (yieldsDisk && large.size() > 1))) {
       OptionalLong ofSnapshots = snapshots.giveWay(space);
       if (ofSnapshots.isEmpty()) {
         return Optional.empty();
@@ -162,7 +164,7 @@ final class SpaceManager {
       released(free + freed);
     } else if (rivals.size() > 1) {
       released(free + rivals.getLast().space.heldBytes);
-      requeueYoungest(rivals, isShort ? "disk" : "memory");
+      requeueYoungest(rivals, yieldsDisk ? "disk" : "memory");
     } else if (refused && now - roomAtMillis >= graceMillis()) {
       return culprit(large, space).map(run -> verdict(run, space, refusal.orElseThrow()));
     }
@@ -224,11 +226,12 @@ final class SpaceManager {
 
   /**
    * The queries with much state, if that exceeds the memory. Stages that spill side by side take
-   * far longer than one after the other.
+   * far longer than one after the other. But the loss of a node must restart no query, so they
+   * spill if that is all that makes the memory short.
    */
   private List<ActiveQuery> rivalsForMemory(ClusterSpace space) {
     long all = runs.stream().mapToLong(run -> run.space.stateBytes).sum();
-    return all > space.memoryBytes()
+    return all > space.fullMemoryBytes()
         ? oldestFirst(query -> query.stateBytes > space.memoryBytes() / LARGE_DIVISOR)
         : List.of();
   }

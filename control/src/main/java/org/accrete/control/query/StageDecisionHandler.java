@@ -22,8 +22,12 @@ record StageDecisionHandler(
     implements StageDecisions {
 
   @Override
-  public void rewind(long id, Rewind rewind) {
-    stages.current(id, rewind.epoch()).ifPresent(stage -> stages.rewind(stage, rewind));
+  public void rewind(long id, Rewind rewind, Map<Integer, Integer> staleCovers) {
+    stages
+        .current(id, rewind.epoch())
+        .filter(stage -> stage.rewinds().getLast().epoch() < rewind.epoch())
+        .filter(stage -> !membership.seeksCheckpoints(stage, staleCovers))
+        .ifPresent(stage -> stages.rewind(stage, rewind));
   }
 
   @Override

@@ -140,9 +140,7 @@ final class StageLifecycle {
   }
 
   void rewind(RunningStage stage, Rewind rewind) {
-    if (stage.rewinds().getLast().epoch() < rewind.epoch()) {
-      workingState.put(stage.withRewind(rewind));
-    }
+    workingState.put(stage.withRewind(rewind));
   }
 
   void seal(

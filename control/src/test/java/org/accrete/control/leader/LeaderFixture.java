@@ -79,6 +79,9 @@ final class LeaderFixture implements Consensus {
   /** The partitions whose new backups never get their checkpoints. */
   final Set<Integer> uncheckpointed = new TreeSet<>();
 
+  /** Those backups do have the checkpoints of the stages before this one. */
+  long oldestUncheckpointed;
+
   /** What the engine says of every stage. */
   Optional<StageProgress> progress = Optional.empty();
 
@@ -350,7 +353,8 @@ final class LeaderFixture implements Consensus {
               partial,
               all,
               Set.copyOf(unavailable),
-              Set.copyOf(uncheckpointed),
+              uncheckpointed.stream()
+                  .collect(Collectors.toMap(partition -> partition, _ -> oldestUncheckpointed)),
               disk));
     }
   }

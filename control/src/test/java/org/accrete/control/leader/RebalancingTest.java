@@ -22,4 +22,19 @@ class RebalancingTest extends QueryScenario {
     seal(stage(query));
     assertEquals(4, cluster.owners());
   }
+
+  @Test
+  void aHandoverDoesNotWaitForCheckpointsOfShortStagesBesideALongOne() {
+    submit(ADA, request(REACH));
+    cluster.pass(40_000);
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    cluster.oldestUncheckpointed = cluster.state().counters().nextTable();
+    cluster.kill(3);
+    cluster.start(LeaderFixture.NODES.get(3));
+    assertEquals(3, cluster.owners());
+
+    cluster.pass(65_000);
+
+    assertEquals(4, cluster.owners());
+  }
 }

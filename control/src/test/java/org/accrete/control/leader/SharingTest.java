@@ -126,4 +126,21 @@ class SharingTest extends QueryScenario {
     assertTrue(begun < 50, begun + " loads were begun");
     submit(LeaderFixture.BOB, request(REACH));
   }
+
+  @Test
+  void theLossOfANodeMakesNoQueryYield() {
+    long memoryBytes = LeaderFixture.NODES.stream().mapToLong(NodeIdentity::memoryBytes).sum();
+    submit(LeaderFixture.ADA, request(ENDLESS));
+    cluster.pass(1000);
+    long younger = submit(LeaderFixture.BOB, request(ENDLESS));
+    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, memoryBytes * 3 / 10), 0, List.of());
+    long stage = stage(younger).id();
+
+    cluster.kill(3);
+    cluster.pass(10_000);
+
+    assertEquals(
+        Optional.of(stage),
+        cluster.state().find(RunningStage.class, younger).map(RunningStage::id));
+  }
 }

@@ -17,7 +17,8 @@ final class SpaceAdmissionTest {
   private static final long MEMORY = 48L << 30;
   private static final long DISK = 100 * MEMORY;
 
-  private final ClusterSpace space = new ClusterSpace(8, DISK, DISK, MEMORY, Optional.empty());
+  private final ClusterSpace space =
+      new ClusterSpace(8, DISK, DISK, MEMORY, MEMORY, Optional.empty());
   private final List<ActiveQuery> queries =
       LongStream.rangeClosed(1, 8).mapToObj(SpaceAdmissionTest::query).toList();
 

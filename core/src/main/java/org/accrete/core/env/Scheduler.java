@@ -16,9 +16,4 @@ public interface Scheduler {
 
   /** Monotonic time. It means nothing on another node. */
   long nanos();
-
-  /** How long the calling thread has waited for a processor so far, or 0 if that is not known. */
-  default long preemptedNanos() {
-    return 0;
-  }
 }

@@ -28,6 +28,7 @@ import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.recovery.CheckpointMessage;
 import org.accrete.runtime.recovery.CheckpointRestorer;
 import org.accrete.runtime.recovery.CheckpointSender;
+import org.accrete.runtime.recovery.SavedHistory;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class OwnedPartition implements AutoCloseable {
 
   public final Partition partition;
   public final CheckpointSender checkpointSender;
+  public final SavedHistory savedHistory = new SavedHistory();
   public final WorkingSet workingSet;
 
   /** Whether it may have had a past elsewhere, which needs an epoch after the stage's first. */
@@ -190,11 +192,11 @@ public final class OwnedPartition implements AutoCloseable {
   }
 
   /**
-   * A stage that only moves rows can gain nothing by moving them again. So a node that joins in the
-   * middle of one gets no checkpoints, and its handover waits for the next stage.
+   * A stage that only copies rows, as an index build does, can gain nothing by copying them again.
+   * So a node that joins in the middle of one gets no checkpoints, and waits for the next stage.
    */
   private boolean mayMoveTo(NodeId node) {
-    return !assignment.fragmentedPlan.onlyMovesRows() || originalBackups.contains(node);
+    return !assignment.fragmentedPlan.onlyCopiesRows() || originalBackups.contains(node);
   }
 
   public boolean isRestored() {

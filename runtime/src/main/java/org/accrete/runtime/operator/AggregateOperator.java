@@ -18,20 +18,30 @@ import org.accrete.runtime.expression.ExactSum;
  * what comes out. Operators keep their rows' order, so each outer row's results come together.
  */
 final class AggregateOperator implements VectorOperator {
+  /** Finished rows wait no longer than this for the rest of their vector. */
+  private static final int MOST_ADVANCES_HELD = 64;
+
   private final Step.Aggregate step;
-  private final RowVector vector;
-  private final long[][] live;
+  private final RowVector input;
+  private final RowVector output;
+  private final long[][] carriedFrom;
+  private final long[][] carriedTo;
   private final Inner inner;
+  private final OperatorStack stack;
   private final Type type;
   private final SymbolDictionary symbols;
   private final int rule;
-  private final boolean[] unfinished;
   private final ExactSum sum;
   private final int[] kept;
-  private int depth;
+
+  /** Where it was when it last held no finished rows. */
+  private final Cursor cursor = new Cursor();
+
+  private boolean ready;
+  private int advancesHeld;
   private int effort;
 
-  /** The outer row that is being folded, and how many before it have a result. */
+  /** The outer row that is being folded, and how many before it have a result to give. */
   private int current;
 
   private int results;
@@ -52,42 +62,47 @@ final class AggregateOperator implements VectorOperator {
 
   AggregateOperator(
       Step.Aggregate step,
-      RowVector vector,
-      Collection<Integer> liveAfter,
+      RowVector input,
+      RowVector output,
+      Collection<Integer> carried,
       Inner inner,
       Pipeline pipeline,
       SymbolDictionary symbols) {
     this.step = step;
-    this.vector = vector;
+    this.input = input;
+    this.output = output;
     this.inner = inner;
     this.symbols = symbols;
     rule = pipeline.rule();
     type = pipeline.registers().get(step.value());
-    live =
-        vector.select(liveAfter.stream().filter(register -> register != step.register()).toList());
-    unfinished = new boolean[inner.operators().size()];
+    carriedFrom = input.select(carried);
+    carriedTo = output.select(carried);
+    stack =
+        new OperatorStack(inner.operators(), inner.vectors().subList(1, inner.vectors().size()));
     sum = new ExactSum(type == Type.SYMBOL ? Type.NUMBER : type);
-    kept = new int[vector.capacity];
+    kept = new int[input.capacity];
   }
 
   @Override
   public void open(PartitionContext partition) {
     RowVector first = inner.vectors().getFirst();
     for (int register : inner.read()) {
-      System.arraycopy(vector.register(register), 0, first.register(register), 0, vector.rows);
+      System.arraycopy(input.register(register), 0, first.register(register), 0, input.rows);
     }
     Arrays.setAll(first.register(step.row()), row -> row);
-    first.rows = vector.rows;
-    depth = 0;
+    first.rows = input.rows;
     current = 0;
     results = 0;
+    advancesHeld = 0;
+    ready = false;
     sum.clear();
-    inner.operators().getFirst().open(partition);
+    stack.open(partition);
+    noteCursor();
   }
 
   @Override
   public boolean hasOutput() {
-    return depth < 0;
+    return ready;
   }
 
   @Override
@@ -95,32 +110,69 @@ final class AggregateOperator implements VectorOperator {
     return effort;
   }
 
+  @Override
+  public void save(Cursor out) {
+    out.putAll(cursor);
+  }
+
+  @Override
+  public void restore(Cursor in, PartitionContext partition, int generation) {
+    current = in.nextInt();
+    best = in.next();
+    for (int limb = 0; limb < sum.limbs(); limb++) {
+      sum.addLimb(limb, in.next());
+    }
+    stack.restore(in, partition, generation, () -> {});
+    noteCursor();
+  }
+
+  private void noteCursor() {
+    boolean hasBest =
+        sum.count() > 0
+            && (step.function() == Step.Aggregate.Function.MIN
+                || step.function() == Step.Aggregate.Function.MAX);
+    cursor.clear();
+    cursor.put(current);
+    cursor.put(hasBest ? best : 0, hasBest && type == Type.SYMBOL);
+    for (int limb = 0; limb < sum.limbs(); limb++) {
+      cursor.put(sum.limb(limb));
+    }
+    stack.save(cursor, step.steps().size());
+  }
+
   /** Advances one inner operator once, so that a large group cannot hold the worker up. */
   @Override
   public boolean advance(PartitionContext partition, int generation) {
-    VectorOperator operator = inner.operators().get(depth);
-    RowVector output = inner.vectors().get(depth + 1);
-    unfinished[depth] = operator.advance(partition, generation);
-    int rows = operator.hasOutput() ? output.rows : 0;
-    inner.produced().accept(step.steps().get(depth), rows);
-    effort = rows / 2 + operator.effort();
-    if (rows > 0 && depth + 1 < unfinished.length) {
-      inner.operators().get(++depth).open(partition);
-      return true;
+    int rows = stack.advance(partition, generation);
+    inner.produced().accept(step.steps().get(stack.depth()), rows);
+    effort = rows / 2 + stack.operator().effort();
+    // Into how many slices a costly expression is cut differs from node to node.
+    advancesHeld += results > 0 && stack.operator().hasOutput() ? 1 : 0;
+    if (rows > 0 && !stack.isAtLast()) {
+      stack.descend(partition);
+    } else {
+      RowVector found = stack.output();
+      for (int row = 0; row < rows; row++) {
+        concludeUpTo((int) found.register(step.row())[row], partition);
+        fold(found.register(step.value())[row]);
+      }
+      stack.backtrack();
     }
-    for (int row = 0; row < rows; row++) {
-      concludeUpTo((int) output.register(step.row())[row], partition);
-      fold(output.register(step.value())[row]);
+    boolean done = stack.depth() < 0;
+    if (done) {
+      concludeUpTo(input.rows, partition);
     }
-    while (depth >= 0 && !unfinished[depth]) {
-      depth--;
+    ready = done || advancesHeld >= MOST_ADVANCES_HELD;
+    if (ready) {
+      SelectionVectors.gather(carriedFrom, kept, results, carriedTo);
+      output.rows = results;
+      results = 0;
+      advancesHeld = 0;
     }
-    if (depth < 0) {
-      concludeUpTo(vector.rows, partition);
-      SelectionVectors.gather(live, kept, results, live);
-      vector.rows = results;
+    if (!done && results == 0) {
+      noteCursor();
     }
-    return depth >= 0;
+    return !done;
   }
 
   private void fold(long value) {
@@ -152,7 +204,7 @@ final class AggregateOperator implements VectorOperator {
         partition.record(
             new EvaluationError(rule, EvaluationError.Kind.ofCode(result.errorCode())));
       } else if (result != null) {
-        vector.register(step.register())[results] = result.value();
+        output.register(step.register())[results] = result.value();
         kept[results++] = current;
       }
       sum.clear();

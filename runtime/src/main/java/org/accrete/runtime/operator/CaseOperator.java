@@ -45,6 +45,16 @@ final class CaseOperator implements VectorOperator {
   }
 
   @Override
+  public void save(Cursor out) {
+    inner.save(out);
+  }
+
+  @Override
+  public void restore(Cursor in, PartitionContext partition, int generation) {
+    inner.restore(in, partition, generation);
+  }
+
+  @Override
   public boolean advance(PartitionContext partition, int generation) {
     return inner.advance(partition, generation);
   }

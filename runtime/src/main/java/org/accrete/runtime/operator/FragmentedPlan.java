@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,7 +22,6 @@ import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
 import org.accrete.runtime.exchange.Channel;
 import org.accrete.runtime.operator.PlanFragment.MaterializationPoint;
-import org.accrete.runtime.operator.PlanFragment.RangeSplit;
 
 /**
  * A stage's plan, cut at its exchanges into fragments that channels join. Every node works out the
@@ -142,6 +140,15 @@ public final class FragmentedPlan {
    */
   public boolean onlyMovesRows() {
     return isOnePass() && plan.inputs().stream().noneMatch(table -> probes(table.id()));
+  }
+
+  /** Whether it moves its rows as they are, so that its state is as large as its work. */
+  public boolean onlyCopiesRows() {
+    return onlyMovesRows()
+        && plan.stores().stream().allMatch(store -> store.merge() == Store.Merge.COLLECT)
+        && plan.pipelines().stream()
+            .flatMap(pipeline -> pipeline.steps().stream())
+            .noneMatch(OperatorChain::expands);
   }
 
   /** Facts that never change, in a shallow recursion, are read once and in order like any input. */
@@ -285,7 +292,6 @@ public final class FragmentedPlan {
                   live.subList(at + 1, end),
                   exit,
                   level,
-                  Optional.empty(),
                   Optional.empty()));
       if (at < 0) {
         return fragment;
@@ -312,60 +318,35 @@ public final class FragmentedPlan {
   }
 
   /**
-   * Gives a fragment the places where a long firing parks its rows. The first step that multiplies
-   * rows is split if it is a range, and what it has made is parked before the second.
+   * Gives a fragment that joins with a store the place where a long firing parks its rows, since no
+   * cursor goes past that join: before it if earlier steps multiply rows, or else before the next
+   * step that does.
    */
   private PlanFragment withParking(PlanFragment whole) {
     List<Step> steps = whole.steps();
-    int[] multiplying =
-        IntStream.range(0, steps.size()).filter(at -> multiplies(steps.get(at))).toArray();
-    if (multiplying.length == 0) {
+    int join = whole.firstStoreJoin();
+    int at =
+        whole.resumableSteps() > 0
+            ? join
+            : IntStream.range(join + 1, steps.size())
+                .filter(step -> OperatorChain.expands(steps.get(step)))
+                .findFirst()
+                .orElse(steps.size());
+    if (at == steps.size()) {
       return whole;
     }
-    boolean isRange = steps.get(multiplying[0]) instanceof Step.Range;
-    Optional<RangeSplit> split = rangeSplit(whole, multiplying[0]);
-    // Only a join's rows, or a range that can be stopped, are sure to be few enough to keep.
-    Optional<MaterializationPoint> point =
-        multiplying.length > 1 && (split.isPresent() || !isRange)
-            ? Optional.of(
-                new MaterializationPoint(multiplying[1], channels.size() + (isRange ? 1 : 0)))
-            : Optional.empty();
-    PlanFragment parking = whole.with(point, split);
-    split.ifPresent(_ -> addParkingChannel(parking.forPieces()));
-    point.ifPresent(at -> {
-      List<Integer> carried = List.copyOf(whole.liveAfter().get(at.step() - 1));
-      PlanFragment rest = whole.from(at.step(), PlanFragment.inOrder(carried));
-      // Entered before the channels further on, whose rows must fire first.
-      addParkingChannel(rest);
-      fragmentsByParkingChannel.put(at.channel(), withParking(rest));
-    });
-    return parking;
-  }
-
-  /** A range of floats has none, since only adding up every step tells where a piece begins. */
-  private Optional<RangeSplit> rangeSplit(PlanFragment fragment, int step) {
-    if (!(fragment.steps().get(step) instanceof Step.Range range)
-        || fragment.pipeline().registers().get(range.register()) == Type.FLOAT) {
-      return Optional.empty();
-    }
-    Set<Integer> carried = new TreeSet<>(fragment.liveAfter().get(step));
-    carried.remove(range.register());
-    if (range.step() != Step.Range.TOWARDS) {
-      carried.add(range.step());
-    }
-    return Optional.of(new RangeSplit(step, channels.size(), List.copyOf(carried)));
+    int channel = channels.size();
+    PlanFragment rest =
+        whole.from(at, PlanFragment.inOrder(List.copyOf(whole.liveAfter().get(at - 1))));
+    // Entered before the channels further on, whose rows must fire first.
+    addParkingChannel(rest);
+    fragmentsByParkingChannel.put(channel, withParking(rest));
+    return whole.with(new MaterializationPoint(at, channel));
   }
 
   private void addParkingChannel(PlanFragment fragment) {
     fragmentsByParkingChannel.put(channels.size(), fragment);
     channels.add(new Channel(fragment.entryTypes(), new Route.Anywhere(), Store.Merge.COLLECT));
-  }
-
-  private static boolean multiplies(Step step) {
-    return step instanceof Step.Probe
-        || step instanceof Step.ProbeStore
-        || (step instanceof Step.ProbeOneOf && !RegisterLiveness.writes(step).isEmpty())
-        || step instanceof Step.Range;
   }
 
   /** Restates a route over registers as one over the columns that carry them. */

@@ -67,10 +67,24 @@ final class GroupHashJoin extends ExpandingOperator {
   }
 
   @Override
+  public void save(Cursor out) {
+    out.put(current);
+    out.put(resumeAt);
+  }
+
+  @Override
+  public void restore(Cursor in, PartitionContext partition, int generation) {
+    current = in.nextInt();
+    resumeAt = in.nextInt();
+  }
+
+  @Override
   protected int expand() {
     hashed = 0;
+    // The first group may be loaded already, which must not change where the output ends.
+    int ofFirstGroup = -1;
     int count = 0;
-    while (current < input.rows && count < parents.length && hashed < MOST_HASHED) {
+    while (current < input.rows && count < parents.length && hashed - ofFirstGroup < MOST_HASHED) {
       int group = search.groups[current];
       int end = current + 1;
       while (end < input.rows && search.groups[end] == group) {
@@ -80,6 +94,7 @@ final class GroupHashJoin extends ExpandingOperator {
         count = passOver(end, count);
       } else {
         hashed += index.load(group);
+        ofFirstGroup = ofFirstGroup < 0 ? hashed : ofFirstGroup;
         index.find(wanted, current, end, firsts);
         count = joins ? addMatches(index, end, count) : addMisses(end, count);
       }

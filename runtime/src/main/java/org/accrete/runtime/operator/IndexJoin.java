@@ -51,6 +51,18 @@ final class IndexJoin extends ExpandingOperator {
   }
 
   @Override
+  public void save(Cursor out) {
+    out.put(current);
+    out.put(produced);
+  }
+
+  @Override
+  public void restore(Cursor in, PartitionContext partition, int generation) {
+    current = in.nextInt();
+    produced = in.nextInt();
+  }
+
+  @Override
   protected int expand() {
     if (file == null) {
       return 0;

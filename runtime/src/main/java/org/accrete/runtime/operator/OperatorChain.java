@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
@@ -18,6 +19,7 @@ import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
 import org.accrete.runtime.exchange.Outbox;
 import org.accrete.runtime.expression.ExpressionEvaluator;
+import org.accrete.runtime.state.FiringMarks;
 import org.accrete.runtime.state.PendingFacts;
 import org.jspecify.annotations.Nullable;
 
@@ -34,19 +36,17 @@ public final class OperatorChain {
   private final PipelineCounters counters;
   private final LongConsumer beforeGrowth;
   private final RowVector entry;
-  private final VectorOperator[] operators;
-  private final RowVector[] outputs;
+  private final OperatorStack stack;
   private final boolean[] joins;
-  private final boolean[] unfinished;
   private final DeferredColumns deferred;
+
+  /** How many of the first steps can be resumed from a cursor. */
+  private final int resumable;
+
   private @Nullable PartitionContext partition;
-  private int depth = -1;
 
   /** The step before which rows are materialized, if they are; otherwise past the last. */
   private int materializeBefore;
-
-  /** The range that parks its pieces instead of listing them, if one does; otherwise -1. */
-  private int splitAt;
 
   /** {@code beforeGrowth} hears roughly how much heap each operator is about to take. */
   public OperatorChain(
@@ -66,21 +66,22 @@ public final class OperatorChain {
     int length = fragment.steps().size();
     deferred = new DeferredColumns(fragment, vectorRows);
     entry = new RowVector(fragment.pipeline().registers().size(), vectorRows);
-    operators = new VectorOperator[length];
-    outputs = new RowVector[length];
+    resumable = fragment.resumableSteps();
     joins = new boolean[length];
-    unfinished = new boolean[length];
+    List<VectorOperator> operators = new ArrayList<>();
+    List<RowVector> outputs = new ArrayList<>();
     for (int at = 0; at < length; at++) {
       Step step = fragment.steps().get(at);
-      RowVector input = at == 0 ? entry : outputs[at - 1];
+      RowVector input = at == 0 ? entry : outputs.getLast();
       joins[at] = isJoin(step);
       boolean expands = expands(step);
       boolean copies = expands || at == 0 || at == length - 1;
       int arrays = 2 + (copies ? fragment.liveAfter().get(at).size() : 0);
       beforeGrowth.accept((long) arrays * vectorRows * Long.BYTES);
-      outputs[at] = expands ? input.sibling() : input;
-      operators[at] = operator(step, input, outputs[at], fragment.liveAfter().get(at));
+      outputs.add(expands ? input.sibling() : input);
+      operators.add(operator(step, input, outputs.getLast(), fragment.liveAfter().get(at)));
     }
+    stack = new OperatorStack(operators, outputs);
   }
 
   /** Takes the facts that were last taken from the source, which may have left columns out. */
@@ -97,12 +98,41 @@ public final class OperatorChain {
     }
     entry.rows = count;
     partition = where;
-    materializeBefore = operators.length;
-    splitAt = -1;
-    if (operators.length > 0) {
-      depth = 0;
-      operators[0].open(where);
+    materializeBefore = joins.length;
+    stack.open(where);
+  }
+
+  /** All that the fragment reads of the one fact that was last taken, unless that is too long. */
+  public Optional<FiringMarks.Values> describe(long[][] fact, PendingFacts source) {
+    Cursor values = new Cursor();
+    for (Binding binding : fragment.entry()) {
+      if (deferred.has(binding)) {
+        source.readDeferred(binding.column(), fact[binding.column()]);
+      }
+      values.put(
+          fact[binding.column()][0],
+          fragment.pipeline().registers().get(binding.register()) == Type.SYMBOL);
     }
+    return values.export(symbols);
+  }
+
+  /** How far the batch has got, if it could be resumed from there. */
+  public Optional<FiringMarks.Values> cursor() {
+    if (resumable == 0 || isDone()) {
+      return Optional.empty();
+    }
+    Cursor cursor = new Cursor();
+    stack.save(cursor, resumable);
+    return cursor.export(symbols);
+  }
+
+  /** Directly after a start with the same rows: skips what came before the {@link #cursor}. */
+  public void resume(FiringMarks.Values cursor, int generation) {
+    stack.restore(
+        Cursor.of(cursor, symbols),
+        requireNonNull(partition),
+        generation,
+        () -> deferred.fillAfter(stack.depth(), stack.output()));
   }
 
   /** Counts rows that the source joined to make its own. */
@@ -112,33 +142,31 @@ public final class OperatorChain {
 
   /** Gives up the rest of the batch. */
   public void abandon() {
-    depth = -1;
+    stack.unwindTo(-1);
   }
 
   /**
-   * Has the rest of the batch go no further than the range split or the materialization point, if
-   * there is one. What the vector that was past that point had already led to is done twice.
+   * Parks the vector that has passed the materialization point, if there is one; what it had
+   * already led to is done twice. A join with a store has no cursor, so all its further rows are
+   * parked too.
    */
-  public void parkRemainder() {
-    fragment.rangeSplit().ifPresent(split -> splitAt = split.step());
+  public void park() {
     fragment
         .materializationPoint()
-        .ifPresent(materializationPoint -> {
-          materializeBefore = materializationPoint.step();
-          if (depth >= materializeBefore) {
-            depth = materializeBefore - 1;
+        .ifPresent(point -> {
+          if (resumable == 0) {
+            materializeBefore = point.step();
+          }
+          if (stack.depth() >= point.step()) {
+            stack.unwindTo(point.step() - 1);
             materialize();
-            backtrack();
+            stack.backtrack();
           }
         });
   }
 
-  public boolean splitsRange() {
-    return fragment.rangeSplit().isPresent();
-  }
-
   public boolean isDone() {
-    return depth < 0;
+    return stack.depth() < 0;
   }
 
   /**
@@ -150,31 +178,27 @@ public final class OperatorChain {
     int work = 0;
     long startNanos = counters.clock.getAsLong();
     while (here != null
-        && depth >= 0
+        && !isDone()
         && work < budgetRows
         && outbox.hasCredit(fragment.exitLevel())) {
-      if (depth == splitAt) {
-        work += splitRange(here);
-        continue;
-      }
-      unfinished[depth] = operators[depth].advance(here, generation);
-      int rows = operators[depth].hasOutput() ? outputs[depth].rows : 0;
+      int depth = stack.depth();
+      int rows = stack.advance(here, generation);
       if (rows > 0) {
-        deferred.fillAfter(depth, outputs[depth]);
+        deferred.fillAfter(depth, stack.output());
       }
       if (joins[depth]) {
         counters.joined[fragment.number()] += rows;
       } else if (fragment.steps().get(depth) instanceof Step.Emit) {
         counters.derived[fragment.number()] += rows;
       }
-      work += 1 + rows / 2 + operators[depth].effort();
+      work += 1 + rows / 2 + stack.operator().effort();
       if (rows > 0 && depth + 1 < materializeBefore) {
-        operators[++depth].open(here);
+        stack.descend(here);
       } else {
-        if (rows > 0 && depth + 1 < operators.length) {
+        if (rows > 0 && !stack.isAtLast()) {
           materialize();
         }
-        backtrack();
+        stack.backtrack();
       }
     }
     counters.nanos[fragment.number()] += counters.clock.getAsLong() - startNanos;
@@ -182,28 +206,12 @@ public final class OperatorChain {
   }
 
   private void materialize() {
-    RowVector rows = outputs[depth];
+    RowVector rows = stack.output();
     requireNonNull(partition)
         .park(
             fragment.materializationPoint().orElseThrow().channel(),
-            rows.select(fragment.liveAfter().get(depth)),
+            rows.select(fragment.liveAfter().get(stack.depth())),
             rows.rows);
-  }
-
-  /** Returns the work, which is a few vectors of pieces. */
-  private int splitRange(PartitionContext here) {
-    PlanFragment.RangeSplit split = fragment.rangeSplit().orElseThrow();
-    ((RangeOperator) operators[depth])
-        .splitRest(split.carried(), (pieces, count) -> here.park(split.channel(), pieces, count));
-    unfinished[depth] = false;
-    backtrack();
-    return entry.capacity;
-  }
-
-  private void backtrack() {
-    while (depth >= 0 && !unfinished[depth]) {
-      depth--;
-    }
   }
 
   private VectorOperator operator(
@@ -248,7 +256,7 @@ public final class OperatorChain {
           exists(lookups(exists.table(), exists.key(), input).toList(), input, exists);
       case Step.Compute compute ->
           calculation(input, compute.value(), input.register(compute.register()), false, liveAfter);
-      case Step.Aggregate aggregate -> aggregation(aggregate, input, liveAfter);
+      case Step.Aggregate aggregate -> aggregation(aggregate, input, output, carried);
       case Step.PartitionNumber partitionNumber ->
           here(input, input.register(partitionNumber.register()));
       case Step.Filter filter ->
@@ -266,8 +274,11 @@ public final class OperatorChain {
   }
 
   /** Whether the step needs a vector of its own for its output. */
-  private static boolean expands(Step step) {
-    return isJoin(step) || step instanceof Step.Range || step instanceof Step.AntiSeek;
+  static boolean expands(Step step) {
+    return isJoin(step)
+        || step instanceof Step.Range
+        || step instanceof Step.AntiSeek
+        || step instanceof Step.Aggregate;
   }
 
   private VectorOperator probeOneOf(
@@ -289,7 +300,7 @@ public final class OperatorChain {
   }
 
   private VectorOperator aggregation(
-      Step.Aggregate step, RowVector vector, NavigableSet<Integer> liveAfter) {
+      Step.Aggregate step, RowVector vector, RowVector output, NavigableSet<Integer> carried) {
     List<NavigableSet<Integer>> live =
         RegisterLiveness.liveAfterEach(step.steps(), List.of(step.row(), step.value()));
     List<RowVector> vectors = new ArrayList<>(List.of(vector.sibling()));
@@ -305,7 +316,8 @@ public final class OperatorChain {
     return new AggregateOperator(
         step,
         vector,
-        liveAfter,
+        output,
+        carried,
         new AggregateOperator.Inner(RegisterLiveness.reads(step), vectors, inner, counting),
         fragment.pipeline(),
         symbols);

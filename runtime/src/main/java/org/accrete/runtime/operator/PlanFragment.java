@@ -1,12 +1,9 @@
 package org.accrete.runtime.operator;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Pipeline;
@@ -23,7 +20,6 @@ import org.accrete.core.plan.Step;
  * @param exit the channel that a final exchange sends on
  * @param exitLevel that channel's credit level, or 0 if there is no exchange
  * @param materializationPoint where a firing that takes too long may leave rows for later
- * @param rangeSplit where it may leave the rest of a range for later, in pieces
  */
 public record PlanFragment(
     int number,
@@ -34,49 +30,34 @@ public record PlanFragment(
     List<NavigableSet<Integer>> liveAfter,
     int exit,
     int exitLevel,
-    Optional<MaterializationPoint> materializationPoint,
-    Optional<RangeSplit> rangeSplit) {
+    Optional<MaterializationPoint> materializationPoint) {
 
   /** The rows about to enter {@code step} may be parked under {@code channel}. */
   public record MaterializationPoint(int step, int channel) {}
 
+  PlanFragment with(MaterializationPoint point) {
+    return new PlanFragment(
+        number, pipeline, isFirst, entry, steps, liveAfter, exit, exitLevel, Optional.of(point));
+  }
+
+  /** The first step that reads a store, or the number of steps if none does. */
+  int firstStoreJoin() {
+    return (int) steps.stream().takeWhile(step -> !readsStore(step)).count();
+  }
+
   /**
-   * What the range at {@code step} has yet to list may be parked under {@code channel}. Each piece
-   * is a row of the {@code carried} registers, its start and its end.
+   * How many of the first steps a cursor covers; 0 if it would say nothing. A store changes, so a
+   * join with one would not come to the same rows again.
    */
-  public record RangeSplit(int step, int channel, List<Integer> carried) {}
-
-  PlanFragment with(Optional<MaterializationPoint> point, Optional<RangeSplit> split) {
-    return new PlanFragment(
-        number, pipeline, isFirst, entry, steps, liveAfter, exit, exitLevel, point, split);
+  int resumableSteps() {
+    int count = firstStoreJoin();
+    return steps.subList(0, count).stream().anyMatch(OperatorChain::expands) ? count : 0;
   }
 
-  /** Whether its rows are pieces of a range, which it may split further. */
-  public boolean listsPieces(int channel) {
-    return rangeSplit.filter(split -> split.channel() == channel).isPresent();
-  }
-
-  /** The steps from its range on, for the pieces. Two further registers hold their bounds. */
-  PlanFragment forPieces() {
-    RangeSplit split = rangeSplit.orElseThrow();
-    Step.Range range = (Step.Range) steps.get(split.step());
-    List<Type> registers = new ArrayList<>(pipeline.registers());
-    int start = registers.size();
-    registers.addAll(Collections.nCopies(2, registers.get(range.register())));
-    List<Step> rest = new ArrayList<>(steps.subList(split.step(), steps.size()));
-    rest.set(0, new Step.Range(range.register(), start, start + 1, range.step()));
-    return new PlanFragment(
-        number,
-        new Pipeline(pipeline.rule(), registers, pipeline.source(), pipeline.steps()),
-        false,
-        inOrder(Stream.concat(split.carried().stream(), Stream.of(start, start + 1)).toList()),
-        rest,
-        liveAfter.subList(split.step(), steps.size()),
-        exit,
-        exitLevel,
-        materializationPoint.map(
-            point -> new MaterializationPoint(point.step() - split.step(), point.channel())),
-        Optional.of(new RangeSplit(0, split.channel(), split.carried())));
+  private static boolean readsStore(Step step) {
+    return step instanceof Step.ProbeStore
+        || (step instanceof Step.Aggregate aggregate
+            && aggregate.steps().stream().anyMatch(PlanFragment::readsStore));
   }
 
   /** The types of the columns that arrive. */
@@ -102,7 +83,6 @@ public record PlanFragment(
         liveAfter.subList(step, end),
         exit,
         exitLevel,
-        Optional.empty(),
         Optional.empty());
   }
 }

@@ -1,11 +1,7 @@
 package org.accrete.runtime.operator;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.List;
-import java.util.function.IntToLongFunction;
-import java.util.function.ObjIntConsumer;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Step;
 
@@ -35,6 +31,26 @@ final class RangeOperator extends ExpandingOperator {
   }
 
   @Override
+  public void save(Cursor out) {
+    out.put(current);
+    out.put(started ? 1 : 0);
+    out.put(started ? value : 0);
+  }
+
+  @Override
+  public void restore(Cursor in, PartitionContext partition, int generation) {
+    restore(in);
+  }
+
+  void restore(Cursor in) {
+    current = in.nextInt();
+    if (in.next() == 1) {
+      start(input.registers[step.from()][current], input.registers[step.to()][current]);
+    }
+    value = in.next();
+  }
+
+  @Override
   protected int expand() {
     long[] values = output.register(step.register());
     int count = 0;
@@ -52,66 +68,6 @@ final class RangeOperator extends ExpandingOperator {
       }
     }
     return count;
-  }
-
-  /**
-   * Instead of listing the rest of its input, hands it on as pieces, at most a vector at a time.
-   * Each is a row of the carried registers, its start and its end. Only for whole numbers.
-   */
-  void splitRest(List<Integer> carried, ObjIntConsumer<long[][]> pieces) {
-    List<Integer> registers = new ArrayList<>(carried);
-    registers.addAll(List.of(step.from(), step.to()));
-    long[][] source = input.select(registers);
-    long[][] columns = new long[source.length][output.capacity];
-    if (started) {
-      for (int column = 0; column < source.length; column++) {
-        Arrays.fill(columns[column], source[column][current]);
-      }
-      split(
-          input.registers[step.from()][current],
-          input.registers[step.to()][current],
-          columns,
-          pieces);
-      current++;
-      started = false;
-    }
-    for (int column = 0; column < source.length; column++) {
-      System.arraycopy(source[column], current, columns[column], 0, input.rows - current);
-    }
-    pieces.accept(columns, input.rows - current);
-    current = input.rows;
-  }
-
-  /**
-   * Cuts a range into a vector of equal pieces, and likewise the piece that has been begun, until
-   * one starts at the next value. The cuts do not depend on that value, so a firing that is
-   * repeated comes to the same pieces, however far it gets.
-   */
-  private void split(long from, long end, long[][] columns, ObjIntConsumer<long[][]> pieces) {
-    long[] starts = columns[columns.length - 2];
-    long[] ends = columns[columns.length - 1];
-    if (from == value) {
-      starts[0] = from;
-      ends[0] = end;
-      pieces.accept(columns, 1);
-      return;
-    }
-    long lastPlace = placeOf(end + (rising ? -1 : 1), from);
-    long length = Long.divideUnsigned(lastPlace, starts.length) + 1;
-    int last = (int) Long.divideUnsigned(lastPlace, length);
-    int begun = (int) Long.divideUnsigned(placeOf(value, from), length);
-    IntToLongFunction bound = piece -> piece > last ? end : from + piece * length * stride;
-    split(bound.applyAsLong(begun), bound.applyAsLong(begun + 1), columns, pieces);
-    for (int piece = begun + 1; piece <= last; piece++) {
-      starts[piece - begun - 1] = bound.applyAsLong(piece);
-      ends[piece - begun - 1] = bound.applyAsLong(piece + 1);
-    }
-    pieces.accept(columns, last - begun);
-  }
-
-  /** How many whole strides lie between the start and this number. */
-  private long placeOf(long number, long from) {
-    return Long.divideUnsigned(rising ? number - from : from - number, rising ? stride : -stride);
   }
 
   /** Distances and strides are unsigned here, so that none overflows. */

@@ -25,6 +25,25 @@ final class UnionAllOperator implements VectorOperator {
   }
 
   @Override
+  public void save(Cursor out) {
+    out.put(current);
+    out.put(currentIsDone ? 1 : 0);
+    if (!currentIsDone) {
+      operators.get(current).save(out);
+    }
+  }
+
+  @Override
+  public void restore(Cursor in, PartitionContext partition, int generation) {
+    current = in.nextInt();
+    currentIsDone = in.next() == 1;
+    if (!currentIsDone) {
+      operators.get(current).open(partition);
+      operators.get(current).restore(in, partition, generation);
+    }
+  }
+
+  @Override
   public boolean advance(PartitionContext partition, int generation) {
     if (currentIsDone) {
       operators.get(++current).open(partition);

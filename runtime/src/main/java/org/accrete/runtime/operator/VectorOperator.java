@@ -11,6 +11,12 @@ interface VectorOperator {
   /** Fills the output vector from the input, and says whether there may be more to come. */
   boolean advance(PartitionContext partition, int generation);
 
+  /** Says from where its next output will be made. Nothing, if that is always the first row. */
+  default void save(Cursor out) {}
+
+  /** Directly after {@link #open}, on the same input: goes to where {@link #save} found it. */
+  default void restore(Cursor in, PartitionContext partition, int generation) {}
+
   /** False if the last advance left its input half done, so that the output vector is not ready. */
   default boolean hasOutput() {
     return true;

@@ -3,6 +3,7 @@ package org.accrete.runtime.partition;
 import java.util.List;
 import java.util.Set;
 import org.accrete.core.plan.EvaluationError;
+import org.accrete.runtime.state.FiringMarks;
 import org.accrete.runtime.state.SequentialPending;
 
 /**
@@ -15,6 +16,7 @@ import org.accrete.runtime.state.SequentialPending;
  * @param discardedUpTo rows of exchanges that were fired up to this generation are missing
  * @param marks of each firing source that has a cursor, in order
  * @param merged for each store, how many of its backlog's rows in this stream no longer wait
+ * @param firingMarks how far long firings had got
  */
 public record CheckpointMetadata(
     int attempt,
@@ -23,4 +25,5 @@ public record CheckpointMetadata(
     int discardedUpTo,
     Set<EvaluationError> errors,
     List<List<SequentialPending.Mark>> marks,
-    List<Long> merged) {}
+    List<Long> merged,
+    List<FiringMarks.Mark> firingMarks) {}

@@ -22,6 +22,10 @@ public final class Generation {
     return attempt << TICK_BITS | 1;
   }
 
+  public static int attempt(int generation) {
+    return generation >>> TICK_BITS;
+  }
+
   /** False only after about six days in one epoch. */
   public static boolean hasSuccessor(int generation) {
     return (generation + 1) >>> TICK_BITS == generation >>> TICK_BITS;

@@ -30,6 +30,7 @@ import org.accrete.runtime.state.Backlog;
 import org.accrete.runtime.state.Checkpointed;
 import org.accrete.runtime.state.DenseKeys;
 import org.accrete.runtime.state.FactSource;
+import org.accrete.runtime.state.FiringMarks;
 import org.accrete.runtime.state.HeavyHitterSketch;
 import org.accrete.runtime.state.PendingFacts;
 import org.accrete.runtime.state.ScratchBuffers;
@@ -63,6 +64,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private final List<Optional<HeavyHitterSketch>> sketches = new ArrayList<>();
   private final List<PendingFacts> firingSources = new ArrayList<>();
   private final List<SpanningForestSource> forests = new ArrayList<>();
+  private final FiringMarks firingMarks = new FiringMarks();
   private final Set<EvaluationError> errors = new LinkedHashSet<>();
   private final List<NativeArray> arrays = new ArrayList<>();
   private final Memory memory;
@@ -191,6 +193,10 @@ public final class Partition implements PartitionContext, AutoCloseable {
     return firingSources;
   }
 
+  public FiringMarks firingMarks() {
+    return firingMarks;
+  }
+
   public Set<EvaluationError> errors() {
     return errors;
   }
@@ -284,6 +290,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   /** No single crash can now rewind past this generation. */
   public void allHaveCheckpointed(int generation) {
     checkpointedEverywhere = Math.max(checkpointedEverywhere, generation);
+    firingMarks.forgetEnded(generation);
   }
 
   /**
@@ -310,14 +317,15 @@ public final class Partition implements PartitionContext, AutoCloseable {
         : discardedUpTo;
   }
 
-  /** Undergoes the rewinds that it has missed, and says how many facts that makes pending again. */
+  /** Undergoes the rewinds that it has missed, and says how many stamps and marks that undoes. */
   public long rewind(List<Rewind> rewinds) {
     int point = earliestMissedRewind(rewinds);
     int earlier = earliestMissedRewind(rewinds.subList(0, rewinds.size() - 1));
     int ahead = Math.max(point, Math.min(earlier, rewinds.getLast().ahead()));
     covers = covers(rewinds);
     attempt = rewinds.size() - 1;
-    return firingSources.stream().mapToLong(source -> source.rewind(point, ahead)).sum();
+    return firingMarks.rewind(point)
+        + firingSources.stream().mapToLong(source -> source.rewind(point, ahead)).sum();
   }
 
   /** Whether undergoing those rewinds would go through all the facts of some store. */
@@ -364,7 +372,8 @@ public final class Partition implements PartitionContext, AutoCloseable {
         discardedUpTo,
         new LinkedHashSet<>(errors),
         cursors().stream().map(SequentialPending::marks).toList(),
-        backlogs.mergedSinceSaved());
+        backlogs.mergedSinceSaved(),
+        firingMarks.all());
   }
 
   public void restore(CheckpointMetadata metadata) {
@@ -378,6 +387,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
       cursors.get(i).restore(metadata.marks().get(i));
     }
     backlogs.discardMerged(metadata.merged());
+    firingMarks.restore(metadata.firingMarks());
   }
 
   /** The size of the facts and backlogs alone. */

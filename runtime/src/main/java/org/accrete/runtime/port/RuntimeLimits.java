@@ -12,7 +12,7 @@ package org.accrete.runtime.port;
  * @param combinerBytes what that memory may grow to, for a store whose values improve
  * @param checkpointChunkBytes the size of a checkpoint chunk
  * @param generationNanos the shortest generation; they lengthen as a stage ages
- * @param firingNanos a heavy firing that has gone on for this long parks its half-joined rows
+ * @param firingNanos a heavy firing that has gone on for a few times this long is saved
  * @param heapBytes the capacity of the node's {@code HeapBudget}. The rest of the heap is for the
  *     JVM, for planning, and to spare
  */

@@ -13,8 +13,13 @@ import org.accrete.core.table.Statistics;
  * effect, and must be ignored unless its epoch is still the current one when it is applied.
  */
 public interface StageDecisions {
-  /** Add this to the stage's rewinds, unless it already has one for that epoch. */
-  void rewind(long stage, Rewind rewind);
+  /**
+   * Add this to the stage's rewinds, unless it already has one for that epoch.
+   *
+   * @param staleCovers what those partitions cover that had more saved long ago. Another node may
+   *     still have that, so the rewind may be put off
+   */
+  void rewind(long stage, Rewind rewind, Map<Integer, Integer> staleCovers);
 
   /** The stage reached its fixpoint, and every part of its tables is durable. */
   void sealed(
@@ -29,7 +34,9 @@ public interface StageDecisions {
   /** The stage cannot go on as it is. */
   void failed(long stage, long epoch, StageFailure failure);
 
-  /** Nothing has moved for seconds although work remains, so a frame was lost: start an epoch. */
+  /**
+   * The stage, or a generation, has stood still for seconds, so a frame was lost: start an epoch.
+   */
   void stuck(long stage, long epoch);
 
   /** One store's table. */

@@ -10,18 +10,16 @@ import org.accrete.runtime.port.StageOrder;
  * Decides when a stage that is marked {@link StagePlan.Recovery#RECOMPUTE} needs checkpoints after
  * all. Only time depends on this, never an answer. Once checkpoints have begun, they go on.
  *
- * <p>A stage of one pass, such as an index build, sends each row once, and a checkpoint would send
- * it again. Without one, a loss has every survivor scan its input again but send only to the lost
- * partitions, whose work is spread over several backups. That is chosen for as long as it is
- * expected to stay well within the 60 seconds that a crash may cost. Any other stage would be done
- * again in full, so it goes without checkpoints only while it is young and has met no fault.
+ * <p>No stage goes without them once it has run for a third of the 60 seconds that a crash may
+ * cost. A lost host, or one large group, can leave a single backup with all the work to do again. A
+ * stage of one pass, such as an index build, sends its rows again only to the lost partitions, so
+ * it bears a few faults while it is young. Any other stage bears none.
  */
 final class CheckpointPolicy {
-  /** In generations, as are the next two. The pace of a younger pass cannot be judged yet. */
+  /** In generations, as is the next. The state of a younger pass cannot be judged yet. */
   private static final int YOUNG_PASS = 80;
 
   private static final int YOUNG_STAGE = 200;
-  private static final int LONGEST_RECOMPUTATION = 400;
 
   /** Recomputing begins at the start each time, so a run of faults needs checkpoints. */
   private static final int MOST_RECOMPUTATIONS = 2;
@@ -32,44 +30,28 @@ final class CheckpointPolicy {
   private final RuntimeLimits limits;
   private final boolean isOnePass;
   private final int nodes;
-
-  /** Among how many backups a lost node's partitions are divided. */
-  private final int successors;
-
   private final long startNanos;
   private boolean checkpoints;
 
-  /** For one epoch. */
-  CheckpointPolicy(ClusterOrders orders, StagePlan plan, RuntimeLimits limits, long nowNanos) {
+  /** For one epoch of a stage that began at {@code startNanos}. */
+  CheckpointPolicy(ClusterOrders orders, StagePlan plan, RuntimeLimits limits, long startNanos) {
     this.limits = limits;
     isOnePass = new FragmentedPlan(plan).isOnePass();
     nodes = orders.members().size();
-    successors = Math.clamp(orders.placement().size() / nodes, 1, Math.max(1, nodes - 1));
-    startNanos = nowNanos;
+    this.startNanos = startNanos;
   }
 
   boolean checkpoints() {
     return checkpoints;
   }
 
-  void observe(StageOrder order, WaveReport.Workload workload, long nowNanos) {
+  void observe(StageOrder order, long stateBytes, long nowNanos) {
     double age = (double) (nowNanos - startNanos) / limits.generationNanos();
     int recoveries = order.rewinds().size() - 1;
+    double chunksPerNode = (double) stateBytes / nodes / limits.checkpointChunkBytes();
     checkpoints |=
-        isOnePass
-            ? recoveries > MOST_RECOMPUTATIONS || (age > YOUNG_PASS && isWorthSaving(workload, age))
-            : recoveries > 0 || age > YOUNG_STAGE;
-  }
-
-  private boolean isWorthSaving(WaveReport.Workload workload, double age) {
-    ScanProgress pass = workload.pass();
-    double firingAgain = (double) pass.firingNanos() / limits.generationNanos();
-    double receivingAgain = age / pass.fractionDone() / successors;
-    double chunksPerNode = (double) workload.memoryBytes() / nodes / limits.checkpointChunkBytes();
-    double atTheEnd = firingAgain + receivingAgain;
-    // A pass starts slowly, so a forecast is believed only once half of the allowance is at stake.
-    double soFar = atTheEnd * pass.fractionDone();
-    return (atTheEnd > LONGEST_RECOMPUTATION && soFar > LONGEST_RECOMPUTATION / 2.0)
-        || chunksPerNode < CHEAP_CHUNKS * age;
+        age > YOUNG_STAGE
+            || recoveries > (isOnePass ? MOST_RECOMPUTATIONS : 0)
+            || (isOnePass && age > YOUNG_PASS && chunksPerNode < CHEAP_CHUNKS * age);
   }
 }

@@ -20,12 +20,18 @@ final class GenerationClock {
 
   private static final int LONGEST_TO_SHORTEST = 10;
 
+  /** While a wave waits for a worker, so do the batches. Little of that time counts. */
+  private static final long LONGEST_GAP_NANOS = 1_000_000_000L;
+
   private final long shortestNanos;
   private int current;
   private int drained = Rewind.NOTHING;
   private boolean draining;
   private long announcedNanos;
   private TerminationDetector older = new TerminationDetector();
+  private BatchCounts lastCounts = BatchCounts.ZERO;
+  private long observedNanos;
+  private long stillNanos;
 
   GenerationClock(int attempt, long shortestNanos, long nowNanos) {
     this.shortestNanos = shortestNanos;
@@ -46,8 +52,17 @@ final class GenerationClock {
     return draining && older.awaitsConfirmation();
   }
 
+  /** For how long the draining generation has lacked a batch that no worker is known to hold. */
+  long stillNanos() {
+    return stillNanos;
+  }
+
   /** Takes a complete wave's counts of the generations before {@link #current}. */
-  void observe(BatchCounts counts, long ageNanos, long nowNanos) {
+  void observe(BatchCounts counts, boolean held, long ageNanos, long nowNanos) {
+    boolean still = draining && !held && !counts.balanced() && counts.equals(lastCounts);
+    stillNanos = still ? stillNanos + Math.min(nowNanos - observedNanos, LONGEST_GAP_NANOS) : 0;
+    lastCounts = counts;
+    observedNanos = nowNanos;
     long lifeNanos =
         Math.clamp(
             ageNanos / AGE_PER_GENERATION, shortestNanos, LONGEST_TO_SHORTEST * shortestNanos);

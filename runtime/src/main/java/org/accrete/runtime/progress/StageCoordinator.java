@@ -37,6 +37,9 @@ final class StageCoordinator {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long STUCK_NANOS = 5 * SECOND_NANOS;
 
+  /** Other work goes on beside a lost batch, but no checkpoint covers any of it. */
+  private static final long LOST_BATCH_NANOS = 10 * SECOND_NANOS;
+
   private final ClusterOrders orders;
   private final long epoch;
   private final int partitions;
@@ -78,7 +81,7 @@ final class StageCoordinator {
     this.partitions = orders.placement().size();
     this.order = order;
     generationNanos = limits.generationNanos();
-    checkpointPolicy = new CheckpointPolicy(orders, order.plan(), limits, nowNanos);
+    checkpointPolicy = new CheckpointPolicy(orders, order.plan(), limits, metrics.startNanos);
     this.usageGapNanos =
         2 * generationNanos * ClusterSize.resendMultiplier(orders.members().size());
     this.decisions = decisions;
@@ -160,7 +163,7 @@ final class StageCoordinator {
       pacer.delay(nowNanos, SECOND_NANOS);
     } else if (complete) {
       settleSnapshot(wave, report, nowNanos);
-      checkpointPolicy.observe(order, report.workload(), nowNanos);
+      checkpointPolicy.observe(order, report.workload().memoryBytes(), nowNanos);
       switch (phase) {
         case RECOVERING -> chooseRewind(report, nowNanos);
         case RUNNING -> watchForFixpoint(wave, report, nowNanos);
@@ -172,7 +175,10 @@ final class StageCoordinator {
   private void chooseRewind(WaveReport report, long nowNanos) {
     WaveReport.PartitionCounts counts = report.counts();
     Rewind next = order.rewinds().getLast().next(epoch, counts.covers(), counts.restored());
-    decisions.rewind(order.id(), next.point() < counts.earliestRewind() ? next.toTheStart() : next);
+    decisions.rewind(
+        order.id(),
+        next.point() < counts.earliestRewind() ? next.toTheStart() : next,
+        counts.staleCovers());
     pacer.delay(nowNanos, SECOND_NANOS);
   }
 
@@ -184,7 +190,11 @@ final class StageCoordinator {
     if (termination.awaitsConfirmation() && gather == Gather.NOTHING && isSmallAnswer(report)) {
       gather = Gather.ROWS;
     }
-    generations.observe(report.activity().older(), nowNanos - metrics.startNanos, nowNanos);
+    generations.observe(
+        report.activity().older(),
+        report.workload().holdsBatches(),
+        nowNanos - metrics.startNanos,
+        nowNanos);
     checkpointed = report.workload().checkpointed();
     window.observe(report.workload().frontier(), nowNanos);
     if (window.binds() || termination.awaitsConfirmation() || generations.awaitsConfirmation()) {
@@ -195,7 +205,10 @@ final class StageCoordinator {
         Math.clamp(
             nowNanos - observedNanos - 2 * SECOND_NANOS, 0, Math.max(0, nowNanos - effortNanos));
     observedNanos = nowNanos;
-    if (report.workload().effort() != effort || report.workload().paused()) {
+    if (generations.stillNanos()
+        > LOST_BATCH_NANOS * ClusterSize.timeoutMultiplier(orders.members().size())) {
+      decisions.stuck(order.id(), epoch);
+    } else if (report.workload().effort() != effort || report.workload().paused()) {
       effort = report.workload().effort();
       effortNanos = nowNanos;
     } else if (nowNanos - effortNanos

@@ -44,31 +44,44 @@ public record WaveReport(
    * @param covers what each of those covers, in a wave that is recovering
    * @param restored those of them that have not been with their worker since the stage began
    * @param earliestRewind the earliest point, other than the start, to which all of them can rewind
+   * @param longSaved a generation that every partition had saved some time ago
    */
   public record PartitionCounts(
       int answered,
       Map<Integer, Integer> covers,
       Set<Integer> restored,
       int earliestRewind,
+      int longSaved,
       int snapshotted,
       int sealed) {
-    public static final PartitionCounts NONE = new PartitionCounts(0, Map.of(), Set.of(), 0, 0, 0);
+    public static final PartitionCounts NONE =
+        new PartitionCounts(0, Map.of(), Set.of(), 0, 0, 0, 0);
     public static final PartitionCounts ANSWERED =
-        new PartitionCounts(1, Map.of(), Set.of(), 0, 0, 0);
+        new PartitionCounts(1, Map.of(), Set.of(), 0, 0, 0, 0);
     public static final PartitionCounts SNAPSHOTTED =
-        new PartitionCounts(0, Map.of(), Set.of(), 0, 1, 0);
+        new PartitionCounts(0, Map.of(), Set.of(), 0, 0, 1, 0);
     public static final PartitionCounts SEALED =
-        new PartitionCounts(0, Map.of(), Set.of(), 0, 0, 1);
+        new PartitionCounts(0, Map.of(), Set.of(), 0, 0, 0, 1);
 
     public static PartitionCounts covering(
-        int partition, int generation, boolean restored, int earliestRewind) {
+        int partition, int generation, boolean restored, int earliestRewind, int longSaved) {
       return new PartitionCounts(
           1,
           Map.of(partition, generation),
           restored ? Set.of(partition) : Set.of(),
           earliestRewind,
+          longSaved,
           0,
           0);
+    }
+
+    /** What those partitions cover that once had much more saved. */
+    Map<Integer, Integer> staleCovers() {
+      Map<Integer, Integer> stale = new TreeMap<>(covers);
+      stale
+          .entrySet()
+          .removeIf(each -> each.getValue() >= longSaved || !restored.contains(each.getKey()));
+      return stale;
     }
 
     PartitionCounts plus(PartitionCounts other) {
@@ -81,6 +94,7 @@ public record WaveReport(
           bothCovers,
           bothRestored,
           Math.max(earliestRewind, other.earliestRewind),
+          Math.max(longSaved, other.longSaved),
           snapshotted + other.snapshotted,
           sealed + other.sealed);
     }
@@ -93,6 +107,7 @@ public record WaveReport(
    * @param paused firing is waiting for a checkpoint
    * @param checkpointed every partition's backups hold a checkpoint that covers this generation
    * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
+   * @param holdsBatches some worker has batches that it cannot deal with yet
    */
   public record Workload(
       long effort,
@@ -103,7 +118,7 @@ public record WaveReport(
       long memoryBytes,
       List<Long> rowsByStore,
       FrontierStats frontier,
-      ScanProgress pass) {
+      boolean holdsBatches) {
     Workload plus(Workload other) {
       return new Workload(
           effort + other.effort,
@@ -114,7 +129,7 @@ public record WaveReport(
           memoryBytes + other.memoryBytes,
           add(rowsByStore, other.rowsByStore, Long::sum),
           frontier.plus(other.frontier),
-          pass.plus(other.pass));
+          holdsBatches || other.holdsBatches);
     }
   }
 
@@ -180,7 +195,7 @@ public record WaveReport(
             0,
             List.of(),
             FrontierStats.NONE,
-            ScanProgress.NONE);
+            false);
     return new WaveReport(counts, WorkerActivity.NONE, nothing, Map.of(), output, failure, refusal);
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -18,6 +19,7 @@ import org.accrete.runtime.operator.OperatorChain;
 import org.accrete.runtime.operator.PlanFragment;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.state.FactSource;
+import org.accrete.runtime.state.FiringMarks;
 import org.accrete.runtime.state.FiringQueue;
 import org.accrete.runtime.state.FrontierStats;
 import org.accrete.runtime.state.PendingFacts;
@@ -30,10 +32,16 @@ import org.jspecify.annotations.Nullable;
  * it tend to be overtaken. Then the stores take turns, each in the partition that has its best
  * facts. A firing takes about as many facts as make one step's work, so facts with many
  * consequences are fired a few at a time, in good order.
+ *
+ * <p>Facts are stamped only when their firing ends, so a new epoch repeats all of it. A firing of
+ * several facts that goes on and on is therefore given up, and they fire one at a time. The firing
+ * of one fact leaves {@link FiringMarks}, from which it is resumed.
  */
 public final class DeltaScheduler {
-  /** A range's pieces fire one at a time, so it is split only after this many times as long. */
-  private static final int RANGE_PATIENCE = 5;
+  /** In the shortest overdue times. Giving a firing up wastes it, and a mark costs very little. */
+  private static final int GIVE_UP_AFTER = 4;
+
+  private static final int MARK_AFTER = 2;
 
   private static final class SourceState {
     final int number;
@@ -44,7 +52,10 @@ public final class DeltaScheduler {
 
     final long[][] facts;
     int limit = 1;
-    int mostAtOnce = Integer.MAX_VALUE;
+
+    /** So many facts were put back, and are still to be taken one at a time. */
+    int singly;
+
     @Nullable HotKeyDebouncer debouncer;
 
     SourceState(int number, List<PlanFragment> fragments, long[][] facts) {
@@ -62,10 +73,32 @@ public final class DeltaScheduler {
     long work;
     OptionalLong heavySinceNanos = OptionalLong.empty();
 
+    /** Whether its partition has a mark of it. */
+    boolean marked;
+
     Firing(SourceState source, Partition partition, int facts) {
       this.source = source;
       this.partition = partition;
       this.facts = facts;
+    }
+
+    OperatorChain chain() {
+      return source.chains.get(started - 1);
+    }
+
+    void startChain() {
+      source.chains.get(started++).start(source.facts, facts, partition, pending());
+    }
+
+    /** Only for a firing of one fact. */
+    Optional<FiringMarks.Firing> name() {
+      List<FiringMarks.Values> fact =
+          source.chains.stream()
+              .flatMap(chain -> chain.describe(source.facts, pending()).stream())
+              .toList();
+      return fact.size() < source.chains.size()
+          ? Optional.empty()
+          : Optional.of(new FiringMarks.Firing(source.number, fact));
     }
 
     PendingFacts pending() {
@@ -117,10 +150,6 @@ public final class DeltaScheduler {
       List<PlanFragment> started = firingSource.fragments();
       if (source instanceof Source.Fired parked && fragmentedPlan.isIntermediate(parked.store())) {
         parkedRows.addFirst(new SourceState(number, started, vectors(parked.bindings().size())));
-        if (started.getFirst().listsPieces(parked.store())) {
-          // A piece that was parked again whole would be taken for one that has been fired.
-          parkedRows.getFirst().mostAtOnce = 1;
-        }
       } else if (source instanceof Source.Fired fromStore) {
         List<Type> types = fragmentedPlan.plan().stores().get(fromStore.store()).readTypes();
         stores.add(new SourceState(number, started, vectors(types.size())));
@@ -176,7 +205,7 @@ public final class DeltaScheduler {
     windowedQueues.forEach(FiringQueue::orderByAge);
   }
 
-  /** Facts fired in this epoch. */
+  /** Facts fired in this epoch, and marks left. */
   public long fired() {
     return fired;
   }
@@ -237,27 +266,74 @@ public final class DeltaScheduler {
         source.fragments.stream().map(chainOf).forEach(source.chains::add);
       }
       PendingFacts pending = best.firingSources().get(source.number);
-      int facts = pending.take(Math.min(source.limit, source.mostAtOnce), source.facts);
+      int facts = pending.take(source.singly > 0 ? 1 : source.limit, source.facts);
+      source.singly = Math.max(0, source.singly - 1);
       if (debouncer != null && pending instanceof FiringQueue firingQueue) {
         facts = debouncer.deferHotKeys(best, firingQueue, source.facts, facts);
       }
       firing = new Firing(source, best, facts);
+      resumeFromLastMark(firing);
     }
     return best != null;
   }
 
-  /**
-   * A firing is stamped only at its end, so a new epoch repeats all of it. One that goes on and on
-   * is therefore cut short, by parking its half-joined rows.
-   */
-  private boolean isOverdue(Firing current, OperatorChain chain) {
-    if (current.work < 2L * firingRows || current.partition.isFinished()) {
+  private boolean isOverdue(Firing current) {
+    if (current.work < 2L * firingRows) {
       return false;
     }
     long nowNanos = clock.getAsLong();
     current.heavySinceNanos = OptionalLong.of(current.heavySinceNanos.orElse(nowNanos));
     return nowNanos - current.heavySinceNanos.getAsLong()
-        >= overdueNanos * (chain.splitsRange() ? RANGE_PATIENCE : 1);
+        >= overdueNanos * (current.facts > 1 ? GIVE_UP_AFTER : MARK_AFTER);
+  }
+
+  private void saveOrGiveUp(Firing current) {
+    if (current.facts > 1) {
+      current.chain().abandon();
+      current.pending().putBack();
+      current.source.singly = current.facts;
+      firing = null;
+      return;
+    }
+    if (!current.partition.isFinished()) {
+      current.chain().park();
+    }
+    int fragment = current.chain().isDone() ? current.started : current.started - 1;
+    Optional<FiringMarks.Values> cursor = current.chain().cursor();
+    if (fragment > 0 || cursor.isPresent()) {
+      mark(current, fragment, cursor);
+    }
+    current.heavySinceNanos = OptionalLong.empty();
+  }
+
+  private void mark(Firing current, int fragment, Optional<FiringMarks.Values> cursor) {
+    FiringMarks marks = current.partition.firingMarks();
+    current
+        .name()
+        .ifPresent(name -> {
+          current.marked = true;
+          fired +=
+              marks.add(new FiringMarks.Mark(name, outbox.generation(), fragment, cursor)) ? 1 : 0;
+        });
+  }
+
+  private void resumeFromLastMark(Firing current) {
+    FiringMarks marks = current.partition.firingMarks();
+    if (current.facts != 1 || marks.isEmpty()) {
+      return;
+    }
+    current
+        .name()
+        .flatMap(marks::last)
+        .ifPresent(mark -> {
+          current.marked = true;
+          current.started = Math.min(mark.fragment(), current.source.chains.size());
+          mark.cursor()
+              .ifPresent(cursor -> {
+                current.startChain();
+                current.chain().resume(cursor, outbox.generation());
+              });
+        });
   }
 
   /** Takes the firing through its source's chains, one after another. */
@@ -267,20 +343,22 @@ public final class DeltaScheduler {
       return 0;
     }
     List<OperatorChain> chains = current.source.chains;
-    if (current.started > 0 && !chains.get(current.started - 1).isDone()) {
+    if (current.started > 0 && !current.chain().isDone()) {
       outbox.restrictToRestored(current.pending().takenOnlyForRestored());
-      int work = chains.get(current.started - 1).run(outbox.generation(), budgetRows);
+      int work = current.chain().run(outbox.generation(), budgetRows);
       outbox.restrictToRestored(false);
       current.work += work;
-      if (work > 0 && isOverdue(current, chains.get(current.started - 1))) {
-        chains.get(current.started - 1).parkRemainder();
+      if (work > 0 && !current.chain().isDone() && isOverdue(current)) {
+        saveOrGiveUp(current);
       }
+
       return work;
     } else if (current.started < chains.size() && current.facts > 0) {
-      chains
-          .get(current.started++)
-          .start(current.source.facts, current.facts, current.partition, current.pending());
+      current.startChain();
       return 1;
+    }
+    if (current.marked) {
+      mark(current, FiringMarks.ENDED, Optional.empty());
     }
     current.pending().fired(outbox.generation());
     fired += current.facts;

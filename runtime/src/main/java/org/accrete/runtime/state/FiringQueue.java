@@ -194,6 +194,14 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   }
 
   @Override
+  public void putBack() {
+    for (int i = 0; i < takenCount; i++) {
+      resume(taken[i]);
+    }
+    takenCount = 0;
+  }
+
+  @Override
   public void fired(int generation) {
     for (int i = 0; i < takenCount; i++) {
       if (stamps.getInt(taken[i]) == FIRING) {

@@ -28,6 +28,9 @@ public interface PendingFacts {
     return FactSource.Preparation.NONE;
   }
 
+  /** Gives up the firing of the facts that were last taken. */
+  void putBack();
+
   /** Stamps the facts that were last taken. */
   void fired(int generation);
 

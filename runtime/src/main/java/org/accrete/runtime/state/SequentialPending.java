@@ -57,8 +57,14 @@ public final class SequentialPending implements PendingFacts {
   }
 
   @Override
+  public void putBack() {
+    taken = 0;
+  }
+
+  @Override
   public void fired(int generation) {
     position = source.after(position, taken);
+    taken = 0;
     if (!marks.isEmpty() && marks.getLast().generation() == generation) {
       marks.removeLast();
     }
@@ -78,7 +84,9 @@ public final class SequentialPending implements PendingFacts {
 
   @Override
   public long rewind(int point, int ahead) {
-    long before = position;
+    // A firing that was cut short is done again too.
+    long before = position + taken;
+    taken = 0;
     marks.removeIf(mark -> mark.generation() > ahead);
     knownAhead = Math.max(knownAhead, markedPosition());
     marks.removeIf(mark -> mark.generation() > point);

@@ -28,7 +28,6 @@ import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.RuntimeLimits;
-import org.accrete.runtime.progress.ScanProgress;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.termination.BatchCounter;
 import org.accrete.runtime.progress.termination.WorkerActivity;
@@ -78,7 +77,7 @@ final class EpochEvaluation implements AutoCloseable {
   private final List<ExchangeReader> exchangeReaders = new ArrayList<>();
   private final ScratchBuffers scratch;
   private final WorkCounters counters;
-  private final FiringTimer firingTimer;
+
   private final int stepRows;
   private final long budgetPerFlush;
   private final ReplayProgress replay;
@@ -106,7 +105,7 @@ final class EpochEvaluation implements AutoCloseable {
       WorkCounters counters,
       SharedCredit sharedCredit) {
     this.scratch = scratch;
-    firingTimer = new FiringTimer(context.scheduler());
+
     this.counters = counters;
     heap = assignment.heap;
     partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
@@ -200,7 +199,7 @@ final class EpochEvaluation implements AutoCloseable {
   /** Handles about so many rows at most: waves and other queries get their turn even mid-hub. */
   int step(int budgetRows, boolean mayFire) {
     steppedSinceWave = true;
-    firingTimer.beginStep();
+
     outbox.collectCredit(inbox);
     int paging = spillScheduler.step(mayFire);
     int work = merge(budgetRows);
@@ -209,9 +208,8 @@ final class EpochEvaluation implements AutoCloseable {
     }
     work += relay(budgetRows - work);
     work += runExchanges(budgetRows - work);
-    int firing = mayFire ? deltaScheduler.fireBest(budgetRows - work, spillScheduler.active()) : 0;
-    work += firing;
-    firingTimer.endStep(firing, work);
+    work += mayFire ? deltaScheduler.fireBest(budgetRows - work, spillScheduler.active()) : 0;
+
     budgetSinceFlush += budgetRows;
     if (work == 0 || budgetSinceFlush >= budgetPerFlush) {
       budgetSinceFlush = 0;
@@ -352,9 +350,10 @@ final class EpochEvaluation implements AutoCloseable {
   }
 
   EvaluationStatus status() {
-    ScanProgress pass =
-        ScanProgress.of(deltaScheduler.fired(), deltaScheduler.pending(), firingTimer.nanos());
-    return new EvaluationStatus(pending(), replay.redoneEpoch(), frontier, pass);
+    boolean holdsBatches =
+        spillScheduler.isFull()
+            || exchangeReaders.stream().anyMatch(reader -> reader.batch != null);
+    return new EvaluationStatus(pending(), replay.redoneEpoch(), frontier, holdsBatches);
   }
 
   /** Whether memory is so short that the partitions must be sealed one after another. */

@@ -1,6 +1,5 @@
 package org.accrete.runtime.worker;
 
-import org.accrete.runtime.progress.ScanProgress;
 import org.accrete.runtime.state.FrontierStats;
 
 /**
@@ -8,8 +7,10 @@ import org.accrete.runtime.state.FrontierStats;
  *
  * @param pending the facts that wait to be fired, and the rows that wait to be merged
  * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
+ * @param holdsBatches batches wait here for memory, or are half way through a rule
  */
-record EvaluationStatus(long pending, long redoneEpoch, FrontierStats frontier, ScanProgress pass) {
+record EvaluationStatus(
+    long pending, long redoneEpoch, FrontierStats frontier, boolean holdsBatches) {
   static final EvaluationStatus NOT_BEGUN =
-      new EvaluationStatus(0, Long.MAX_VALUE, FrontierStats.NONE, ScanProgress.NONE);
+      new EvaluationStatus(0, Long.MAX_VALUE, FrontierStats.NONE, false);
 }

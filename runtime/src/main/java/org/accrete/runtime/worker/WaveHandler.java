@@ -58,13 +58,14 @@ final class WaveHandler {
     return problems;
   }
 
-  private static void advanceCheckpoints(OwnedPartition owned, Wave wave) {
+  private void advanceCheckpoints(OwnedPartition owned, Wave wave) {
     if (owned.checkpointSender.isDisabled() && wave.drained() > owned.partition.covers()) {
       // With no checkpoint a rewind goes back to the start, so parked rows need not outlast firing.
       owned.partition.discardRowsFiredUpTo(wave.drained());
     }
     owned.partition.drained(wave.drained());
     owned.partition.allHaveCheckpointed(wave.checkpointed());
+    owned.savedHistory.observe(wave.checkpointed(), context.scheduler().nanos());
     if (wave.wantsCheckpoints()) {
       owned.checkpointSender.enable();
     }

@@ -57,7 +57,8 @@ final class WaveReporter {
               partition.number(),
               partition.covers(rewinds),
               owned.takenOver,
-              partition.earliestRewind(rewinds));
+              partition.earliestRewind(rewinds),
+              owned.savedHistory.longSaved(rewinds));
       report = report.plus(WaveReport.of(counts, StageOutput.NONE));
     }
     return report;
@@ -93,7 +94,7 @@ final class WaveReporter {
             memory.bytes(),
             OwnedPartition.rowsByStore(partitions, assignment.order.plan()),
             status.frontier(),
-            status.pass());
+            status.holdsBatches());
     Map<NodeId, WaveReport.NodeUsage> usage =
         wave.gather() == Gather.NOTHING
             ? Map.of()

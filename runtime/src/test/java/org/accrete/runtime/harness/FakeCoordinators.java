@@ -111,7 +111,7 @@ final class FakeCoordinators implements StageDecisions {
   }
 
   @Override
-  public void rewind(long stage, Rewind rewind) {
+  public void rewind(long stage, Rewind rewind, Map<Integer, Integer> staleCovers) {
     if (isCurrent(stage, rewind.epoch()) && rewinds.getLast().epoch() < epoch) {
       rewinds.add(rewind);
       events.add(new Rewound(rewind));

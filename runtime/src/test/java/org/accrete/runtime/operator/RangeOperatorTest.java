@@ -1,19 +1,14 @@
 package org.accrete.runtime.operator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.stream.LongStream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Step;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -33,7 +28,7 @@ class RangeOperatorTest {
         for (long stride : CORNERS) {
           assertEquals(
               counted(exact(type, from), exact(type, end), exact(type, stride)),
-              listed(type, from, end, stride),
+              listed(range(type, from, end, stride)),
               "range(%d, %d, %d)".formatted(from, end, stride));
         }
       }
@@ -42,52 +37,25 @@ class RangeOperatorTest {
 
   @ParameterizedTest
   @EnumSource(names = {"NUMBER", "UNSIGNED"})
-  void thePiecesOfASplitFollowEachOtherFromTheNextValueToTheEnd(Type type) {
+  void aRestoredRangeGoesOnFromTheNextValue(Type type) {
     for (long from : CORNERS) {
       for (long end : CORNERS) {
         for (long stride : CORNERS) {
-          List<Long> values = counted(exact(type, from), exact(type, end), exact(type, stride));
-          Map<Long, Long> pieces = piecesAfter(1, type, from, end, stride);
-          if (values.size() > VECTOR_ROWS) {
-            long at = values.get(VECTOR_ROWS);
-            while (at != end) {
-              BigInteger offset = exact(type, at).subtract(exact(type, from));
-              assertEquals(BigInteger.ZERO, offset.remainder(exact(type, stride)));
-              at = Objects.requireNonNull(pieces.remove(at));
-            }
-          }
-          assertEquals(Map.of(), pieces, "range(%d, %d, %d)".formatted(from, end, stride));
+          RangeOperator first = range(type, from, end, stride);
+          first.expand();
+          Cursor cursor = new Cursor();
+          first.save(cursor);
+          RangeOperator second = range(type, from, end, stride);
+          second.restore(cursor);
+
+          assertEquals(
+              listed(first), listed(second), "range(%d, %d, %d)".formatted(from, end, stride));
         }
       }
     }
   }
 
-  @Test
-  void aSplitThatComesLaterMakesTheSameLargePieces() {
-    assertEquals(Map.of(3L, 6L, 6L, 9L, 9L, 18L, 18L, 27L), piecesAfter(1, Type.NUMBER, 0, 27, 1));
-    assertEquals(Map.of(12L, 15L, 15L, 18L, 18L, 27L), piecesAfter(4, Type.NUMBER, 0, 27, 1));
-  }
-
-  /** The end of each piece, by its start. */
-  private static Map<Long, Long> piecesAfter(
-      int vectors, Type type, long from, long end, long stride) {
-    RangeOperator range = range(type, from, end, stride);
-    for (int vector = 0; vector < vectors; vector++) {
-      range.expand();
-    }
-    Map<Long, Long> pieces = new HashMap<>();
-    range.splitRest(
-        List.of(),
-        (columns, count) -> {
-          for (int row = 0; row < count; row++) {
-            assertNull(pieces.put(columns[0][row], columns[1][row]));
-          }
-        });
-    return pieces;
-  }
-
-  private static List<Long> listed(Type type, long from, long end, long stride) {
-    RangeOperator range = range(type, from, end, stride);
+  private static List<Long> listed(RangeOperator range) {
     List<Long> values = new ArrayList<>();
     while (range.current == 0 && values.size() < MOST_ROWS) {
       int rows = range.expand();

@@ -15,56 +15,47 @@ import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageOrder;
-import org.accrete.runtime.state.FrontierStats;
 import org.junit.jupiter.api.Test;
 
-/** A stage of one pass, thirty seconds after it began on eight nodes. */
+/** A stage of one pass, on eight nodes. */
 class CheckpointPolicyTest {
   private static final long SECOND = 1_000_000_000L;
   private static final long MUCH_STATE = 8L << 30;
 
-  private static boolean checkpoints(
-      int percentDone, int firingSeconds, long bytes, int recoveries) {
+  private static boolean checkpoints(int seconds, long bytes, int recoveries) {
     List<NodeId> nodes = IntStream.range(0, 8).mapToObj(node -> new NodeId("n:" + node)).toList();
     Replicas anywhere = new Replicas(nodes.getFirst(), List.of());
     ClusterOrders orders =
         new ClusterOrders(1, nodes.getFirst(), nodes, Collections.nCopies(48, anywhere), List.of());
     StagePlan plan = new StagePlan("index", List.of(), List.of(), List.of());
     List<Rewind> rewinds = Collections.nCopies(1 + recoveries, Rewind.start(1));
-    ScanProgress pass =
-        ScanProgress.of(percentDone * 1000L, (100 - percentDone) * 1000L, firingSeconds * SECOND);
+
     CheckpointPolicy policy = new CheckpointPolicy(orders, plan, RuntimeLimits.standard(), 0);
     policy.observe(
         new StageOrder(1, "", plan, Map.of(), 1, rewinds, 0, Optional.empty()),
-        new WaveReport.Workload(0, false, 0, 0, 0, bytes, List.of(), FrontierStats.NONE, pass),
-        30 * SECOND);
+        bytes,
+        seconds * SECOND);
     return policy.checkpoints();
   }
 
   @Test
-  void aMinuteSpentMostlyOnSendingIsRecomputed() {
-    assertFalse(checkpoints(50, 9, MUCH_STATE, 0));
+  void aYoungPassIsRecomputed() {
+    assertFalse(checkpoints(19, MUCH_STATE, 0));
   }
 
   @Test
-  void aMinuteSpentOnFiringIsSaved() {
-    assertTrue(checkpoints(50, 27, MUCH_STATE, 0));
+  void anOlderPassIsSavedHoweverManyBackupsMightShareIt() {
+    assertTrue(checkpoints(21, MUCH_STATE, 0));
   }
 
   @Test
-  void aSlowStartIsNotYetAReason() {
-    assertFalse(checkpoints(10, 9, MUCH_STATE, 0));
-    assertTrue(checkpoints(10, 18, MUCH_STATE, 0));
-  }
-
-  @Test
-  void littleStateIsSavedAnyway() {
-    assertTrue(checkpoints(50, 1, 1 << 20, 0));
+  void littleStateIsSavedSooner() {
+    assertTrue(checkpoints(9, 1 << 20, 0));
   }
 
   @Test
   void aRunOfFaultsEndsRecomputing() {
-    assertFalse(checkpoints(50, 1, MUCH_STATE, 2));
-    assertTrue(checkpoints(50, 1, MUCH_STATE, 3));
+    assertFalse(checkpoints(9, MUCH_STATE, 2));
+    assertTrue(checkpoints(9, MUCH_STATE, 3));
   }
 }

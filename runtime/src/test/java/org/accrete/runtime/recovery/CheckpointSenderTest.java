@@ -16,6 +16,7 @@ import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Store;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.recovery.CheckpointMessage.Chunk;
@@ -135,6 +136,20 @@ class CheckpointSenderTest {
         sentOf(Chunk.class).stream()
             .filter(chunk -> !chunk.stream().equals(first.stream()))
             .count());
+  }
+
+  @Test
+  void firingPausesOnceABackupHasRefusedForAMinute() {
+    for (int second = 0; second < 60; second++) {
+      checkpointSender.receive(
+          BACKUP, new CheckpointMessage.Refused(lastChunk().stream()), nowNanos);
+      pass(1);
+    }
+
+    ExpectedFailure.of(
+        "bug-refusing-backup.md",
+        "firing goes on",
+        () -> assertTrue(checkpointSender.lags(nowNanos), "firing goes on"));
   }
 
   private Chunk lastChunk() {

@@ -1,10 +1,6 @@
 package org.accrete.server.process;
 
-import java.io.BufferedReader;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -104,16 +100,6 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   @Override
   public long nanos() {
     return System.nanoTime();
-  }
-
-  /** Linux lists a thread's time on a processor, its time waiting for one, and its turns. */
-  @Override
-  public long preemptedNanos() {
-    try (BufferedReader figures = Files.newBufferedReader(Path.of("/proc/thread-self/schedstat"))) {
-      return Long.parseLong(String.valueOf(figures.readLine()).split(" ", -1)[1]);
-    } catch (IOException | RuntimeException unknown) {
-      return 0;
-    }
   }
 
   @Override

@@ -116,7 +116,10 @@ public record WideScenario(long seed) implements Scenario {
         case DROP_VIEWS -> cluster.dropViewsUnder(first);
         case APPEND -> cluster.appendUnder(first, "edge", graph.someEdgesAgain());
         case KILL -> cluster.inject(FaultType.KILL, random.pick(cluster.workers()), 2 * SECOND);
-        case DAMAGE_SPILLS -> small.stream().limit(1).forEach(node -> cluster.inject(FaultType.DAMAGED_SPILLS, node, SECOND));
+        case DAMAGE_SPILLS ->
+            small.stream()
+                .limit(1)
+                .forEach(node -> cluster.inject(FaultType.DAMAGED_SPILLS, node, SECOND));
       }
     }
   }

@@ -103,7 +103,7 @@ final class CrashDrills {
 
   /** The cost is not taken from the cluster's word, but from the same query without the crash. */
   private static void injectLate(DrillCluster cluster, Supplier<FaultType> faultType) {
-    Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 120);
+    Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 150);
     double undisturbed = cluster.finish(cluster.submit(job)).seconds();
     cluster.assertAtMost(
         "seconds that the query is too short to tell", 2 * MINUTE - undisturbed, 0);
@@ -293,10 +293,35 @@ final class CrashDrills {
     }
   }
 
-  private static double mostLost(QueryReport status) {
+  static double mostLost(QueryReport status) {
     return status.recoveries().stream()
         .mapToDouble(QueryReport.Recovery::lostSeconds)
         .max()
         .orElse(0);
+  }
+
+  /**
+   * The symbols fit the heaps of all the nodes, and the query must not fail for the loss of one.
+   */
+  static void whileSymbolsFillTheHeaps(DrillCluster cluster) {
+    String text =
+        DrillPrograms.EDGES
+            + """
+            .pragma "disable-passes" "inline-relations"
+            .decl name(text: symbol)
+            .decl found(id: number) .output found
+            name(cat(to_string(i), "%s")) :- edge(_, i, _).
+            found(1) :- name(s), strlen(s) > 1.
+            """
+                .formatted("x".repeat(8_000));
+    Example job =
+        FiringDrills.withAnswer(
+            text, Map.of("edge", DrillPrograms.tree(cluster.random(), 1_500, 100)), "found", 1);
+    long first = cluster.submit(job);
+    double seconds = cluster.finish(first).stages().getFirst().seconds();
+    long query = cluster.submitAgain(first);
+    cluster.advance((long) (seconds / 2 * SECOND));
+    cluster.inject(FaultType.KILL, cluster.workers().getFirst(), 30 * SECOND);
+    cluster.finish(query);
   }
 }

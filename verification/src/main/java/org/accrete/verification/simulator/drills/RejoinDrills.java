@@ -11,6 +11,7 @@ import org.accrete.control.api.ClusterService;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
+import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.FaultType;
 import org.accrete.verification.simulator.world.Bottleneck;
@@ -100,5 +101,49 @@ final class RejoinDrills {
   static boolean ownsAnything(DrillCluster cluster, NodeId node) {
     return cluster.ask(ClusterService::cluster).nodes().stream()
         .anyMatch(each -> each.id().equals(node) && !each.owned().isEmpty());
+  }
+
+  /** Its node is back after five seconds. */
+  static void inAnIndexBuild(DrillCluster cluster) {
+    String text =
+        DrillPrograms.EDGES
+            + ".decl up(id: number) .output up  up(0).  up(x) :- up(y), edge(x, y, _).";
+    Map<String, List<List<Value>>> edges =
+        Map.of("edge", DrillPrograms.tree(cluster.random(), 150_000, 2_000));
+    FiringDrills.crashHalfWay(cluster, FiringDrills.withAnswer(text, edges, "up", 0));
+  }
+
+  /** {@code INSTANT_RESTART}, for which there is no third host to hold a checkpoint. */
+  static void restartOnTwoHosts(DrillCluster cluster) {
+    Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 60);
+    double undisturbed = cluster.finish(cluster.submit(job)).seconds();
+    long query = cluster.submit(job);
+    cluster.advance(20 * SECOND);
+    cluster.inject(FaultType.KILL, cluster.workers().getFirst(), SECOND);
+    cluster.assertAtMost(
+        "seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, 60);
+  }
+
+  /** The limit is that of {@code PARTITIONS_RETURN_UNDER_LOAD}, and the queries are longer. */
+  static void returnBesideTwoAnalysts(DrillCluster cluster) {
+    String text =
+        DrillPrograms.EDGES
+            + """
+            .decl least(vertex: number, min weight: number) .output least
+            least(y, w + k) :- edge(_, y, w), k = range(0, TRIES).
+            """;
+    Map<String, List<List<Value>>> edges =
+        Map.of("edge", DrillPrograms.tree(cluster.random(), 1_200, 60));
+    long first = cluster.submit(DrillPrograms.withRepeatedWork(text, edges, 50));
+    cluster.advance(30 * SECOND);
+    cluster.submitAgain(first);
+    NodeId victim = cluster.random().pick(cluster.workers());
+    cluster.inject(FaultType.KILL, victim, 5 * SECOND);
+    cluster.advance(5 * SECOND);
+    int idle = 0;
+    do {
+      cluster.advance(SECOND);
+    } while (++idle < 600 && !ownsAnything(cluster, victim));
+    cluster.assertAtMost("seconds that a node is back and idle", idle, 100);
   }
 }

@@ -1,10 +1,10 @@
 package org.accrete.verification.simulator.flaws;
 
-import org.accrete.verification.simulator.WideScenario;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.accrete.verification.simulator.RandomScenario;
 import org.accrete.verification.simulator.Scenario;
+import org.accrete.verification.simulator.WideScenario;
 import org.accrete.verification.simulator.drills.Drill;
 
 /** Mistakes that are easy to make, as edits to the production sources, and what catches each. */
@@ -120,11 +120,11 @@ enum Flaw {
           "List.copyOf(everRestored)",
           "everRestored.stream().filter(each -> covers.get(each) < leastOfOthers).toList()")),
   MATERIALIZED_ROWS_ARE_DROPPED(
-      drill(Drill.LONG_FIRING),
+      drill(Drill.LONG_JOIN_WITH_A_STORE),
       edit(
           "OperatorChain",
-          "depth = materializeBefore - 1; materialize();",
-          "depth = materializeBefore - 1;")),
+          "stack.unwindTo(point.step() - 1); materialize();",
+          "stack.unwindTo(point.step() - 1);")),
 
   REWIND_NEEDS_DISCARDED_ROWS(
       drill(Drill.DISCARDED_ROWS),
@@ -203,9 +203,22 @@ enum Flaw {
   NOTHING_IS_WRITTEN_BACK(
       drill(Drill.BLACKOUT), edit("StorageAgent", "backgroundSync.advance();", "")),
 
-  LONG_FIRINGS_ARE_NOT_MATERIALIZED(
-      drill(Drill.LONG_FIRING),
-      edit("DeltaScheduler", "isOverdue(current, chains.get(current.started - 1))", "false")),
+  LONG_FIRINGS_ARE_NOT_SAVED(
+      drill(Drill.LONG_FIRING), edit("DeltaScheduler", "&& isOverdue(current)", "&& false")),
+  VECTORS_ARE_NOT_GIVEN_UP(
+      drill(Drill.CRASH_IN_A_VECTOR_OF_SLOW_FACTS),
+      edit(
+          "DeltaScheduler",
+          "&& isOverdue(current)",
+          "&& current.facts == 1 && isOverdue(current)")),
+  MARKS_OUTLIVE_A_REWIND(
+      drill(Drill.RESUMED_FIRINGS), edit("Partition", "firingMarks.rewind(point)", "0")),
+  A_RESUMED_SUM_STARTS_FROM_NOTHING(
+      drill(Drill.RESUMED_FIRINGS),
+      edit("AggregateOperator", "sum.addLimb(limb, in.next());", "in.next();")),
+  CHECKPOINTS_ARE_NOT_SOUGHT(
+      drill(Drill.BOTH_HOLDERS_RESTARTED),
+      edit("StageDecisionHandler", "!membership.seeksCheckpoints(stage, staleCovers)", "true")),
 
   TESTED_COUNT_JOINS_AT_EVERY_RISE(
       drill(Drill.RISING_COUNT_OF_A_COMPUTED_GROUP),
@@ -245,11 +258,11 @@ enum Flaw {
 
   OLD_OWNER_IS_BACKUP_AT_ONCE(
       drill(Drill.CRASH_AFTER_HANDOVER),
-      edit("HandoverScheduler", "towards(aim, now.get(aim.partition()))", "aim")),
+      edit("HandoverScheduler", "towards(aim, now.get(aim.partition()), lastStage)", "aim")),
 
   HANDOVERS_WAIT_FOR_EACH_OTHER(
       test("LeaderTermTest", "aHandoverThatIsReadyDoesNotWaitForOneThatNeverIs"),
-      edit("HandoverScheduler", "handOver(ready);", "")),
+      edit("HandoverScheduler", "handOver(ready, lastLongStage());", "")),
 
   WALL_CLOCK_EXPIRES_SNAPSHOTS(
       drill(Drill.SNAPSHOT_AND_WRONG_CLOCKS),
@@ -286,15 +299,17 @@ enum Flaw {
           "!window.backups().contains(backups.getFirst())",
           "!window.backups().containsAll(backups)")),
 
-  RANGES_ARE_NOT_SPLIT(drill(Drill.LONG_RANGE), edit("OperatorChain", "depth == splitAt", "false")),
+  MARKS_ARE_NOT_CHECKPOINTED(
+      drill(Drill.LONG_RANGE),
+      edit("Partition", "firingMarks.restore(metadata.firingMarks());", "")),
 
   PARKED_ROWS_ARE_ADDED_AGAIN(
-      drill(Drill.LONG_RANGE),
+      test("PartitionTest", "aRowThatIsParkedAgainIsKeptOnce"),
       edit("Partition", "Store.Merge.SET, types", "Store.Merge.COLLECT, types")),
 
   HANDOVERS_WAIT_FOR_EVERY_CHECKPOINT(
       drill(Drill.PARTITIONS_RETURN_UNDER_LOAD),
-      edit("HandoverScheduler", "if (isOverdue())", "if (false)")),
+      edit("HandoverScheduler", "if (handOverIfOverdue())", "if (false)")),
 
   ANY_SPILL_BEGINS_TURNS(
       transcript("spills-of-the-stage-before"),

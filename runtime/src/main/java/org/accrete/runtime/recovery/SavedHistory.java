@@ -1,0 +1,39 @@
+package org.accrete.runtime.recovery;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.accrete.runtime.partition.Generation;
+import org.accrete.runtime.port.Rewind;
+
+/**
+ * Remembers what every partition had saved half a minute ago. A restored partition that covers less
+ * has not been given its latest checkpoint, even allowing for what a power cut takes.
+ */
+public final class SavedHistory {
+  private static final long PERIOD_NANOS = 5_000_000_000L;
+  private static final int PERIODS = 5;
+
+  private final Deque<Integer> samples = new ArrayDeque<>();
+  private int longSaved = Rewind.NOTHING;
+  private long sampledNanos;
+
+  /** Every partition's backups hold a checkpoint that covers this generation. */
+  public void observe(int checkpointed, long nowNanos) {
+    if (samples.isEmpty() || nowNanos - sampledNanos >= PERIOD_NANOS) {
+      sampledNanos = nowNanos;
+      samples.addLast(checkpointed);
+      if (samples.size() > PERIODS) {
+        longSaved = samples.removeFirst();
+      }
+    }
+  }
+
+  /** What is left of that after the rewinds since. */
+  public int longSaved(List<Rewind> rewinds) {
+    return rewinds.stream()
+        .skip(Generation.attempt(longSaved) + 1L)
+        .mapToInt(Rewind::point)
+        .reduce(longSaved, Math::min);
+  }
+}

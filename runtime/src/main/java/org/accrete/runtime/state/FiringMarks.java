@@ -1,0 +1,99 @@
+package org.accrete.runtime.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * How far one partition's long firings had got in each generation. A fact is stamped only when its
+ * firing ends, so without these marks a new epoch would repeat all of it.
+ *
+ * <p>Invariant: a mark is a stamp on a part of a firing. Every consequence that comes before its
+ * cursor was sent in its generation or an earlier one, and a rewind to an earlier point removes it.
+ * A fact that fires again may therefore begin at its last mark. A missing mark only costs time.
+ */
+public final class FiringMarks {
+  /** The {@link Mark#fragment} of a firing that has ended. */
+  public static final int ENDED = Integer.MAX_VALUE;
+
+  private static final int MOST_FIRINGS = 16;
+  private static final int MOST_EARLIER_MARKS = 32;
+
+  /** A power cut takes the last checkpoints, so marks are kept for a while beyond those. */
+  private static final int GENERATIONS_KEPT = 64;
+
+  /** Values that mean the same on any node: by place, the symbols replace some of the numbers. */
+  public record Values(List<Long> numbers, Map<Integer, String> symbols) {}
+
+  /** A fact of a firing source, as each of that source's fragments sees it. */
+  public record Firing(int source, List<Values> fact) {}
+
+  /** The firing is through the earlier fragments, and in this one at the cursor or the start. */
+  public record Mark(Firing firing, int generation, int fragment, Optional<Values> cursor) {}
+
+  private final List<Mark> marks = new ArrayList<>();
+
+  public boolean isEmpty() {
+    return marks.isEmpty();
+  }
+
+  public Optional<Mark> last(Firing firing) {
+    return marks.reversed().stream().filter(mark -> mark.firing().equals(firing)).findFirst();
+  }
+
+  /** Adds the mark unless the firing is no further than at its last, and says whether it did. */
+  public boolean add(Mark mark) {
+    if (last(mark.firing())
+        .filter(last -> last.fragment() == mark.fragment() && last.cursor().equals(mark.cursor()))
+        .isPresent()) {
+      return false;
+    }
+    marks.add(mark);
+    thinOut();
+    return true;
+  }
+
+  /** Each firing's last mark matters most. Earlier ones serve only a rewind. */
+  private void thinOut() {
+    List<Mark> earlier =
+        marks.stream().filter(mark -> !last(mark.firing()).equals(Optional.of(mark))).toList();
+    if (marks.size() - earlier.size() > MOST_FIRINGS) {
+      Firing oldest =
+          marks.stream().filter(mark -> !earlier.contains(mark)).findFirst().orElseThrow().firing();
+      marks.removeIf(mark -> mark.firing().equals(oldest));
+    } else if (earlier.size() > MOST_EARLIER_MARKS) {
+      for (int at = 0; at < MOST_EARLIER_MARKS / 2; at += 2) {
+        marks.remove(earlier.get(at));
+      }
+    }
+  }
+
+  /** Removes the marks after this generation, and says how many those were. */
+  public int rewind(int point) {
+    int before = marks.size();
+    marks.removeIf(mark -> mark.generation() > point);
+    return before - marks.size();
+  }
+
+  /**
+   * Keeps only the end of the firings that ended long before the generation that every checkpoint
+   * covers. A row that reaches an exchange twice is then still fired only once.
+   */
+  public void forgetEnded(int checkpointed) {
+    for (Mark end : all()) {
+      if (end.fragment() == ENDED && end.generation() < checkpointed - GENERATIONS_KEPT) {
+        marks.removeIf(mark -> mark.firing().equals(end.firing()) && mark.fragment() != ENDED);
+      }
+    }
+  }
+
+  public List<Mark> all() {
+    return List.copyOf(marks);
+  }
+
+  public void restore(List<Mark> saved) {
+    marks.clear();
+    marks.addAll(saved);
+  }
+}

@@ -1,0 +1,183 @@
+package org.accrete.verification.simulator.drills;
+
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.accrete.compiler.Compiler;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.reference.Outcome;
+import org.accrete.verification.reference.Value;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.FaultType;
+
+/** Promise 4, where the firing of a few facts lasts minutes. */
+final class FiringDrills {
+  private static final double MINUTE = 60;
+
+  private FiringDrills() {}
+
+  /** {@code LONG_RANGE}, with floats. */
+  static void inARangeOfFloats(DrillCluster cluster) {
+    String text =
+        """
+        .decl seed(limit: float)
+        .decl found(id: number) .output found
+        seed(50000.0).
+        found(1) :- seed(n), x = range(0.0, n), x * x = 4.0.
+        """;
+    crashOfTheBusiest(cluster, withAnswer(text, Map.of(), "found", 1));
+  }
+
+  /** One fact meets all the rows of one key, which is large enough to be sliced. */
+  static void inAJoinWithAHub(DrillCluster cluster) {
+    crashHalfWay(cluster, DrillPrograms.paths(DrillPrograms.star(3_000), 80));
+  }
+
+  /** One fact needs one group's aggregate. */
+  static void inOneGroupsAggregate(DrillCluster cluster) {
+    String text =
+        DrillPrograms.EDGES
+            + """
+            .decl found(id: number) .output found
+            .decl step(id: number, limit: number)
+            step(0, 0).
+            step(x, n) :- step(x, t), n = count : { edge(x, y, _), edge(x, z, _), y + z < t }.
+            found(n) :- step(_, n).
+            """;
+    crashOfTheBusiest(
+        cluster, withAnswer(text, Map.of("edge", DrillPrograms.star(230)), "found", 0));
+  }
+
+  /** After many quick facts, a whole vector of slow ones is taken at once. */
+  static void inAVectorOfSlowFacts(DrillCluster cluster) {
+    String text =
+        DrillPrograms.EDGES
+            + """
+            .pragma "disable-passes" "inline-relations"
+            .decl job(host: number, id: number, size: number)
+            job(0, i, i / 42 * 2000) :- i = range(0, 74).
+            .decl found(id: number) .output found
+            found(1) :- job(h, i, n), edge(h, y, _), k = range(0, n), k * k = i + y.
+            """;
+    crashOfTheBusiest(cluster, withAnswer(text, Map.of("edge", DrillPrograms.star(2)), "found", 1));
+  }
+
+  /**
+   * Each row of these sums, ranges and joins changes the answer if it is skipped or added twice.
+   */
+  static void resumedAgainAndAgain(DrillCluster cluster) {
+    String rules =
+        cluster
+            .random()
+            .oneOf(
+                "found(0, n) :- step(x, t), n = sum y * z + 1 : { edge(x, y, _), edge(x, z, _), y +"
+                    + " z > t }.",
+                "found(y, n) :- step(x, t), edge(x, y, _), n = sum z * y : { edge(x, z, _), z + t >"
+                    + " y }.",
+                "found(0, to_number(s)) :- step(x, t), s = max to_string(y * z % 1009) : { edge(x,"
+                    + " y, _), edge(x, z, _), y + z > t }.",
+                "found(0, to_number(m * 1000.0)) :- step(x, t), m = mean to_float(y * z) / 7.0 : {"
+                    + " edge(x, y, _), edge(x, z, _), y + z > t }.",
+                "found(y, z) :- step(x, t), edge(x, y, w), edge(x, z, w), (y + z + t) % 3 = 0.",
+                "found(t, to_number(f * 10.0)) :- step(_, t), f = range(0.0, 200.0, 0.1).");
+    crashUntilTheEnd(
+        cluster,
+        DrillPrograms.over(
+            DrillPrograms.star(64),
+            """
+            .decl step(id: number, limit: number)
+            .decl found(id: number, value: number) .output found
+            step(0, 0).
+            step(x, n) :- found(x, n), n < 0.
+            """
+                + rules));
+  }
+
+  /** A store has no cursor, so the rows that are joined with it are parked. */
+  static void inAJoinWithAStore(DrillCluster cluster) {
+    crashUntilTheEnd(
+        cluster,
+        DrillPrograms.over(
+            DrillPrograms.star(100),
+            """
+            .decl link(from: number, to: number)
+            .decl start(id: number)
+            .decl found(id: number, value: number) .output found
+            link(x, y) :- edge(x, y, _).
+            start(40).
+            start(x - 1) :- start(x), x > 0.
+            found(y, k) :- start(x), link(x, y), k = range(0, y + 100), k % 9 = 0.
+            link(x, y), start(x) :- found(x, y), y < 0.
+            """));
+  }
+
+  /** One fact meets a relation of its own recursion, in which one key has very many rows. */
+  static void inOneFactsJoinWithAStore(DrillCluster cluster) {
+    String text =
+        """
+        .decl link(from: number, to: number)
+        .decl start(id: number)
+        .decl found(id: number) .output found
+        link(0, y) :- y = range(0, 6000).
+        start(y / 6000) :- link(0, y), y = 5999.
+        found(1) :- start(x), link(x, y), %s.
+        link(x, x), start(x) :- found(x), x < 0.
+        """
+            .formatted(
+                IntStream.range(0, 16)
+                    .mapToObj(test -> "y + x != -" + (test + 1))
+                    .collect(Collectors.joining(", ")));
+    crashOfTheBusiest(cluster, withAnswer(text, Map.of(), "found", 1));
+  }
+
+  private static void crashUntilTheEnd(DrillCluster cluster, Example job) {
+    long query = cluster.submit(job);
+    int crashes = 0;
+    for (cluster.advance(8 * SECOND);
+        !cluster.status(query).state().ended();
+        cluster.advance(12 * SECOND)) {
+      cluster.assertAtMost("crashes before the query ends", ++crashes, 20);
+      cluster.inject(FaultType.KILL, cluster.random().pick(cluster.nodes()), 3 * SECOND);
+    }
+    cluster.finish(query);
+  }
+
+  static void crashHalfWay(DrillCluster cluster, Example job) {
+    double undisturbed = cluster.finish(cluster.submit(job)).seconds();
+    long query = cluster.submit(job);
+    cluster.advance((long) (0.45 * undisturbed * SECOND));
+    cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), 5 * SECOND);
+    cluster.assertAtMost(
+        "seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, MINUTE);
+  }
+
+  /** Each node in turn is killed late in a run of its own, until one's crash costs too much. */
+  private static void crashOfTheBusiest(DrillCluster cluster, Example job) {
+    long first = cluster.submit(job);
+    cluster.finish(first);
+    double undisturbed = cluster.finish(cluster.submitAgain(first)).seconds();
+    for (NodeId victim : cluster.random().shuffled(cluster.nodes())) {
+      cluster.settle();
+      long query = cluster.submitAgain(first);
+      cluster.advance((long) (0.85 * undisturbed * SECOND));
+      cluster.inject(FaultType.KILL, victim, 5 * SECOND);
+      cluster.assertAtMost(
+          "seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, MINUTE);
+      cluster.advance(10 * SECOND);
+    }
+  }
+
+  static Example withAnswer(
+      String text, Map<String, List<List<Value>>> inputs, String relation, long value) {
+    return new Example(
+        text,
+        Compiler.compile(Example.FILE, text),
+        inputs,
+        new Outcome.Fixpoint(Map.of(relation, Set.of(List.of(Value.of(value))))));
+  }
+}

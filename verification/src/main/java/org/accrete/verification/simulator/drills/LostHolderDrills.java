@@ -1,0 +1,79 @@
+package org.accrete.verification.simulator.drills;
+
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.Map;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.FaultType;
+
+/** A partition loses its owner and its backup together. */
+final class LostHolderDrills {
+  private static final double MINUTE = 60;
+
+  private static final String DEPTHS =
+      """
+      .decl edge(from: number, to: number)
+      edge(x / 2, x) :- x = range(1, 400).
+      .decl depth(vertex: number, min steps: number) .output depth
+      depth(0, 0).
+      depth(y, d + 1 + k) :- depth(x, d), edge(x, y), k = range(0, TRIES).
+      """;
+
+  private static final String DEPTHS_INLINED =
+      """
+      .decl depth(vertex: number, min steps: number) .output depth
+      depth(0, 0).
+      depth(y, d + 1 + k) :- depth(x, d), y = range(1, 400), x = y / 2, k = range(0, TRIES).
+      """;
+
+  private LostHolderDrills() {}
+
+  /** The edges are written as a relation of their own. */
+  static void bothEmptiedWithDerivedEdges(DrillCluster cluster) {
+    Example job = DrillPrograms.withRepeatedWork(DEPTHS, Map.of(), 200);
+    double undisturbed = cluster.finish(cluster.submit(job)).seconds();
+    long query = cluster.submit(job);
+    cluster.advance(30 * SECOND);
+    cluster.twoHolders().forEach(holder -> cluster.inject(FaultType.EMPTY_DISK, holder, SECOND));
+    cluster.assertAtMost(
+        "seconds that both disks cost", cluster.finish(query).seconds() - undisturbed, MINUTE);
+  }
+
+  /** All of the stage's age was lost, and must be reported. */
+  static void bothEmptiedAndAllIsReported(DrillCluster cluster) {
+    long query = cluster.submit(DrillPrograms.withRepeatedWork(DEPTHS_INLINED, Map.of(), 200));
+    cluster.advance(30 * SECOND);
+    double undone = cluster.status(query).stages().getLast().seconds();
+    cluster.twoHolders().forEach(holder -> cluster.inject(FaultType.EMPTY_DISK, holder, SECOND));
+    cluster.assertAtMost(
+        "seconds lost and not reported", undone - CrashDrills.mostLost(cluster.finish(query)), 0);
+  }
+
+  /** Both come back after a second, with their disks as they were. */
+  static void bothHoldersRestarted(DrillCluster cluster) {
+    Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 200);
+    double undisturbed = cluster.finish(cluster.submit(job)).seconds();
+    long query = cluster.submit(job);
+    long startNanos = cluster.timeline().now();
+    cluster.advance((long) (0.85 * undisturbed * SECOND));
+    cluster.twoHolders().forEach(holder -> cluster.inject(FaultType.KILL, holder, SECOND));
+    double cost = (cluster.awaitEnd(query) - startNanos) / 1e9 - undisturbed;
+    cluster.assertAtMost("seconds that two crashes cost", cost, 2 * MINUTE);
+  }
+
+  /** The second dies before it has passed the first one's partitions on. */
+  static void backupFollowsItsOwner(DrillCluster cluster) {
+    Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 200);
+    double undisturbed = cluster.finish(cluster.submit(job)).seconds();
+    long query = cluster.submit(job);
+    cluster.advance((long) (0.85 * undisturbed * SECOND));
+    for (NodeId holder : cluster.twoHolders()) {
+      cluster.inject(FaultType.KILL, holder, 10 * SECOND);
+      cluster.advance(SECOND / 4);
+    }
+    cluster.assertAtMost(
+        "seconds that two crashes cost", cluster.finish(query).seconds() - undisturbed, MINUTE);
+  }
+}

@@ -1,0 +1,31 @@
+package org.accrete.verification.simulator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.accrete.core.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+/** Ambushed seeds whose queries advance steadily, but need more time than the deadline allows. */
+final class SlowSeedsTest {
+  @Test
+  void endWithinTheDeadline() {
+    ScenarioBatch.silenceNodes();
+    List<String> failures =
+        LongStream.of(200_483, 300_009, 500_657, 501_168)
+            .parallel()
+            .mapToObj(seed -> RandomScenario.ambush(seed).run())
+            .filter(result -> result.failure().isPresent())
+            .map(ScenarioResult::verdict)
+            .toList();
+
+    assertEquals(
+        List.of(),
+        failures.stream().filter(each -> !each.contains("FinishesOnceFaultsStop")).toList());
+    ExpectedFailure.of(
+        "bug-slow-ambushed-seeds.md",
+        "FinishesOnceFaultsStop",
+        () -> assertEquals(List.of(), failures));
+  }
+}
