@@ -154,6 +154,22 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [a recursion that needed over 1,000 indexes built them for ever](bug-thousand-indexes.md) | fixed |
 | [a plain join was planned again for ever](bug-join-planned-for-ever.md) | fixed |
 | [a relation called `after` made a query run for ever](bug-relation-named-after.md) | fixed |
+| [a test on a path's length was dropped](bug-false-bound-on-path-lengths.md) | fixed |
+| [a witness inside a `sum` or `count` counted rows twice](bug-witness-doubles-a-sum.md) | fixed |
+| [a variable that `=` binds was taken for a witness](bug-group-taken-for-a-witness.md) | fixed |
+| [a witness hid an error inside its aggregate](bug-error-hidden-by-a-witness.md) | fixed |
+| [an error in the group of a `count` or `sum` was hidden](bug-error-hidden-in-a-count-group.md) | fixed |
+| [`remove-unused-columns` hid an overflow inside a recursion](bug-error-hidden-by-an-unused-column.md) | fixed |
+| [`match-components` left a failing relation underived](bug-error-hidden-by-components.md) | fixed |
+| [a long formula failed for a row that its rule leaves out](bug-guarded-formula-fails.md) | partly fixed |
+| [an `.input` of a stored relation was ignored](bug-input-ignored.md) | fixed |
+| [the message of an `.error` sometimes had no values](bug-assertion-without-values.md) | fixed |
+| [a `number` took the type of its context](bug-types-from-context.md) | fixed |
+| [`range(-0.0, 0.0)` was empty](bug-range-between-zeros.md) | fixed |
+| [one pattern stopped every node](bug-pattern-never-compiles.md) | fixed |
+| [a valid pattern was refused](bug-pattern-escape-refused.md) | fixed |
+| [whether a `match` passed its bound depended on the plan](bug-costly-match-depends-on-the-plan.md) | fixed |
+| [checking a program ignored its time limit](bug-checking-ignores-its-limit.md) | fixed |
 | **Stores, spills and memory** | |
 | [One crash split components that have self-loops](bug-self-loops-split-components.md) | fixed |
 | [A sum of over 2^31 values wrapped round](bug-sum-of-billions-wraps.md) | fixed |

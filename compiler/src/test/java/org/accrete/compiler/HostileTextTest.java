@@ -7,13 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.ProgramError;
+import org.accrete.core.query.Cancellation;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Whatever the text, the compiler returns a program or throws a {@link ProgramError}. */
 final class HostileTextTest {
@@ -97,6 +100,35 @@ final class HostileTextTest {
       assertFalse(survives(text.toString()), level);
     }
     assertFalse(survives(".comp C { ".repeat(50_000)));
+  }
+
+  /** A time limit works only if the compiler looks at it, here at every costly step. */
+  @Test
+  void costlyTypesAndPatternsCanBeCancelled() {
+    String types = ".type A <: number .type B <: number .type U = A | B .decl b(x: %s) ";
+    String atoms = "b(x) :- b(x)" + ", b(x)".repeat(100) + ".";
+    assertTrue(
+        checks(types.formatted("U") + atoms)
+            >= checks(types.formatted("U") + atoms.replace(", b(x)", ", b(1)")) + 100);
+    String tests = DECLARED + "a(1) :- true" + ", %1$s(\"a\", \"b\")".repeat(100) + ".";
+    assertTrue(checks(tests.formatted("match")) >= checks(tests.formatted("contains")) + 100);
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLargeUnionTakesLinearTimeAtEachUse() {
+    List<String> names = IntStream.range(0, 20_000).mapToObj(at -> "T" + at).toList();
+    StringBuilder text = new StringBuilder(".type U = " + String.join("|", names));
+    names.forEach(name -> text.append("\n.type ").append(name).append(" <: number"));
+    assertTrue(survives(text + "\n.decl a, b(x: U) a(x) :- b(x)" + ", b(x)".repeat(100) + "."));
+    IntStream.range(0, 100).forEach(at -> text.append("\n.type V").append(at).append(" = U"));
+    assertFalse(survives(text.toString()));
+  }
+
+  private static int checks(String text) {
+    AtomicInteger checks = new AtomicInteger();
+    Cancellation.run(checks::incrementAndGet, () -> Compiler.compile("hostile.dl", text));
+    return checks.get();
   }
 
   @Test

@@ -95,14 +95,13 @@ final class ColumnChanges {
                       var value,
                       var inner,
                       var outer,
-                      var locals) ->
+                      var locals, var repeated) ->
                   new Literal.Aggregate(
                       function,
                       result,
                       value,
                       mapAtoms(inner, relation, other, change),
-                      outer,
-                      locals);
+                      outer, locals, repeated);
               default -> literal;
             })
         .toList();

@@ -39,6 +39,12 @@ final class BodyFlattener {
   private final List<UntypedLiteral> literals = new ArrayList<>();
   private final List<Variable> locals = new ArrayList<>();
   private final List<Variable> wildcards = new ArrayList<>();
+
+  /**
+   * The variables of bodies that are repeated for their witnesses. They tell no solutions apart.
+   */
+  private final List<Variable> repeatedLocals = new ArrayList<>();
+
   private final List<Deferred> deferred = new ArrayList<>();
 
   private BodyFlattener(Map<String, String> inherited, Set<String> taken, ExpansionBudget budget) {
@@ -58,8 +64,7 @@ final class BodyFlattener {
     List<Argument> results = rewrite(writtenResults);
     // Aggregates come last, when all the names that this body uses are known.
     deferred.forEach(each -> given.add(each.result().name()));
-    Set<String> bound = Grounding.bound(literals, given);
-    deferred.forEach(each -> add(each.aggregate(), each.result(), bound));
+    addAggregates(given);
     return new FlatBody(literals, results, locals);
   }
 
@@ -86,44 +91,115 @@ final class BodyFlattener {
     }
   }
 
-  private void add(Argument.Aggregate aggregate, Variable result, Set<String> bound) {
+  /** The names, as written, that an aggregate does not take from this body. */
+  private record Own(Set<String> values, Set<String> witnesses) {}
+
+  /** {@code given} has the names that are bound without this body's literals. */
+  private void addAggregates(Set<String> given) {
+    Set<String> bound = Grounding.bound(literals, given);
+    List<Set<String>> candidates =
+        deferred.stream().map(each -> witnessCandidates(each.aggregate(), bound)).toList();
+    leaveOutShadowedValues(candidates);
+    List<Own> own = new ArrayList<>();
+    for (int index = 0; index < deferred.size(); index++) {
+      Argument.Aggregate aggregate = deferred.get(index).aggregate();
+      Set<String> others = new HashSet<>();
+      for (int other = 0; other < deferred.size(); other++) {
+        if (other != index) {
+          others.addAll(candidates.get(other));
+        }
+      }
+      own.add(ownNames(aggregate, candidates.get(index), others, bound));
+    }
+    for (int index = 0; index < deferred.size(); index++) {
+      add(deferred.get(index).aggregate(), deferred.get(index).result(), own.get(index));
+    }
+  }
+
+  /** An aggregated variable is no witness if another aggregate binds the name as one. */
+  private void leaveOutShadowedValues(List<Set<String>> candidates) {
+    Set<String> witnesses = new HashSet<>();
+    for (int index = 0; index < deferred.size(); index++) {
+      List<String> values = valueNames(deferred.get(index).aggregate());
+      candidates.get(index).stream().filter(name -> !values.contains(name)).forEach(witnesses::add);
+    }
+    for (int index = 0; index < deferred.size(); index++) {
+      valueNames(deferred.get(index).aggregate()).stream()
+          .filter(witnesses::contains)
+          .forEach(candidates.get(index)::remove);
+    }
+  }
+
+  private static List<String> valueNames(Argument.Aggregate aggregate) {
+    return aggregate.value().map(Argument::variables).orElse(List.of()).stream()
+        .map(Variable::name)
+        .toList();
+  }
+
+  /** The names of this body that a {@code min} or {@code max} could bind, and that need it. */
+  private Set<String> witnessCandidates(Argument.Aggregate aggregate, Set<String> bound) {
+    Set<String> names = new HashSet<>();
+    if (aggregate.function() == Function.MIN || aggregate.function() == Function.MAX) {
+      names.addAll(BindableNames.in(conjunction(aggregate)));
+      names.removeIf(
+          name -> !uniqueNames.containsKey(name) || bound.contains(uniqueNames.get(name)));
+    }
+    return names;
+  }
+
+  /**
+   * A name that {@code =} computes from another aggregate's witness is bound, and picks a group.
+   */
+  private Own ownNames(
+      Argument.Aggregate aggregate,
+      Set<String> candidates,
+      Set<String> ofOthers,
+      Set<String> boundFirst) {
+    Set<String> given = new HashSet<>(boundFirst);
+    ofOthers.stream()
+        .filter(name -> !candidates.contains(name))
+        .forEach(name -> given.add(uniqueNames.get(name)));
+    Set<String> bound =
+        given.size() == boundFirst.size() ? given : Grounding.bound(literals, given);
+    Set<String> witnesses = new HashSet<>(candidates);
+    witnesses.removeIf(name -> bound.contains(uniqueNames.get(name)));
+    Set<String> values = new HashSet<>(valueNames(aggregate));
+    values.removeIf(name ->
+        !bound.contains(uniqueNames.get(name))
+            || !BindableNames.binds(conjunction(aggregate), name, uniqueNames.keySet()));
+    return new Own(values, witnesses);
+  }
+
+  private void add(Argument.Aggregate aggregate, Variable result, Own own) {
     List<Conjunct> conjuncts = conjunction(aggregate);
     List<Argument> value = aggregate.value().stream().toList();
-    Set<String> bindable = bindable(conjuncts);
     Map<String, String> visible = new HashMap<>(uniqueNames);
-    for (Variable variable : aggregate.value().map(Argument::variables).orElse(List.of())) {
-      if (bindable.contains(variable.name()) && bound.contains(uniqueNames.get(variable.name()))) {
-        visible.remove(variable.name());
-      }
-    }
+    visible.keySet().removeAll(own.values());
     Map<String, String> grouping = new HashMap<>(visible);
-    if (aggregate.function() == Function.MIN || aggregate.function() == Function.MAX) {
-      grouping
-          .keySet()
-          .removeIf(name -> bindable.contains(name) && !bound.contains(uniqueNames.get(name)));
-    }
+    grouping.keySet().removeAll(own.witnesses());
 
     BodyFlattener body = new BodyFlattener(grouping, taken, budget);
     FlatBody inside = body.flatten(conjuncts, value);
     List<Variable> outer = outer(inside);
+    body.locals.removeAll(body.repeatedLocals);
     if (ignoresWildcards(aggregate.function(), conjuncts)) {
       body.locals.removeAll(body.wildcards);
     }
+
+    List<UntypedLiteral> repeated = new ArrayList<>();
+    if (!own.witnesses().isEmpty()) {
+      FlatBody copy = new BodyFlattener(visible, taken, budget).flatten(conjuncts, value);
+      repeated.addAll(copy.literals());
+      repeated.add(
+          new Conjunct.Comparison(
+              ScalarOperator.EQUAL, copy.results().getFirst(), result, false, aggregate.span()));
+      locals.addAll(copy.locals());
+      repeatedLocals.addAll(copy.locals());
+    }
     literals.add(
         new UntypedLiteral.Aggregate(
-            aggregate.function(), result, inside, outer, aggregate.span()));
-    if (grouping.size() < visible.size()) {
-      FlatBody witnesses = new BodyFlattener(visible, taken, budget).flatten(conjuncts, value);
-      literals.addAll(witnesses.literals());
-      literals.add(
-          new Conjunct.Comparison(
-              ScalarOperator.EQUAL,
-              witnesses.results().getFirst(),
-              result,
-              false,
-              aggregate.span()));
-      locals.addAll(witnesses.locals());
-    }
+            aggregate.function(), result, inside, outer, repeated.size(), aggregate.span()));
+    literals.addAll(repeated);
   }
 
   /** Soufflé adds up a join over the distinct values of its named variables alone. */
@@ -145,22 +221,6 @@ final class BodyFlattener {
               "derive the alternatives into a relation of their own, and aggregate over that");
     }
     return alternatives.getFirst();
-  }
-
-  /** The names that stand alone in a positive atom or on one side of an equality. */
-  private static Set<String> bindable(List<Conjunct> conjuncts) {
-    Set<String> names = new HashSet<>();
-    for (Conjunct conjunct : conjuncts) {
-      names.addAll(
-          switch (conjunct) {
-            case Conjunct.Atom atom when !atom.negated() ->
-                Grounding.bareVariables(atom.arguments());
-            case Conjunct.Comparison test when test.operator() == ScalarOperator.EQUAL ->
-                Grounding.bareVariables(test.arguments());
-            default -> List.of();
-          });
-    }
-    return names;
   }
 
   private static List<Variable> outer(FlatBody inside) {

@@ -2,9 +2,12 @@ package org.accrete.compiler.check;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
+import org.accrete.core.query.Cancellation;
 
 /**
  * What a type's name stands for. Subtypes form a tree under each primitive type, in which siblings
@@ -19,7 +22,7 @@ record DeclaredType(String name, Type primitive, List<List<String>> members) {
   }
 
   boolean isWithin(DeclaredType other) {
-    return members.stream().allMatch(other::holds);
+    return members.stream().allMatch(other.holds());
   }
 
   /** The values that are in both, which may be none. */
@@ -29,14 +32,17 @@ record DeclaredType(String name, Type primitive, List<List<String>> members) {
     }
     List<List<String>> common =
         Stream.concat(
-                members.stream().filter(other::holds), other.members.stream().filter(this::holds))
+                members.stream().filter(other.holds()), other.members.stream().filter(holds()))
             .distinct()
             .toList();
     String names = common.stream().map(List::getLast).collect(Collectors.joining(" | "));
     return new DeclaredType(names, primitive, common);
   }
 
-  private boolean holds(List<String> path) {
-    return members.stream().anyMatch(member -> path.contains(member.getLast()));
+  /** Tests whether a node lies at or below one of the members. */
+  private Predicate<List<String>> holds() {
+    Cancellation.check();
+    Set<String> names = members.stream().map(List::getLast).collect(Collectors.toSet());
+    return path -> path.stream().anyMatch(names::contains);
   }
 }

@@ -5,6 +5,7 @@ import java.util.Set;
 import org.accrete.compiler.program.Diagnostic;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.program.ProgramLimits;
+import org.accrete.core.query.Cancellation;
 
 /** Gathers errors, so that one run can report several. */
 final class ErrorCollector {
@@ -12,6 +13,7 @@ final class ErrorCollector {
   private final Set<Diagnostic> diagnostics = new LinkedHashSet<>();
 
   void collect(Runnable check) {
+    Cancellation.check();
     if (diagnostics.size() >= ProgramLimits.MAX_DIAGNOSTICS) {
       return;
     }

@@ -10,6 +10,7 @@ import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.syntax.Argument;
 import org.accrete.compiler.syntax.Argument.Variable;
 import org.accrete.core.plan.ScalarOperator;
+import org.accrete.core.query.Cancellation;
 
 /** Checks that every variable gets its values from somewhere, whatever the order of the body. */
 final class Grounding {
@@ -35,8 +36,15 @@ final class Grounding {
     boolean grew = true;
     while (grew) {
       grew = false;
-      for (UntypedLiteral literal : literals) {
-        grew |= bound.addAll(binds(literal, variable -> bound.contains(variable.name())));
+      Cancellation.check();
+      for (int index = 0; index < literals.size(); index++) {
+        UntypedLiteral literal = literals.get(index);
+        List<String> names = binds(literal, variable -> bound.contains(variable.name()));
+        grew |= bound.addAll(names);
+        if (literal instanceof UntypedLiteral.Aggregate aggregate && names.isEmpty()) {
+          // Its repeated body must not bind its own group.
+          index += aggregate.repeated();
+        }
       }
     }
     return bound;

@@ -4,6 +4,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.accrete.compiler.syntax.SourceSpan;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
 import org.accrete.core.rows.IoDirective;
@@ -14,11 +17,48 @@ final class IoDirectiveChecker {
 
   static List<IoDirective> of(
       List<Statement.IoStatement> statements, Statement.Direction direction, String extension) {
+    if (direction == Statement.Direction.INPUT) {
+      checkSources(statements.stream().filter(each -> each.direction() == direction).toList());
+    }
     return statements.stream()
         .filter(statement -> statement.direction() == direction)
         .map(statement -> directive(statement, extension))
         .distinct()
         .toList();
+  }
+
+  /**
+   * An input that names a data set takes the place of those that do not. That redirects an included
+   * program, but within one file it would leave a directive without effect.
+   */
+  private static void checkSources(List<Statement.IoStatement> inputs) {
+    Set<String> redirecting =
+        inputs.stream()
+            .filter(input -> has(input, "dataset"))
+            .map(IoDirectiveChecker::file)
+            .collect(Collectors.toSet());
+    for (Statement.IoStatement input : inputs) {
+      SourceSpan name = input.relation().span();
+      if (!has(input, "dataset") && has(input, "relation")) {
+        throw name.error(
+            "`relation` needs a `dataset` beside it",
+            "name the data set: `.input %s(dataset=\"...\", relation=\"...\")`"
+                .formatted(name.text()));
+      } else if (!has(input, "dataset") && redirecting.contains(file(input))) {
+        throw name.error(
+            "another `.input` of %s names a data set, so this one would not be read"
+                .formatted(name.quoted()),
+            "name a data set in each of them, or remove this one");
+      }
+    }
+  }
+
+  private static boolean has(Statement.IoStatement statement, String key) {
+    return statement.options().stream().anyMatch(option -> option.key().text().equals(key));
+  }
+
+  private static String file(Statement.IoStatement statement) {
+    return statement.relation().span().position().file();
   }
 
   private static IoDirective directive(Statement.IoStatement statement, String extension) {

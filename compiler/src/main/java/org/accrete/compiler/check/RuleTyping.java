@@ -18,6 +18,7 @@ import org.accrete.compiler.syntax.Formula;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.MatchPatterns;
 import org.accrete.core.plan.ScalarOperator;
+import org.accrete.core.query.Cancellation;
 
 /** Turns one rule's untyped literals into typed ones, deferred as in {@link TermTyping}. */
 final class RuleTyping {
@@ -118,6 +119,7 @@ final class RuleTyping {
   }
 
   private static void checkPattern(Argument.Constant pattern) {
+    Cancellation.check();
     try {
       MatchPatterns.compile(pattern.text());
     } catch (IllegalArgumentException e) {
@@ -172,6 +174,7 @@ final class RuleTyping {
             value.map(Supplier::get),
             body.get(),
             aggregate.outer().stream().map(terms::resolved).toList(),
-            inside.locals().stream().map(terms::resolved).toList());
+            inside.locals().stream().map(terms::resolved).toList(),
+            aggregate.repeated());
   }
 }

@@ -66,10 +66,15 @@ final class TermTyping {
     return suppliers.stream().map(Supplier::get).toList();
   }
 
-  /** Numerals are floats here, so that {@code sqrt(1 / 2)} is not the root of 0. */
+  /**
+   * Numerals by themselves are floats here, so that {@code sqrt(1 / 2)} is not the root of 0. A
+   * variable keeps the type that it has elsewhere.
+   */
   private Supplier<Term> asFloat(Argument argument, String user) {
     TypeVariable type = new TypeVariable(TypeVariable.NUMERIC);
-    type.prefer(Type.FLOAT);
+    if (argument.variables().isEmpty()) {
+      type.prefer(Type.FLOAT);
+    }
     Supplier<Term> operand = require(argument, type, user);
     return () ->
         type.resolve() == Type.FLOAT

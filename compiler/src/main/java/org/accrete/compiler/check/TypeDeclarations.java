@@ -14,6 +14,7 @@ import org.accrete.compiler.syntax.NameSuggestions;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
 import org.accrete.core.columns.Type;
+import org.accrete.core.query.Cancellation;
 
 /** The declared types. They may be declared in any order, but not in terms of themselves. */
 final class TypeDeclarations {
@@ -21,6 +22,7 @@ final class TypeDeclarations {
   private final Map<String, Supplier<DeclaredType>> definitions = new LinkedHashMap<>();
   private final Map<String, DeclaredType> resolved = new HashMap<>();
   private final Set<String> resolving = new HashSet<>();
+  private long unionMembers;
 
   TypeDeclarations(List<Statement> statements, ErrorCollector errors) {
     for (Type primitive : Type.values()) {
@@ -89,6 +91,7 @@ final class TypeDeclarations {
     DeclaredType first = named(memberNames.getFirst());
     Set<List<String>> members = new LinkedHashSet<>();
     for (Token memberName : memberNames) {
+      Cancellation.check();
       DeclaredType member = named(memberName);
       if (member.primitive() != first.primitive()) {
         throw memberName
@@ -101,6 +104,16 @@ final class TypeDeclarations {
                 "base all its members on one primitive type");
       }
       members.addAll(member.members());
+      unionMembers += member.members().size();
+      if (unionMembers > ProgramLimits.MAX_PARTS) {
+        throw memberName
+            .span()
+            .error(
+                "the program's unions have more than "
+                    + ProgramLimits.MAX_PARTS
+                    + " members in all",
+                "use fewer or smaller unions");
+      }
     }
     return new DeclaredType(name.text(), first.primitive(), List.copyOf(members));
   }

@@ -29,12 +29,14 @@ sealed interface UntypedLiteral
    * An aggregate over a body.
    *
    * @param inside whose one result, if it has one, is the value to aggregate
+   * @param repeated as in {@link Literal.Aggregate}
    */
   record Aggregate(
       Literal.Aggregate.Function function,
       Argument.Variable result,
       BodyFlattener.FlatBody inside,
       List<Argument.Variable> outer,
+      int repeated,
       SourceSpan span)
       implements UntypedLiteral {
     @Override

@@ -51,7 +51,8 @@ final class ParameterSubstitution extends ClauseRewriter {
     }
     Argument.Constant value =
         named(new Token(Token.Kind.WORD, variable.name().substring(1), variable.span())).value();
-    return new Argument.Constant(value.kind(), value.text(), variable.span());
+    Token.Kind kind = value.kind() == Token.Kind.INTEGER ? Token.Kind.NUMBER : value.kind();
+    return new Argument.Constant(kind, value.text(), variable.span());
   }
 
   private Token message(Token message) {

@@ -13,6 +13,7 @@ import org.accrete.compiler.program.SourcePosition;
 import org.accrete.compiler.syntax.Lexer;
 import org.accrete.compiler.syntax.SourceText;
 import org.accrete.compiler.syntax.Token;
+import org.accrete.core.query.Cancellation;
 
 /**
  * Replaces each {@code .include} by the file's text, between line markers. A file is included once
@@ -79,6 +80,7 @@ final class IncludeExpansion {
   }
 
   private void include(Token path, int depth) {
+    Cancellation.check();
     SourceText source = find(path);
     if (depth > ProgramLimits.MAX_DEPTH
         || expanded.length() > ProgramLimits.MAX_EXPANDED_CHARACTERS) {

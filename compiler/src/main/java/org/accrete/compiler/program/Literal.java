@@ -42,7 +42,10 @@ public sealed interface Literal {
    * @param body reads only earlier strata, and may hold further aggregates
    * @param outer bound outside first; the body need not bind them, and may only test them
    * @param locals bound by the body and unknown outside; not those of a nested aggregate, nor the
-   *     wildcards of a {@code SUM} or {@code MEAN} over several atoms
+   *     wildcards of a {@code SUM} or {@code MEAN} over several atoms, nor those of a nested
+   *     aggregate's repeated body
+   * @param repeated so many of the literals that follow it repeat its body, to bind its witnesses.
+   *     They hold or fail only once it has a result
    */
   record Aggregate(
       Function function,
@@ -50,7 +53,8 @@ public sealed interface Literal {
       Optional<Term> value,
       List<Literal> body,
       List<Variable> outer,
-      List<Variable> locals)
+      List<Variable> locals,
+      int repeated)
       implements Literal {
 
     /** {@code COUNT} is a number and {@code MEAN} a float; the others have the value's type. */

@@ -114,7 +114,7 @@ final class ArgumentParser {
           tokens.at("(") || tokens.at("-") || tokens.at(":") || tokens.at("@") || tokens.at("$");
       case WORD -> !OperatorSyntax.continuesExpression(tokens.peek());
       case DIRECTIVE, END -> false;
-      case INTEGER, UNSIGNED, FLOAT, STRING -> true;
+      case INTEGER, NUMBER, UNSIGNED, FLOAT, STRING -> true;
     };
   }
 

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.accrete.compiler.program.ProgramError;
+import org.accrete.core.query.Cancellation;
 
 /** Errors for names that were never declared, with the nearest one that was. */
 public final class NameSuggestions {
@@ -33,6 +34,7 @@ public final class NameSuggestions {
 
   /** The fewest insertions, deletions and replacements between two names, ignoring case. */
   private static int distance(String from, String to) {
+    Cancellation.check();
     int[] previous = IntStream.rangeClosed(0, to.length()).toArray();
     for (int i = 0; i < from.length(); i++) {
       int[] current = new int[previous.length];

@@ -11,6 +11,8 @@ public record Token(Kind kind, String text, SourceSpan span) {
     WORD,
     DIRECTIVE,
     INTEGER,
+    /** The value of a {@code number} parameter. Unlike a numeral, it takes no other type. */
+    NUMBER,
     UNSIGNED,
     FLOAT,
     STRING,

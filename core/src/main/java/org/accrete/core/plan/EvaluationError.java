@@ -12,7 +12,8 @@ public record EvaluationError(int rule, Kind kind) {
     NOT_A_NUMBER,
     BAD_ARGUMENT,
     SYMBOL_TOO_LONG,
-    STEP_TOO_SMALL;
+    STEP_TOO_SMALL,
+    MATCH_TOO_COSTLY;
 
     /** How the kind is written in a column, where 0 means no error. */
     public byte code() {

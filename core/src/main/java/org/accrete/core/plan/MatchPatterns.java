@@ -1,5 +1,6 @@
 package org.accrete.core.plan;
 
+import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 
@@ -9,6 +10,16 @@ import com.google.re2j.PatternSyntaxException;
  */
 public final class MatchPatterns {
   public static final int MOST_STATES = 2_000;
+
+  /** A match cannot be suspended, and takes up to 20 ns for each byte and state. */
+  private static final long MOST_MATCH_STEPS = 1 << 24;
+
+  /** Each has hundreds of ranges, and merging them takes quadratic time. */
+  private static final int MOST_UNICODE_CLASSES = 100;
+
+  private static final java.util.regex.Pattern UNICODE_CLASS =
+      java.util.regex.Pattern.compile("\\\\[pP]");
+
   private static final java.util.regex.Pattern REPEAT =
       java.util.regex.Pattern.compile("\\{(\\d{1,4})(?:,(\\d{1,4})?)?}");
 
@@ -16,19 +27,44 @@ public final class MatchPatterns {
       Pattern.compile(
           "(?s)\\\\Q.*?(?:\\\\E|$)|\\\\[pPx]\\{[^}]*\\}|\\\\.|\\[\\^?\\]?(?:\\[:\\^?[a-z]+:\\]|\\\\.|[^\\]])*\\]");
 
+  static {
+    CaseFolding.mend();
+  }
+
   private MatchPatterns() {}
+
+  /** Whether matching a symbol of so many bytes is within the bound on one match. */
+  public static boolean mayMatch(Pattern pattern, int bytes) {
+    return (long) pattern.programSize() * bytes <= MOST_MATCH_STEPS;
+  }
 
   /** Throws {@link IllegalArgumentException}, saying why, if the text is not a usable pattern. */
   public static Pattern compile(String text) {
-    if (text.length() > MOST_STATES || states(text) > MOST_STATES) {
+    if (text.length() > MOST_STATES
+        || states(outline(text)) > MOST_STATES
+        || UNICODE_CLASS.matcher(text).results().count() > MOST_UNICODE_CLASSES) {
       throw new IllegalArgumentException("it is too long, or repeats too often");
     }
-    requireWellFormedRepeats(text);
+    requireWellFormedRepeats(outline(text));
     try {
       return Pattern.compile(text);
     } catch (PatternSyntaxException e) {
       throw new IllegalArgumentException(e.getDescription(), e);
     }
+  }
+
+  /**
+   * The pattern with an x for each escape, class and quoted character, so that no brace misleads.
+   */
+  private static String outline(String text) {
+    StringBuilder outline = new StringBuilder();
+    Matcher part = ESCAPE_OR_CLASS.matcher(text);
+    while (part.find()) {
+      String found = part.group();
+      int quoted = found.length() - (found.length() >= 4 && found.endsWith("\\E") ? 4 : 2);
+      part.appendReplacement(outline, found.startsWith("\\Q") ? "x".repeat(quoted) : "x");
+    }
+    return part.appendTail(outline).toString();
   }
 
   /**
@@ -47,8 +83,8 @@ public final class MatchPatterns {
         afterGroup = true;
       } else {
         states++;
-        // RE2 also lets a repeat follow another, or follow a group across an empty quotation.
-        afterGroup = ")*+?E".indexOf(text.charAt(at)) >= 0;
+        // RE2 also lets a repeat follow another.
+        afterGroup = ")*+?".indexOf(text.charAt(at)) >= 0;
       }
     }
     return states;
@@ -58,7 +94,7 @@ public final class MatchPatterns {
    * RE2 reads a brace that starts no repeat as itself, which hides a slip such as {@code a{,3}}.
    */
   private static void requireWellFormedRepeats(String text) {
-    String braces = REPEAT.matcher(ESCAPE_OR_CLASS.matcher(text).replaceAll("x")).replaceAll("");
+    String braces = REPEAT.matcher(text).replaceAll("");
     if (braces.contains("{")) {
       throw new IllegalArgumentException(
           "a `{` must start a repeat such as {2,5}, or be written [{]");

@@ -23,6 +23,9 @@ final class StatisticsCollector {
   private final Statistics.ColumnBounds[] bounds;
   private final long[] hashes;
   private final long[] places;
+
+  private long lowestTicket = Long.MAX_VALUE;
+
   private int rows;
   private long digest;
 
@@ -50,15 +53,16 @@ final class StatisticsCollector {
     drawSample(block);
   }
 
+  /** The sample has a row if the part has, so that the planner can read one. */
   Statistics result() {
     return new Statistics(rows, digest, sketches, sample, List.of(bounds))
-        .upTo(winningTicket())
+        .upTo(Math.max(winningTicket(), lowestTicket))
         .withSampleOf(Statistics.SAMPLE_BYTES);
   }
 
-  /** It only falls as rows come. A lone row always wins, which lets the planner read it. */
+  /** It only falls as rows come. */
   private long winningTicket() {
-    return Long.MAX_VALUE / (rows == 1 ? 1 : Math.max(SAMPLE_ONE_IN, rows / PART_SAMPLE_ROWS));
+    return Long.MAX_VALUE / Math.max(SAMPLE_ONE_IN, rows / PART_SAMPLE_ROWS);
   }
 
   private void sketch(int count, byte[] registers) {
@@ -74,8 +78,10 @@ final class StatisticsCollector {
   private void drawSample(RowBlock block) {
     long winning = winningTicket();
     for (int i = 0; i < block.rows(); i++) {
-      if (hashes[i] >>> 1 <= winning) {
+      long ticket = hashes[i] >>> 1;
+      if (ticket <= winning || ticket < lowestTicket) {
         sample.add(sampled(block, i));
+        lowestTicket = Math.min(lowestTicket, ticket);
       }
     }
   }

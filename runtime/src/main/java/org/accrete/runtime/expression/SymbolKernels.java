@@ -14,8 +14,7 @@ import org.accrete.core.plan.MatchPatterns;
 
 /** The operators on symbols, which are strings of bytes. */
 final class SymbolKernels {
-  /** A match cannot be suspended, and takes up to 20 ns for each byte and state. */
-  private static final long MOST_MATCH_STEPS = 1 << 24;
+  
 
   /** When the cache is full it is emptied. */
   private static final int CACHED_PATTERNS = 64;
@@ -96,11 +95,8 @@ final class SymbolKernels {
     if (pattern.isEmpty()) {
       return errors.raise(row, EvaluationError.Kind.BAD_ARGUMENT);
     }
-    int states = pattern.get().programSize();
-    if ((long) states * symbols.length(text) > MOST_MATCH_STEPS) {
-      throw new LimitExceeded(
-          "a pattern of %d states may `match` symbols of up to %d bytes, not %d; simplify the pattern, or use `contains`"
-              .formatted(states, MOST_MATCH_STEPS / states, symbols.length(text)));
+    if (!MatchPatterns.mayMatch(pattern.get(), symbols.length(text))) {
+      return errors.raise(row, EvaluationError.Kind.MATCH_TOO_COSTLY);
     }
     return pattern.get().matches(symbols.text(text)) ? 1 : 0;
   }

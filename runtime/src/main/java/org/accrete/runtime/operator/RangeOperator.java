@@ -92,7 +92,7 @@ final class RangeOperator extends ExpandingOperator {
     while (count < values.length && precedes(value, end)) {
       values[count++] = value;
       long next = bits(real(value) + real(stride));
-      value = precedes(value, next) ? next : end;
+      value = real(next) != real(value) && precedes(value, next) ? next : end;
     }
     return count;
   }
@@ -112,9 +112,6 @@ final class RangeOperator extends ExpandingOperator {
   }
 
   private boolean precedes(long left, long right) {
-    if (type == Type.FLOAT) {
-      return rising ? real(left) < real(right) : real(left) > real(right);
-    }
     return rising
         ? type.sortable(left) < type.sortable(right)
         : type.sortable(left) > type.sortable(right);

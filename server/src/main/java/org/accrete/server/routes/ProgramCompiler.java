@@ -55,12 +55,13 @@ final class ProgramCompiler {
   }
 
   private <T> T compile(RouteRequest request, long textBytes, Supplier<T> compilation) {
-    if (textBytes <= SMALL_BODY_BYTES) {
-      AtomicInteger checks = new AtomicInteger();
+    Deadline deadline = new Deadline();
+if (textBytes <= SMALL_BODY_BYTES) { AtomicInteger checks = new AtomicInteger();
       try {
         return Cancellation.run(
             () -> {
-              if (checks.incrementAndGet() > SMALL_CHECKS) {
+              deadline.run();
+if (checks.incrementAndGet() > SMALL_CHECKS) {
                 throw new CancellationException();
               }
             },
@@ -70,7 +71,7 @@ final class ProgramCompiler {
         request.room().await(COPIES_OF_BODY * textBytes + LARGE_PROGRAM_BYTES);
       }
     }
-    return slots.run(request.caller(), () -> Cancellation.run(new Deadline(), compilation));
+    return slots.run(request.caller(), () -> Cancellation.run(deadline, compilation));
   }
 
   private static final class Deadline implements Runnable {

@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import java.util.IdentityHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,6 +26,10 @@ final class BodySolver {
   private final Function<String, DerivedRows> relations;
   private final StepBudget budget;
 
+  /** What binds each aggregate's witnesses. It needs the aggregate's result. */
+  private final Map<Literal.Aggregate, List<Literal>> repeatedBodies = new IdentityHashMap<>();
+
+
   BodySolver(Function<String, DerivedRows> relations, StepBudget budget) {
     this.relations = relations;
     this.budget = budget;
@@ -32,7 +37,7 @@ final class BodySolver {
 
   /** Says whether no fault counted. A fault in {@code found} always counts. */
   boolean solve(List<Literal> body, Bindings given, Consumer<Bindings> found) {
-    return search(withPlainAtoms(body), given, false, found);
+    return search(toSolve(body), given, false, found);
   }
 
   private boolean search(
@@ -51,6 +56,9 @@ final class BodySolver {
     List<@Nullable Bindings> extended = new ArrayList<>();
     if (!completes(() -> extend(next.get(), bindings, extended::add))) {
       return search(rest, bindings, true, found);
+    }
+    if (next.get() instanceof Literal.Aggregate aggregate) {
+      rest.addAll(toSolve(repeatedBodies.getOrDefault(aggregate, List.of())));
     }
     boolean sound = true;
     for (Bindings each : extended) {
@@ -131,6 +139,19 @@ final class BodySolver {
       throw new UndefinedValue();
     }
     return Aggregates.of(aggregate.function(), value.type(), List.copyOf(assignments.values()));
+  }
+
+  /** The body without the aggregates' repeated bodies, which are noted for later. */
+  private List<Literal> toSolve(List<Literal> body) {
+    List<Literal> first = new ArrayList<>();
+    for (int index = 0; index < body.size(); index++) {
+      first.add(body.get(index));
+      if (body.get(index) instanceof Literal.Aggregate aggregate && aggregate.repeated() > 0) {
+        repeatedBodies.put(aggregate, body.subList(index + 1, index + 1 + aggregate.repeated()));
+        index += aggregate.repeated();
+      }
+    }
+    return withPlainAtoms(first);
   }
 
   /** Turns {@code a(x + 1)} into {@code a(t), t = x + 1}. */

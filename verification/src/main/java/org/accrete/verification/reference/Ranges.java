@@ -42,9 +42,7 @@ final class Ranges {
   }
 
   private static boolean isShortOf(Value at, Value to, int direction) {
-    return at instanceof Value.Real(double position)
-        ? position * direction < ((Value.Real) to).value() * direction
-        : Integer.signum(at.compareTo(to)) == -direction;
+    return Integer.signum(at.compareTo(to)) == -direction;
   }
 
   private static Value plus(Value at, Value step) {

@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import org.accrete.core.plan.MatchPatterns;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -8,7 +9,10 @@ import org.accrete.core.plan.ScalarOperator;
 
 /** The operators on symbols. Patterns must be ones that Java reads as the engine does. */
 final class Strings {
-  private Strings() {}
+  /** No pattern has enough states to pass the bound on a match of this many bytes. */
+private static final int LONGEST_CHEAP_MATCH = 1_000;
+
+private Strings() {}
 
   static Value apply(ScalarOperator operator, String first, List<Value> operands) {
     Value last = operands.getLast();
@@ -32,8 +36,8 @@ final class Strings {
 
   private static boolean matches(String pattern, String text) {
     try {
-      return Pattern.matches(pattern, text);
-    } catch (PatternSyntaxException _) {
+ if (text.length() > LONGEST_CHEAP_MATCH && !MatchPatterns.mayMatch(MatchPatterns.compile(pattern), text.length())) { throw new UndefinedValue(); }
+ return Pattern.matches(pattern, text); } catch (IllegalArgumentException _) {
       throw new UndefinedValue();
     }
   }

@@ -1,5 +1,7 @@
 package org.accrete.verification.reference;
 
+import org.accrete.core.testing.ExpectedFailure;
+import org.accrete.verification.programs.Example;
 import static java.util.stream.Collectors.toCollection;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -97,6 +99,121 @@ final class PlannedErrorsTest {
               + none,
           Map.of());
     }
+  }
+
+  @Test
+  void theMessageOfAnAssertionAlwaysHasItsValues() {
+    for (int rows = 1; rows < 40; rows++) {
+      Program program = Compiler.compile("p.dl", ".error \"{x} is bad\" :- x = range(0, %d).".formatted(rows));
+      NextAction end = new InterpretedQuery(1, EVERY_REWRITE, new Random(1)).run(program, 0);
+      String reason = assertInstanceOf(NextAction.Fail.class, end).reason();
+      assertTrue(reason.matches(".* \\d+ is bad.*"), reason);
+    }
+  }
+
+  @Test
+  void inTheGroupOfACountOrASum() {
+    for (String aggregate : List.of("count", "sum 1")) {
+      for (String rows : List.of("", "b(1, 1).", "b(1, 1). b(2, 1).")) {
+        assertFails(
+            """
+            .decl a, b(x: number, y: number) .decl big(x: number) .output big
+            a(1, 0). a(2, 1). a(3, 0).
+            big(x) :- a(x, y), k = x / y, %s : { b(k, _) } > 5. %s
+            """.formatted(aggregate, rows),
+            Map.of());
+      }
+    }
+  }
+
+  @Test
+  void inAValueThatIsNotTheBestOverAnUnusedColumn() {
+    assertFails(
+        """
+        .decl e(x: number, y: number)
+        .decl a(source: number, x: number, min v: number)
+        .decl b(x: number, min v: number) .output b
+        e(1, 2). e(2, 3). a(1, 1, 9223372036854775807). a(2, 1, 0).
+        a(3, y, v) :- b(x, v), e(x, y).
+        b(x, v + 1) :- a(_, x, v).
+        """,
+        Map.of());
+  }
+
+  @Test
+  void inARelationThatOnlyADeadRuleOfComponentsReads() {
+    assertFails(
+        """
+        .decl e, more(x: number, y: number) .decl allowed(x: number)
+        .decl l(x: number, min c: number) .output l
+        e(1, 2). e(2, 3). e(0, 1).
+        more(x, y) :- e(x, y), 1 = 2.
+        allowed(6 / x) :- e(x, _).
+        l(x, x), l(y, y) :- e(x, y).
+        l(y, c) :- l(x, c), (e(x, y); e(y, x)).
+        l(y, c) :- l(x, c), (more(x, y); more(y, x)), allowed(x), allowed(y).
+        """,
+        Map.of());
+  }
+
+  @Test
+  void inAnAggregateWithAWitness() {
+    for (String test : List.of("!m(a)", "!m(v - 1)", "v > 3")) {
+      assertFails(
+          """
+          .decl e(x: number, w: number) .decl m, s, o(x: number) .output o
+          e(0, 1). e(0, 2). e(1, 5). m(1). m(2). s(0). s(1).
+          o(v) :- s(x), a = max w : { e(x, w), v = w + 1, w / x > 0 }, %s.
+          """.formatted(test),
+          Map.of());
+    }
+  }
+
+  @Test
+  void aLongFormulaFailsOnlyInARowThatItsRuleKeeps() {
+    String text =
+        """
+        .decl halo(id: number, m: float, r: float) .decl broken(id: number)
+        .decl score(id: number, t: float) .output score
+        halo(1, 2, 0). halo(2, 3, 1). broken(%d). broken(7).
+        score(h, t) :- halo(h, m, r), %s, !broken(h + to_number(m - m)).
+        """;
+    String sum =
+        repeated(12, ", ", at -> "a%d = (m + %<d) / r, b%<d = a%<d".formatted(at))
+            + ", t = " + repeated(12, " + ", at -> "b" + at);
+    String chain = "a0 = m, t = a40, " + repeated(40, ", ", at -> "a%d = a%d / r".formatted(at + 1, at));
+    String counts = "t = m, " + repeated(12, ", ", at -> "k%d = (m + %<d) / r, count : { halo(_, k%<d, _) } < 2".formatted(at));
+for (String formula : List.of(sum, chain, counts)) {
+      // The negation comes last, so the stage divides by zero first.
+      PlansAgreeTest.check(Example.of(text.formatted(1, formula), Map.of()), 1);
+      assertFails(text.formatted(2, formula), Map.of());
+    }
+  }
+
+  @Test
+  void aRuleOfManyRangesIsCheckedToo() {
+    String text =
+        ".decl e(x: number, y: number) .decl skip, o(x: number) .output o e(1, 0). e(2, 2). skip(1). skip(7). o(x) :- e(x, y), !skip(x), %s."
+            .formatted(repeated(11, ", ", at -> "_r%d = range(0, (x + %<d) / (y * %d))".formatted(at, at + 1)));
+    Example example = Example.of(text, Map.of());
+    ExpectedFailure.of("bug-guarded-formula-fails.md", "too many aggregates", () -> PlansAgreeTest.check(example, 1));
+  }
+
+  @Test
+  void aMatchThatIsTooCostlyFailsOnlyInARowThatItsRuleKeeps() {
+    String text =
+        """
+        .decl s(t: symbol) .decl skip, o(n: number) .output o
+        s("b"). s("%s"). skip(%d). skip(7).
+        o(strlen(t)) :- s(t), match("b{1,900}", t), !skip(strlen(t)).
+        """;
+    String large = "a".repeat(30_000);
+    PlansAgreeTest.check(Example.of(text.formatted(large, 30_000), Map.of()), 1);
+    assertFails(text.formatted(large, 0), Map.of());
+  }
+
+  private static String repeated(int count, String separator, IntFunction<String> part) {
+    return String.join(separator, IntStream.range(0, count).mapToObj(part).toList());
   }
 
   private static void assertFails(String text, Map<String, List<List<Value>>> inputs) {

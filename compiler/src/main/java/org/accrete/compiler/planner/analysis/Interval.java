@@ -75,6 +75,18 @@ public record Interval(double low, double high, boolean excludesZero) {
     return (type == Type.UNSIGNED ? low >= 0 : low > of(type).low) && high < of(type).high;
   }
 
+  /** Both must be finite, or empty. */
+  Interval plus(Interval other) {
+    return isEmpty() || other.isEmpty() ? EMPTY : between(low + other.low, high + other.high);
+  }
+
+  /** It must be finite, or empty. */
+  Interval times(long factor) {
+    double from = low * (double) factor;
+    double to = high * (double) factor;
+    return isEmpty() ? EMPTY : between(Math.min(from, to), Math.max(from, to));
+  }
+
   Interval union(Interval other) {
     return new Interval(Math.min(low, other.low), Math.max(high, other.high), false);
   }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
@@ -99,20 +100,15 @@ final class RelationBounds {
       if (recursive.isEmpty()) {
         start = Math.max(start, of(clause.body()).of(result).high());
         continue;
-      } else if (recursive.size() > 1
-          || !addsToPrevious(clause, recursive.getFirst().atom(), value)) {
+      }
+      Optional<Interval> step =
+          recursive.size() == 1
+              ? stepOf(clause, recursive.getFirst().atom(), value)
+              : Optional.empty();
+      if (step.isEmpty() || step.get().low() < 0) {
         return;
       }
-      ClauseBounds.Columns fromZero =
-          (name, column) ->
-              name.equals(relation.name()) && column == value
-                  ? Interval.between(0, 0)
-                  : of(name, column);
-      Interval step = new ClauseBounds(withoutTests(clause), fromZero).of(result);
-      if (step.low() < 0) {
-        return;
-      }
-      longest += Math.max(0, step.high()) * mostSteps(clause, relation);
+      longest += Math.max(0, step.get().high()) * mostSteps(clause, relation);
     }
     List<Interval> columns = Objects.requireNonNull(derived.get(relation.name()));
     columns.set(
@@ -122,18 +118,32 @@ final class RelationBounds {
             .intersection(Interval.between(Double.NEGATIVE_INFINITY, 2 * (start + longest))));
   }
 
-  /** Whether the head's value is the atom's plus something that does not depend on it. */
-  private static boolean addsToPrevious(Clause clause, Atom previous, int value) {
+  /** What the head's value adds to the atom's, if that does not depend on the atom's. */
+  private Optional<Interval> stepOf(Clause clause, Atom previous, int value) {
     if (!previous.columns().contains(value)) {
-      return false;
+      return Optional.empty();
     }
     Register old = previous.at(value);
     List<Goal> using =
         withoutTests(clause).stream().filter(goal -> goal.reads().contains(old)).toList();
     return using.size() == 1
-        && using.getFirst() instanceof Goal.Define(Register sum, Expression expression)
-        && clause.head().has(value, sum)
-        && LinearForm.of(expression).filter(form -> form.coefficient(old) == 1).isPresent();
+            && using.getFirst() instanceof Goal.Define(Register sum, Expression expression)
+            && clause.head().has(value, sum)
+        ? LinearForm.of(expression)
+            .filter(form -> form.coefficient(old) == 1)
+            .map(form -> sumOfOthers(form, old, of(withoutTests(clause))))
+        : Optional.empty();
+  }
+
+  /**
+   * In exact arithmetic: these terms need not fit the type by themselves, as in {@code d - 1 + w}.
+   */
+  private static Interval sumOfOthers(LinearForm form, Register left, ClauseBounds bounds) {
+    Interval sum = Interval.between((double) form.constant(), (double) form.constant());
+    for (Register variable : Lists.minus(form.variables(), left)) {
+      sum = sum.plus(bounds.of(variable).times(form.coefficient(variable)));
+    }
+    return sum;
   }
 
   private static List<Goal> withoutTests(Clause clause) {

@@ -39,7 +39,11 @@ final class AggregateLowering {
   private final Map<Body.Aggregate, Results> overAllGroups = new HashMap<>();
 
   /** The goals that stand for the aggregate, to follow the branch. */
-  record Case(Branch branch, List<Goal> goals) {}
+  record Case(Branch branch, List<Goal> goals, boolean hasResult) {
+    Case(Branch branch, List<Goal> goals) {
+      this(branch, goals, true);
+    }
+  }
 
   /**
    * @param values group, result and, for a reduction, an error's code
@@ -145,7 +149,7 @@ final class AggregateLowering {
     if (results.errors().isPresent()) {
       String errors = results.errors().get();
       Goal failed = new Goal.Match(Atom.of(errors, Lists.plus(group, code)));
-      cases.add(new Case(branch.and(failed).failedWith(code), List.of()));
+      cases.add(new Case(branch.and(failed).failedWith(code), List.of(), false));
       sound = branch.and(new Goal.Absent(Atom.of(errors, group)));
     }
     boolean canFail = aggregate.addsUp();

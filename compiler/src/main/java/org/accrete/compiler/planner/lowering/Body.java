@@ -10,18 +10,29 @@ import org.accrete.core.plan.Expression.Register;
 
 /** A conjunction in the planner's terms, with its aggregates still to be turned into relations. */
 public record Body(List<Goal> goals, List<Aggregate> aggregates) {
-  /** As {@link Literal.Aggregate}. The value, if there is one, is defined by the body. */
+  static final Body EMPTY = new Body(List.of(), List.of());
+
+  /**
+   * As {@link Literal.Aggregate}. The value, if there is one, is defined by the body.
+   *
+   * @param witnesses in an error check, the repeated body, which counts only once there is a result
+   */
   record Aggregate(
       Literal.Aggregate.Function function,
       Register result,
       Optional<Register> value,
       Body body,
       List<Register> group,
-      List<Register> locals) {
+      List<Register> locals,
+      Body witnesses) {
 
     /** The variables that tell its groups and their solutions apart. */
     List<Register> namedVariables() {
       return Lists.concat(group, Lists.concat(locals, value.stream().toList()));
+    }
+
+    Aggregate into(Register newResult) {
+      return new Aggregate(function, newResult, value, body, group, locals, witnesses);
     }
 
     /** Whether its result can overflow, or be NaN. */
@@ -41,6 +52,10 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
     return new Body(Lists.concat(first, goals), aggregates);
   }
 
+  Body and(Body more) {
+    return new Body(Lists.concat(goals, more.goals), Lists.concat(aggregates, more.aggregates));
+  }
+
   public Body without(Goal goal) {
     return new Body(Lists.minus(goals, goal), aggregates);
   }
@@ -49,19 +64,36 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
     return new Body(goals, Lists.minus(aggregates, aggregate));
   }
 
-  boolean mentions(Register variable) {
-    return goals.stream().anyMatch(goal -> goal.variables().contains(variable))
-        || aggregates.stream()
-            .anyMatch(each -> each.result().equals(variable) || each.group().contains(variable));
+  /**
+   * Whether the variable is only read, and only by tests, negations, definitions and aggregates
+   * that always have a result. Those can do with a stand-in for a value that failed.
+   */
+  boolean onlyComputesFrom(Register variable) {
+    return goals.stream()
+            .noneMatch(goal ->
+                goal.binds().contains(variable)
+                    || (goal instanceof Goal.Range && goal.reads().contains(variable)))
+        && aggregates.stream()
+            .noneMatch(each ->
+                each.result().equals(variable)
+                    || (!each.hasDefault() && each.group().contains(variable))
+                    || !each.witnesses().onlyComputesFrom(variable));
   }
 
-  /** Whether the variable is used, and only in tests and negations. */
-  boolean onlyTests(Register variable) {
-    List<Goal> others =
-        goals.stream()
-            .filter(goal -> !(goal instanceof Goal.Absent || goal instanceof Goal.Test))
-            .toList();
-    return mentions(variable) && !new Body(others, aggregates).mentions(variable);
+  /** Without {@code v = alias}, for each alias that only the opposite definition can bind. */
+  Body withoutAliasesOf(Register variable, List<Register> bound) {
+    Body rest = this;
+    for (Goal goal : goals) {
+      if (goal instanceof Goal.Define(Register left, Register alias)
+          && left.equals(variable)
+          && !bound.contains(alias)) {
+        Goal opposite = new Goal.Define(alias, variable);
+        if (goals.contains(opposite) && without(opposite).onlyComputesFrom(alias)) {
+          rest = rest.without(goal);
+        }
+      }
+    }
+    return rest;
   }
 
   public boolean canFail() {
@@ -69,14 +101,18 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
         || aggregates.stream().anyMatch(each -> each.addsUp() || each.body().canFail());
   }
 
-  /** Whether an aggregate with no default has a group that neither these nor any atom binds. */
-  boolean picksGroupByComputing(List<Register> matchedOutside) {
+  /**
+   * Whether an aggregate could drop a row before its error is met: its group is bound by neither
+   * these nor any atom, or its witnesses give its result a second source.
+   */
+  boolean mayHideErrors(List<Register> matchedOutside) {
     List<Goal> matches = goals.stream().filter(Goal.Match.class::isInstance).toList();
     List<Register> matched = Lists.concat(matchedOutside, Goal.boundBy(matches));
     return aggregates.stream()
         .anyMatch(each ->
-            (!each.hasDefault() && !matched.containsAll(each.group()))
-                || each.body().picksGroupByComputing(matched));
+            !matched.containsAll(each.group())
+                || (!each.witnesses().equals(EMPTY) && each.body().canFail())
+                || each.body().mayHideErrors(matched));
   }
 
   /** Every relation that it reads, within aggregates too. */

@@ -31,10 +31,17 @@ record Branch(List<Goal> goals, List<Expression> errors, boolean hasFailed) {
 
   /** The goals of just the bindings that met an error, with its code in the variable. */
   List<Goal> failing(Register code) {
-    Expression worst = errors.getFirst();
-    for (Expression error : errors.subList(1, errors.size())) {
-      worst = Expressions.numeric(ScalarOperator.MAX, worst, error);
-    }
-    return and(new Goal.Define(code, worst), new Goal.Test(code)).goals();
+    return and(new Goal.Define(code, worstOf(errors)), new Goal.Test(code)).goals();
+  }
+
+  /** A balanced tree, so that hundreds of codes do not make a deep expression. */
+  private static Expression worstOf(List<Expression> codes) {
+    int half = codes.size() / 2;
+    return half == 0
+        ? codes.getFirst()
+        : Expressions.numeric(
+            ScalarOperator.MAX,
+            worstOf(codes.subList(0, half)),
+            worstOf(codes.subList(half, codes.size())));
   }
 }

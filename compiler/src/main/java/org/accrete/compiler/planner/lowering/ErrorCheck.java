@@ -26,7 +26,7 @@ public final class ErrorCheck {
   public static LogicalProgram of(Rule rule, ProgramStatistics statistics) {
     RelationNames names = new RelationNames("check" + rule.number());
     String name = names.next("error check of line %s", rule.position().line());
-    LiteralTranslator.Translated translated = LiteralTranslator.of(rule);
+    LiteralTranslator.Translated translated = LiteralTranslator.forErrorCheck(rule);
     LoweringScope scope = new LoweringScope(statistics, names, List.of());
     RuleLowering lowering = new RuleLowering(translated, scope, true);
     List<Clause> clauses = lowering.errors(name, List.of(), lowering.branches(translated.body()));
@@ -37,13 +37,12 @@ public final class ErrorCheck {
   }
 
   /**
-   * Whether an error in the rule could go unmet even as it is written. A {@code min}, {@code max}
-   * or {@code mean} is joined like a relation, so it may drop a row before the value that picks its
-   * group is computed.
+   * Whether an error in the rule could go unmet even as it is written. An aggregate is joined like
+   * a relation, so it may drop a row before the value that picks its group is computed.
    */
   public static boolean isAlwaysNeeded(Rule rule) {
-    Body body = LiteralTranslator.of(rule).body();
-    return body.canFail() && body.picksGroupByComputing(List.of());
+    Body body = LiteralTranslator.forErrorCheck(rule).body();
+    return body.canFail() && body.mayHideErrors(List.of());
   }
 
   /** Why the query fails, if the finished error check says that it does. */
@@ -65,6 +64,9 @@ public final class ErrorCheck {
       case NOT_A_NUMBER -> "a result that is not a number (NaN)";
       case SYMBOL_TOO_LONG -> "a symbol longer than 1 MiB";
       case STEP_TOO_SMALL -> "a range whose step is too small to tell its floats apart";
+      case MATCH_TOO_COSTLY ->
+          "a `match` that is too much for nodes (its symbol's bytes times its pattern's states pass"
+              + " 2^24)";
       case BAD_ARGUMENT -> "an argument that the function cannot take";
     };
   }

@@ -19,19 +19,30 @@ import org.accrete.core.plan.ScalarOperator;
 /** Rewrites a checked rule's literals as goals, giving every computed argument a variable. */
 public final class LiteralTranslator {
   private final Variables variables;
+  private final boolean isCheck;
   private final List<Goal> goals = new ArrayList<>();
   private final List<Body.Aggregate> aggregates = new ArrayList<>();
 
   /** A rule in the planner's terms. */
   public record Translated(int rule, Variables variables, Atom head, Body body) {}
 
-  private LiteralTranslator(Variables variables) {
+  private LiteralTranslator(Variables variables, boolean isCheck) {
     this.variables = variables;
+    this.isCheck = isCheck;
   }
 
   public static Translated of(Rule rule) {
-    LiteralTranslator translation = new LiteralTranslator(new Variables());
-    rule.body().forEach(translation::add);
+    return of(rule, false);
+  }
+
+  /** Keeps each repeated body with its aggregate, since it must not count if that fails. */
+  static Translated forErrorCheck(Rule rule) {
+    return of(rule, true);
+  }
+
+  private static Translated of(Rule rule, boolean isCheck) {
+    LiteralTranslator translation = new LiteralTranslator(new Variables(), isCheck);
+    translation.addAll(rule.body());
     Atom head = translation.atom(rule.head());
     return new Translated(rule.number(), translation.variables, head, translation.body());
   }
@@ -40,7 +51,17 @@ public final class LiteralTranslator {
     return new Body(List.copyOf(goals), List.copyOf(aggregates));
   }
 
-  private void add(Literal literal) {
+  private void addAll(List<Literal> literals) {
+    for (int next = 0; next < literals.size(); ) {
+      Literal literal = literals.get(next++);
+      int repeated =
+          isCheck && literal instanceof Literal.Aggregate aggregate ? aggregate.repeated() : 0;
+      add(literal, literals.subList(next, next + repeated));
+      next += repeated;
+    }
+  }
+
+  private void add(Literal literal, List<Literal> repeated) {
     switch (literal) {
       case Literal.Atom atom -> goals.add(new Goal.Match(atom(atom)));
       case Literal.Negation(var relation, var columns, var arguments) ->
@@ -51,7 +72,7 @@ public final class LiteralTranslator {
         List<Term> bounds = Lists.concat(List.of(from, to), step.stream().toList());
         goals.add(new Goal.Range(variables.of(result), variablesFor(bounds)));
       }
-      case Literal.Aggregate aggregate -> aggregates.add(aggregate(aggregate));
+      case Literal.Aggregate aggregate -> aggregates.add(aggregate(aggregate, repeated));
     }
   }
 
@@ -67,9 +88,11 @@ public final class LiteralTranslator {
     }
   }
 
-  private Body.Aggregate aggregate(Literal.Aggregate aggregate) {
-    LiteralTranslator inner = new LiteralTranslator(variables);
-    aggregate.body().forEach(inner::add);
+  private Body.Aggregate aggregate(Literal.Aggregate aggregate, List<Literal> repeated) {
+    LiteralTranslator witnesses = new LiteralTranslator(variables, isCheck);
+    witnesses.addAll(repeated);
+    LiteralTranslator inner = new LiteralTranslator(variables, isCheck);
+    inner.addAll(aggregate.body());
     Optional<Register> value = aggregate.value().map(inner::variableFor);
     return new Body.Aggregate(
         aggregate.function(),
@@ -77,7 +100,8 @@ public final class LiteralTranslator {
         value,
         inner.body(),
         variablesFor(aggregate.outer()),
-        variablesFor(aggregate.locals()));
+        variablesFor(aggregate.locals()),
+        witnesses.body());
   }
 
   private Atom atom(Literal.Atom atom) {

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
@@ -24,10 +25,11 @@ import org.accrete.core.query.Cancellation;
  * Splits one rule into branches that have no aggregates, and defines the relations that they read
  * in their place.
  *
- * <p>For an error check it also splits at every value that can fail, into the bindings where it
- * does and those where it does not. Where it does, the goals that need the value are left out,
- * which counts them as passed. An error check's goals never fail themselves, so their order cannot
- * matter.
+ * <p>In an error check, a value that can fail carries its error's code to whatever is computed from
+ * it. If an atom, a range, a {@code min} or the like needs the value, the check splits instead,
+ * into the bindings where it fails and those where it does not. Where it does, the goals that need
+ * the value are left out, which counts them as passed. An error check's goals never fail
+ * themselves, so their order cannot matter.
  */
 public final class RuleLowering {
 
@@ -109,9 +111,7 @@ public final class RuleLowering {
   /** Takes one more goal or aggregate into the branch; empty if there is none that it can take. */
   private List<Partial> advance(Branch branch, Body body, long defaults) {
     if (!isCheck && body.aggregates().isEmpty() && !body.goals().isEmpty()) {
-      return List.of(
-          new Partial(
-              branch.and(body.goals().toArray(Goal[]::new)), new Body(List.of(), List.of())));
+      return List.of(new Partial(branch.and(body.goals().toArray(Goal[]::new)), Body.EMPTY));
     }
     List<Register> bound = Goal.boundBy(branch.goals());
     for (Goal goal : body.goals()) {
@@ -120,9 +120,11 @@ public final class RuleLowering {
         if (isCheck
             && goal instanceof Goal.Define define
             && goal.canFail()
-            && !bound.contains(define.variable())
-            && rest.onlyTests(define.variable())) {
-          return List.of(withoutSplitting(branch, define, rest));
+            && !bound.contains(define.variable())) {
+          Body readers = rest.withoutAliasesOf(define.variable(), bound);
+          if (readers.onlyComputesFrom(define.variable())) {
+            return List.of(withoutSplitting(branch, define, readers));
+          }
         }
         return cases(branch, goal, rest).map(each -> new Partial(each, rest)).toList();
       }
@@ -130,8 +132,10 @@ public final class RuleLowering {
     for (Body.Aggregate aggregate : body.aggregates()) {
       if (bound.containsAll(aggregate.group())) {
         Body rest = body.without(aggregate);
+        Body witnessed = rest.and(aggregate.witnesses());
         return aggregation.cases(aggregate, branch, defaults).stream()
-            .map(each -> new Partial(each.branch(), rest.after(each.goals())))
+            .map(each ->
+                new Partial(each.branch(), each.hasResult() ? witnessed.after(each.goals()) : rest))
             .toList();
       }
     }
@@ -139,13 +143,15 @@ public final class RuleLowering {
   }
 
   /**
-   * Needs no split for a value that only tests and negations use, of which a stencil has many. A
-   * test computes it again, and so passes if it fails. A negation also looks for the value's error
-   * code, in a copy of its relation where that is 0.
+   * Gives a value that fails a stand-in, of which a stencil or a long formula has many. Tests,
+   * definitions and counts that read it raise its error again. A negation also looks for the
+   * error's code, in a copy of its relation where that is 0.
    */
   private Partial withoutSplitting(Branch branch, Goal.Define define, Body rest) {
     Expression value = define.value();
     Register code = variables().fresh(Type.NUMBER);
+    Function<Register, Expression> raising =
+        each -> each.equals(define.variable()) ? new Expression.Raise(code, each) : each;
     List<Goal> goals = new ArrayList<>();
     for (Goal goal : rest.goals()) {
       if (goal instanceof Goal.Absent(Atom atom) && atom.variables().contains(define.variable())) {
@@ -160,12 +166,21 @@ public final class RuleLowering {
                         copy, List.of(original, new Goal.Define(code, Expressions.number(0)))))));
         goals.add(new Goal.Absent(Atom.of(copy.relation(), Lists.plus(atom.variables(), code))));
       } else if (goal instanceof Goal.Test(Expression condition)) {
-        goals.add(
-            new Goal.Test(
-                Expressions.substitute(
-                    condition, each -> each.equals(define.variable()) ? value : each)));
+        goals.add(new Goal.Test(Expressions.substitute(condition, raising)));
+      } else if (goal instanceof Goal.Define(Register variable, Expression computed)) {
+        goals.add(new Goal.Define(variable, Expressions.substitute(computed, raising)));
       } else {
         goals.add(goal);
+      }
+    }
+    List<Body.Aggregate> aggregates = new ArrayList<>();
+    for (Body.Aggregate aggregate : rest.aggregates()) {
+      if (aggregate.group().contains(define.variable())) {
+        Register result = variables().fresh(aggregate.result().type());
+        goals.add(new Goal.Define(aggregate.result(), new Expression.Raise(code, result)));
+        aggregates.add(aggregate.into(result));
+      } else {
+        aggregates.add(aggregate);
       }
     }
     Branch computed =
@@ -173,7 +188,7 @@ public final class RuleLowering {
             new Goal.Define(code, new Expression.ErrorCode(value)),
             new Goal.Define(
                 define.variable(), new Expression.OrElse(value, Expressions.zero(value.type()))));
-    return new Partial(computed.suspecting(code), new Body(goals, rest.aggregates()));
+    return new Partial(computed.suspecting(code), new Body(goals, aggregates));
   }
 
   private Stream<Branch> cases(Branch branch, Goal goal, Body rest) {
@@ -182,12 +197,12 @@ public final class RuleLowering {
       return Stream.of(branch.and(lenient).suspecting(new Expression.ErrorCode(condition)));
     }
     if (isCheck && goal instanceof Goal.Define(var variable, var value) && goal.canFail()) {
-      boolean decidesNothing =
-          !rest.mentions(variable) && !Goal.boundBy(branch.goals()).contains(variable);
-      if (branch.hasFailed() && decidesNothing) {
-        return Stream.of(branch);
-      }
-      if (branch.hasFailed() && isMatched(variable, Lists.concat(branch.goals(), rest.goals()))) {
+      // One split lets the value be a join key. Where no atom has it, a bound one is only tested.
+      boolean isTest =
+          isMatched(variable, Lists.concat(branch.goals(), rest.goals()))
+              ? branch.hasFailed()
+              : Goal.boundBy(branch.goals()).contains(variable);
+      if (isTest) {
         Expression equal = Expressions.numeric(ScalarOperator.EQUAL, variable, value);
         return cases(branch, new Goal.Test(equal), rest);
       }

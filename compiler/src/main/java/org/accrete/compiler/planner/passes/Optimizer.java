@@ -97,7 +97,9 @@ public final class Optimizer {
 
   /** The components operator may or may not fall back on its clauses. */
   private static Stream<Clause> evaluatedClauses(LogicalProgram program) {
+    Set<String> derived = new CertainRelations(program).from(program.answers());
     return program.needed().stream()
+        .filter(definition -> derived.contains(definition.name()))
         .filter(definition -> !(definition.method() instanceof Definition.Components))
         .flatMap(definition -> definition.clauses().stream());
   }

@@ -26,7 +26,7 @@ import org.accrete.core.query.Cancellation;
  * taken from the answers down, and each to a fixpoint.
  */
 final class RemoveUnusedColumns implements Pass {
-  /** It narrows no relation that may fail, and a reader's other variables keep their bindings. */
+  /** It narrows no relation that may fail, and a reader that may fail keeps all its bindings. */
   @Override
   public boolean preservesErrors() {
     return true;
@@ -52,6 +52,7 @@ final class RemoveUnusedColumns implements Pass {
   /** Which columns are used, of each relation that could do without the others. */
   private static final class Usage {
     private final LogicalProgram program;
+    private final ProgramStatistics statistics;
     private final Map<String, SortedSet<Integer>> used = new HashMap<>();
 
     /** The new names of the relations that lose columns. */
@@ -59,6 +60,7 @@ final class RemoveUnusedColumns implements Pass {
 
     Usage(LogicalProgram program, ProgramStatistics statistics) {
       this.program = program;
+      this.statistics = statistics;
       for (LogicalProgram.Stratum stratum : program.strata()) {
         for (Definition relation : stratum.definitions()) {
           if (stratum.isPlain() && mayNarrow(relation, statistics)) {
@@ -109,25 +111,29 @@ final class RemoveUnusedColumns implements Pass {
         return false;
       }
       SortedSet<Integer> columns = used.get(atom.relation());
-      if (columns != null
-          && !own.contains(atom.relation())
-          && needsEveryValue(atom, clause, reader)) {
-        markAll(atom.relation());
+      if (columns == null) {
+        return false;
       }
-      return columns != null && columns.addAll(atom.columns());
+      Definition read = program.definition(atom.relation());
+      return columns.addAll(
+          needsEveryValue(atom, clause, reader, own) ? allColumns(read) : atom.columns());
     }
 
     /**
      * Without a key column, a {@code min} relation keeps only the least of what were several
      * values. That is enough for its own recursion, which is monotone, and for a reader that takes
-     * the least.
+     * the least, unless one of the other values could make the clause fail.
      */
-    private boolean needsEveryValue(Atom atom, Clause clause, Definition reader) {
+    private boolean needsEveryValue(
+        Atom atom, Clause clause, Definition reader, LogicalProgram.Stratum own) {
       Definition read = program.definition(atom.relation());
       int last = read.types().size() - 1;
-      return read.merge() != Merge.SET
-          && atom.columns().contains(last)
-          && !(reader.merge() == read.merge()
+      if (read.merge() == Merge.SET || !atom.columns().contains(last)) {
+        return false;
+      }
+      return own.contains(atom.relation())
+          ? statistics.mayFail(clause)
+          : !(reader.merge() == read.merge()
               && clause.head().variables().getLast().equals(atom.at(last))
               && clause.uses().getOrDefault(atom.at(last), 0) == 2);
     }
