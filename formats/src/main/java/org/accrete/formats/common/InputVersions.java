@@ -59,6 +59,16 @@ public final class InputVersions {
     return Objects.requireNonNull(versions.get(file));
   }
 
+  /** Whether every file is still the version that was first seen. */
+  public boolean areCurrent() {
+    try {
+      versions.keySet().forEach(this::requireUnchanged);
+      return true;
+    } catch (InputError _) {
+      return false;
+    }
+  }
+
   /** Runs something that reads the files. */
   public <T> T call(Supplier<T> work) {
     Reading reading = new Reading(this, new HashSet<>());

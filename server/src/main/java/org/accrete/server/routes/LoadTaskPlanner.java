@@ -121,18 +121,29 @@ final class LoadTaskPlanner {
   }
 
   /** {@code name} says which files these are, for an error. */
-  private record Opened(List<RowSource> sources, String name, FileFingerprint fingerprint) {}
+  private record Opened(
+      List<RowSource> sources, String name, InputVersions versions, FileFingerprint fingerprint) {}
 
   /** Opens an origin once, however many tasks ask at the same time: it may read every file. */
   private final class LazySource {
     private @Nullable Opened opened;
+
+    synchronized void forget(Opened stale) {
+      if (stale.equals(opened)) {
+        opened = null;
+      }
+    }
 
     synchronized Opened of(Origin origin) {
       if (opened == null) {
         opened =
             switch (origin) {
               case Generator(GeneratorSpec spec) ->
-                  new Opened(spec.sources(), spec.kind(), FileFingerprint.OF_NO_FILES);
+                  new Opened(
+                      spec.sources(),
+                      spec.kind(),
+                      new InputVersions(List.of(), allowed),
+                      FileFingerprint.OF_NO_FILES);
               case Input input -> openFiles(input);
               case SimulationOutput snapshot -> openSnapshot(snapshot);
               case Backup backup -> openBackup(backup);
@@ -282,7 +293,14 @@ final class LoadTaskPlanner {
   }
 
   private Opened open(Origin origin) {
-    return lazySource(origin).of(origin);
+    LazySource source = lazySource(origin);
+    Opened found = source.of(origin);
+    if (found.versions().areCurrent()) {
+      return found;
+    }
+    // The files may only have been touched. Their new fingerprint will tell.
+    source.forget(found);
+    return source.of(origin);
   }
 
   private synchronized LazySource lazySource(Origin origin) {
@@ -308,6 +326,7 @@ final class LoadTaskPlanner {
             ? List.of()
             : List.of(InputFiles.open(files, input.schema(), input.options(), versions)),
         input.schema().relation() + " in " + input.folder(),
+        versions,
         FileFingerprint.of(files, versions, SAMPLES_PER_INPUT, input.compareEveryByte()));
   }
 
@@ -334,6 +353,7 @@ final class LoadTaskPlanner {
     return new Opened(
         SnapshotFiles.open(List.of(snapshot.files()), versions),
         "snapshot " + snapshot.files().number(),
+        versions,
         FileFingerprint.of(files, versions, SAMPLES_PER_SNAPSHOT, snapshot.compareEveryByte()));
   }
 
@@ -345,6 +365,7 @@ final class LoadTaskPlanner {
     return new Opened(
         versions.call(() -> BackupReader.open(folder, allowed)),
         "the backup in " + folder,
+        versions,
         FileFingerprint.of(manifest, versions, 1, true));
   }
 

@@ -127,6 +127,19 @@ class LoadTaskPlannerTest {
   }
 
   @Test
+  void aFileThatChangesBetweenTasksIsComparedAgain() throws IOException {
+    write("a", ROW, 0);
+    LoadApi.Task task = cut().getFirst();
+    LoadTaskPlanner second = node("second:1");
+    second.open(task).read(_ -> {});
+    write("a", ROW, 1);
+    second.open(task).read(_ -> {});
+    write("a", OTHER_ROW, 2);
+    Refusal refusal = assertThrows(Refusal.class, () -> second.open(task));
+    assertTrue(refusal.toString().contains("differ in content"), refusal::toString);
+  }
+
+  @Test
   void aRefusalDoesNotNameFilesBeyondALink(@TempDir Path outside) throws IOException {
     Files.writeString(outside.resolve("private-name"), ROW);
     Files.createSymbolicLink(folder.resolve("link"), outside);
