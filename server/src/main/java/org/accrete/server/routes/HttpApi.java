@@ -42,7 +42,10 @@ public final class HttpApi implements RequestHandler {
       Pattern.compile("/api/v1/loads/[^/?]+/relations/[^/?]+/blocks/.*");
 
   /** These list a data set's parts or files, so only the heap bounds them. */
-  private static final Pattern BACKUP_STEP = Pattern.compile("/api/v1/backups/(tasks|commit)");
+  private static final Pattern BACKUP_STEP =
+      Pattern.compile("/api/v1/backups/(tasks|commit)(\\?.*)?");
+
+  private static final Pattern BEGIN_LOAD = Pattern.compile("/api/v1/loads(\\?.*)?");
 
   private static final Pattern PROGRAM = Pattern.compile("/api/v1/(queries|explain|check)(\\?.*)?");
   private static final Pattern STATUS_OR_CANCEL =
@@ -178,7 +181,7 @@ public final class HttpApi implements RequestHandler {
     if (BLOCK.matcher(target).matches() || BACKUP_STEP.matcher(target).matches()) {
       return Integer.MAX_VALUE;
     }
-    return isProgram(target) || target.equals("/api/v1/loads")
+    return isProgram(target) || BEGIN_LOAD.matcher(target).matches()
         ? MOST_QUERY_BYTES
         : MOST_OTHER_BYTES;
   }
