@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
@@ -19,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.HistoryPosition;
@@ -28,14 +30,16 @@ import org.accrete.control.port.LastSeen;
  * The files that say what a node's folder is.
  *
  * <p>The format version and the cluster's id are the <i>name</i> of an empty file, such as {@code
- * format-2.cluster-00c0ffee00c0ffee}. So damage to the contents of files cannot change them, and
+ * format-3.cluster-00c0ffee00c0ffee}. So damage to the contents of files cannot change them, and
  * they can be written on a full disk. Each subfolder with data has that marker too, since it may be
  * mounted or copied by itself. The rest of a {@link LastSeen} is written in the background, to the
  * {@link LastSeenFiles}.
  */
 final class IdentityFiles implements FolderIdentity, AutoCloseable {
   /** Raised with every release that changes anything stored; see docs/storage-format.md. */
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
+
+  private static final int OLDEST_READABLE_VERSION = 2;
 
   private static final Pattern MARKER =
       Pattern.compile("format-([0-9]{1,9})\\.cluster-([0-9a-f]{16})");
@@ -49,7 +53,7 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
   private volatile LastSeen latest;
 
   /**
-   * Marks whatever lacks its marker.
+   * Marks whatever lacks its marker. An older format is raised, so that its release keeps out.
    *
    * @throws IOException as {@link #readCluster} does
    */
@@ -113,12 +117,18 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
 
   private void mark(long cluster) throws IOException {
     for (Path folder : marked) {
-      Path marker = Files.createDirectories(folder).resolve(markerName(cluster));
-      Path unjoined = folder.resolve(markerName(0));
+      Path marker = Files.createDirectories(folder).resolve(markerName(FORMAT_VERSION, cluster));
+      Optional<Path> outdated =
+          IntStream.rangeClosed(OLDEST_READABLE_VERSION, FORMAT_VERSION)
+              .boxed()
+              .flatMap(version -> Stream.of(markerName(version, cluster), markerName(version, 0)))
+              .map(folder::resolve)
+              .filter(Files::exists)
+              .findFirst();
       if (Files.exists(marker)) {
         continue;
-      } else if (Files.exists(unjoined)) {
-        Files.move(unjoined, marker, StandardCopyOption.ATOMIC_MOVE);
+      } else if (outdated.isPresent()) {
+        Files.move(outdated.get(), marker, StandardCopyOption.ATOMIC_MOVE);
       } else {
         Files.createFile(marker);
       }
@@ -134,8 +144,8 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
     LockSupport.parkNanos(BETWEEN_WRITES.toNanos());
   }
 
-  private static String markerName(long cluster) {
-    return "format-" + FORMAT_VERSION + ".cluster-" + HistoryPosition.format(cluster);
+  private static String markerName(int version, long cluster) {
+    return "format-" + version + ".cluster-" + HistoryPosition.format(cluster);
   }
 
   /** The clusters that the folder's markers name. */
@@ -146,10 +156,11 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
       if (!marker.matches()) {
         continue;
       }
-      if (Integer.parseInt(marker.group(1)) != FORMAT_VERSION) {
+      int version = Integer.parseInt(marker.group(1));
+      if (version < OLDEST_READABLE_VERSION || version > FORMAT_VERSION) {
         throw new IOException(
-            "it has format version %s, and this release reads only version %d"
-                .formatted(marker.group(1), FORMAT_VERSION));
+            "it has format version %s, and this release reads only versions %d to %d"
+                .formatted(version, OLDEST_READABLE_VERSION, FORMAT_VERSION));
       }
       clusters.add(HexFormat.fromHexDigitsToLong(marker.group(2)));
     }
