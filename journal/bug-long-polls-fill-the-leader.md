@@ -3,8 +3,11 @@
 **How it showed.** An analyst waited for her query on all the connections that 16 nodes gave her. Every other request got "the
 leader is overloaded", even the operator's `revoke`.
 
-**Cause.** The leader's 10,000 places for unanswered requests were not shared fairly.
+**Cause.** The leader's 10,000 places for unanswered requests were not shared fairly. With that mended, the leader ran out of heap
+instead: the nodes repeated each of the 10,000 calls four times a second, faster than it could answer.
 
-**Fix.** Every call that can wait names its analyst, and `PendingRequests` gives each a fair share.
+**Fix.** Every call that can wait names its analyst, and `PendingRequests` gives each a fair share. `LeaderClient` sends only
+64 of an analyst's polls at a time, and 64 other requests; the rest wait at the node, and get a 503 after 12 seconds. A call that the leader
+has worked at for long is repeated less often, so the loss of its reply can cost two seconds.
 
-**Test.** `LateCopiesTest.oneAnalystsWaitingShutsNobodyElseOut`.
+**Test.** `LateCopiesTest.oneAnalystsWaitingShutsNobodyElseOut` and `LeaderClientTest`.

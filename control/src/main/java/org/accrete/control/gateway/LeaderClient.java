@@ -1,11 +1,15 @@
 package org.accrete.control.gateway;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +30,9 @@ import org.accrete.core.wire.Codec;
 /**
  * Requests on their way to the leader. Each is sent again until it is answered: to the leader that
  * this node knows of, and to every coordinator once that one has been quiet.
+ *
+ * <p>The repeats are work for the leader, so only a window of each analyst's requests is on its
+ * way. The rest wait here for their turn.
  */
 public final class LeaderClient {
   private static final long RESEND_NANOS = 250_000_000;
@@ -37,13 +44,45 @@ public final class LeaderClient {
   /** More are refused as unavailable. */
   private static final int MOST_CALLS = 4_096;
 
+  private static final int WINDOW_CALLS = 64;
+
+  /** For the calls that name no analyst, which are answered at once. */
+  private static final int COMMON_WINDOW_CALLS = 512;
+
+  /**
+   * A call at which the leader is working is repeated at this fraction of its age, if that is
+   * longer.
+   */
+  private static final int AGE_PER_RESEND = 8;
+
+  private static final long LONGEST_RESEND_NANOS = TIMEOUT_NANOS / 6;
+
+  /**
+   * Long polls have a window of their own, so that they do not keep their analyst from cancelling.
+   */
+  private record WindowKey(Optional<String> analyst, boolean polls) {}
+
+  private static final class Window {
+    final Queue<Call> waiting = new ArrayDeque<>();
+    int free;
+
+    Window(WindowKey key) {
+      free = key.analyst().isPresent() ? WINDOW_CALLS : COMMON_WINDOW_CALLS;
+    }
+  }
+
   private static final class Call {
     final byte[] frame;
     final CompletableFuture<LeaderReply> reply;
+    final Window window;
+    final long askedAt;
+    boolean isSent;
     long sentAt;
     long heardAt;
 
-    Call(byte[] frame, CompletableFuture<LeaderReply> reply, long now) {
+    Call(byte[] frame, CompletableFuture<LeaderReply> reply, Window window, long now) {
+      this.window = window;
+      this.askedAt = now;
       this.frame = frame;
       this.reply = reply;
       this.heardAt = now;
@@ -59,6 +98,7 @@ public final class LeaderClient {
   private final Executor controlThread;
   private final AtomicLong nextId;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final Map<WindowKey, Window> windows = new HashMap<>();
   private final List<Deadline> deadlines = new ArrayList<>();
   private long resendNanos = RESEND_NANOS;
   private Optional<NodeId> leader = Optional.empty();
@@ -100,9 +140,15 @@ public final class LeaderClient {
       if (calls.size() >= MOST_CALLS) {
         reply.completeExceptionally(Refusal.unavailable("this node is overloaded; try again"));
       } else {
-        Call call = new Call(frame, reply, clock.nanos());
+        WindowKey key =
+            new WindowKey(
+                origin.map(known -> known.caller().analyst()),
+                request instanceof LeaderRequest.Await);
+        Call call =
+            new Call(frame, reply, windows.computeIfAbsent(key, Window::new), clock.nanos());
         calls.put(id, call);
-        send(call, leader.map(List::of).orElseGet(coordinators));
+        call.window.waiting.add(call);
+        advance(call.window);
       }
     });
     return reply;
@@ -123,10 +169,10 @@ public final class LeaderClient {
     leader = Optional.of(from);
     call.heardAt = clock.nanos();
     if (callReply.reply() instanceof LeaderReply.Refused(Refusal.Kind kind, String message)) {
-      calls.remove(callReply.id());
+      end(callReply.id());
       call.reply.completeExceptionally(new Refusal(kind, message));
     } else if (!(callReply.reply() instanceof LeaderReply.Working)) {
-      calls.remove(callReply.id());
+      end(callReply.id());
       call.reply.complete(callReply.reply());
     }
   }
@@ -136,7 +182,9 @@ public final class LeaderClient {
     resendNanos = RESEND_NANOS * ClusterSize.resendMultiplier(members);
     if (!leader.equals(Optional.of(next))) {
       leader = Optional.of(next);
-      calls.values().forEach(call -> send(call, List.of(next)));
+      calls.values().stream()
+          .filter(call -> call.isSent)
+          .forEach(call -> send(call, List.of(next)));
     }
   }
 
@@ -145,13 +193,15 @@ public final class LeaderClient {
     for (Map.Entry<Long, Call> entry : List.copyOf(calls.entrySet())) {
       Call call = entry.getValue();
       if (now - call.heardAt > TIMEOUT_NANOS) {
-        calls.remove(entry.getKey());
+        end(entry.getKey());
         call.reply.completeExceptionally(
             Refusal.unavailable(
-                "no leader answers at "
-                    + coordinators.get()
-                    + ": most of the coordinators must be up and connected"));
-      } else if (now - call.sentAt > resendNanos + RESEND_NANOS_PER_BYTE * call.frame.length) {
+                !call.isSent
+                    ? "too many of your requests are waiting at this node; send fewer at a time"
+                    : "no leader answers at "
+                        + coordinators.get()
+                        + ": most of the coordinators must be up and connected"));
+      } else if (call.isSent && now - call.sentAt > resendAfterNanos(call)) {
         boolean answered = call.heardAt > call.sentAt;
         send(call, leader.filter(_ -> answered).map(List::of).orElseGet(coordinators));
       }
@@ -160,6 +210,33 @@ public final class LeaderClient {
         deadline.future.isDone()
             || (now > deadline.at
                 && deadline.future.completeExceptionally(Refusal.unavailable(deadline.reason))));
+  }
+
+  private long resendAfterNanos(Call call) {
+    long backoff = Math.min((call.heardAt - call.askedAt) / AGE_PER_RESEND, LONGEST_RESEND_NANOS);
+    boolean answered = call.heardAt > call.sentAt;
+    return Math.max(resendNanos, answered ? backoff : 0)
+        + RESEND_NANOS_PER_BYTE * call.frame.length;
+  }
+
+  private void end(long id) {
+    Call call = Objects.requireNonNull(calls.remove(id));
+    if (call.isSent) {
+      call.window.free++;
+      advance(call.window);
+    } else {
+      call.window.waiting.remove(call);
+    }
+  }
+
+  private void advance(Window window) {
+    while (window.free > 0 && !window.waiting.isEmpty()) {
+      Call call = window.waiting.remove();
+      window.free--;
+      call.isSent = true;
+      call.heardAt = clock.nanos();
+      send(call, leader.map(List::of).orElseGet(coordinators));
+    }
   }
 
   private void send(Call call, List<NodeId> to) {
