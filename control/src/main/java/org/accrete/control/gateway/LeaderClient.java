@@ -49,13 +49,8 @@ public final class LeaderClient {
   /** For the calls that name no analyst, which are answered at once. */
   private static final int COMMON_WINDOW_CALLS = 512;
 
-  /**
-   * A call at which the leader is working is repeated at this fraction of its age, if that is
-   * longer.
-   */
-  private static final int AGE_PER_RESEND = 8;
-
-  private static final long LONGEST_RESEND_NANOS = TIMEOUT_NANOS / 6;
+  /** The fuller a window, the less often its calls are repeated, up to this interval. */
+  private static final long LONGEST_RESEND_NANOS = TIMEOUT_NANOS / 3;
 
   /**
    * Long polls have a window of their own, so that they do not keep their analyst from cancelling.
@@ -64,10 +59,11 @@ public final class LeaderClient {
 
   private static final class Window {
     final Queue<Call> waiting = new ArrayDeque<>();
-    int free;
+    final int size;
+    int sent;
 
     Window(WindowKey key) {
-      free = key.analyst().isPresent() ? WINDOW_CALLS : COMMON_WINDOW_CALLS;
+      size = key.analyst().isPresent() ? WINDOW_CALLS : COMMON_WINDOW_CALLS;
     }
   }
 
@@ -75,14 +71,14 @@ public final class LeaderClient {
     final byte[] frame;
     final CompletableFuture<LeaderReply> reply;
     final Window window;
-    final long askedAt;
+
     boolean isSent;
     long sentAt;
     long heardAt;
 
     Call(byte[] frame, CompletableFuture<LeaderReply> reply, Window window, long now) {
       this.window = window;
-      this.askedAt = now;
+
       this.frame = frame;
       this.reply = reply;
       this.heardAt = now;
@@ -213,16 +209,14 @@ public final class LeaderClient {
   }
 
   private long resendAfterNanos(Call call) {
-    long backoff = Math.min((call.heardAt - call.askedAt) / AGE_PER_RESEND, LONGEST_RESEND_NANOS);
-    boolean answered = call.heardAt > call.sentAt;
-    return Math.max(resendNanos, answered ? backoff : 0)
-        + RESEND_NANOS_PER_BYTE * call.frame.length;
+    long paced = LONGEST_RESEND_NANOS * call.window.sent / call.window.size;
+    return Math.max(resendNanos, paced) + RESEND_NANOS_PER_BYTE * call.frame.length;
   }
 
   private void end(long id) {
     Call call = Objects.requireNonNull(calls.remove(id));
     if (call.isSent) {
-      call.window.free++;
+      call.window.sent--;
       advance(call.window);
     } else {
       call.window.waiting.remove(call);
@@ -230,9 +224,9 @@ public final class LeaderClient {
   }
 
   private void advance(Window window) {
-    while (window.free > 0 && !window.waiting.isEmpty()) {
+    while (window.sent < window.size && !window.waiting.isEmpty()) {
       Call call = window.waiting.remove();
-      window.free--;
+      window.sent++;
       call.isSent = true;
       call.heardAt = clock.nanos();
       send(call, leader.map(List::of).orElseGet(coordinators));

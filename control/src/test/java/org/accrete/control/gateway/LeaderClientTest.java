@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Origin;
 import org.accrete.control.leadership.ManualClock;
@@ -52,8 +53,9 @@ class LeaderClientTest {
   }
 
   @Test
-  void aLongPollIsRepeatedEverLessOften() {
-    CompletableFuture<LeaderReply> poll = ask(ADA, POLL);
+  void aFullWindowIsRepeatedSeldom() {
+    List<CompletableFuture<LeaderReply>> polls =
+        Stream.generate(() -> ask(ADA, POLL)).limit(64).toList();
     for (int millis = 0, answered = 0; millis < 60_000; millis += 10) {
       clock.advance(10);
       while (answered < sent.size()) {
@@ -61,7 +63,8 @@ class LeaderClientTest {
       }
       client.step();
     }
-    assertTrue(!poll.isDone() && sent.size() < 60, sent.size() + " were sent");
+    assertTrue(polls.stream().noneMatch(CompletableFuture::isDone));
+    assertTrue(sent.size() <= 64 * 16, sent.size() + " were sent");
   }
 
   private CompletableFuture<LeaderReply> ask(Caller caller, LeaderRequest request) {
