@@ -4,6 +4,6 @@
 
 **Cause.** Parameters in messages, and the columns of a `.decl` with many names, multiply a program's text. Reasons were kept whole, and each listing was one frame.
 
-**Fix.** The compiler bounds both products. A reason is cut to 4,000 characters, also when an older one is read. Listings come from the leader in pages of 2 MiB, so a longer one is not of a single moment. Any other reply that is too long is replaced by a refusal.
+**Fix.** The compiler bounds both products. A reason is cut to 4,000 characters, also when an older one is read. Listings come from the leader in pages, for which the request reserves heap, so one of over 128 KiB is not of a single moment. Any other reply that is too long is replaced by a refusal.
 
-**Test.** `StateSizeTest`: `aLongReasonIsShortened`, `aShortProgramThatMultipliesItsTextIsRefused`, `aReplyThatIsTooLongIsRefused` and `theNamesOfLoadedRelationsAreChargedAndListedInPages`.
+**Test.** `StateSizeTest`: `aLongReasonIsShortened`, `aShortProgramThatMultipliesItsTextIsRefused`, `aReplyThatIsTooLongIsRefused` and `theNamesOfLoadedRelationsAreChargedAndListedInPages`. Also `PagedListingTest`.

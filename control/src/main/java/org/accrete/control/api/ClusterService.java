@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
@@ -65,7 +66,12 @@ public interface ClusterService {
 
   CompletableFuture<Void> abortLoad(Caller caller, long load);
 
-  CompletableFuture<List<DatasetStatus>> datasets();
+  /** {@code reserve} hears, on any thread, how large the listing is growing, and may refuse. */
+  CompletableFuture<List<DatasetStatus>> datasets(LongConsumer reserve);
+
+  default CompletableFuture<List<DatasetStatus>> datasets() {
+    return datasets(_ -> {});
+  }
 
   /** The relations of one data set. Unlike a listing, this counts no rows. */
   CompletableFuture<List<RelationSchema>> schemas(String dataset);
@@ -111,7 +117,11 @@ public interface ClusterService {
   CompletableFuture<String> program(long query);
 
   /** Oldest first, without the details of their stages. */
-  CompletableFuture<List<QueryReport>> queries();
+  CompletableFuture<List<QueryReport>> queries(LongConsumer reserve);
+
+  default CompletableFuture<List<QueryReport>> queries() {
+    return queries(_ -> {});
+  }
 
   /** A query that has already ended stays as it is. */
   CompletableFuture<QueryReport> cancel(Caller caller, long query);

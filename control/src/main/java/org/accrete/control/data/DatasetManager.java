@@ -274,13 +274,14 @@ public final class DatasetManager {
         stored.schema(), parts.stream().mapToLong(Part::rows).sum(), 0, parts);
   }
 
-  public LeaderReply list(String after) {
+  public LeaderReply list(String after, long mostBytes) {
     Page<DatasetStatus> page =
-        Page.firstOf(
+        Page.of(
             state.all(DatasetEntry.class).stream()
                 .filter(dataset -> dataset.name().compareTo(after) > 0)
-                .map(this::status));
-    return new LeaderReply.Datasets(page.items(), page.more());
+                .map(this::status),
+            mostBytes);
+    return new LeaderReply.Datasets(page.items(), page.nextBytes());
   }
 
   public List<RelationSchema> schemas(String name) {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ import org.accrete.control.api.Ticket;
 import org.accrete.control.api.Timeline;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.message.Page;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
@@ -161,8 +163,10 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<List<DatasetStatus>> datasets() {
-    return datasetsAfter("").thenCompose(rowCounter::count);
+  public CompletableFuture<List<DatasetStatus>> datasets(LongConsumer reserve) {
+    return new PagedListing<>(reserve, this::datasetsAfter)
+        .collect()
+        .thenCompose(rowCounter::count);
   }
 
   @Override
@@ -255,8 +259,8 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<List<QueryReport>> queries() {
-    return queriesAfter(0);
+  public CompletableFuture<List<QueryReport>> queries(LongConsumer reserve) {
+    return new PagedListing<>(reserve, this::queriesAfter).collect();
   }
 
   @Override
@@ -316,25 +320,20 @@ public final class Gateway implements ClusterService {
     return Stream.concat(Stream.of(replicas.owner()), replicas.backups().stream()).toList();
   }
 
-  private CompletableFuture<List<DatasetStatus>> datasetsAfter(String name) {
-    return ask(new LeaderRequest.ListDatasets(name), LeaderReply.Datasets.class, page -> page)
-        .thenCompose(
-            page -> withRest(page.statuses(), page.more(), last -> datasetsAfter(last.name())));
+  private CompletableFuture<Page<DatasetStatus>> datasetsAfter(
+      Optional<DatasetStatus> last, long mostBytes) {
+    return ask(
+        new LeaderRequest.ListDatasets(last.map(DatasetStatus::name).orElse(""), mostBytes),
+        LeaderReply.Datasets.class,
+        reply -> new Page<>(reply.statuses(), reply.nextBytes()));
   }
 
-  private CompletableFuture<List<QueryReport>> queriesAfter(long id) {
-    return ask(new LeaderRequest.ListQueries(id), LeaderReply.Queries.class, page -> page)
-        .thenCompose(
-            page -> withRest(page.statuses(), page.more(), last -> queriesAfter(last.id())));
-  }
-
-  private static <T> CompletableFuture<List<T>> withRest(
-      List<T> page, boolean more, Function<T, CompletableFuture<List<T>>> after) {
-    return more
-        ? after
-            .apply(page.getLast())
-            .thenApply(rest -> Stream.concat(page.stream(), rest.stream()).toList())
-        : CompletableFuture.completedFuture(page);
+  private CompletableFuture<Page<QueryReport>> queriesAfter(
+      Optional<QueryReport> last, long mostBytes) {
+    return ask(
+        new LeaderRequest.ListQueries(last.map(QueryReport::id).orElse(0L), mostBytes),
+        LeaderReply.Queries.class,
+        reply -> new Page<>(reply.statuses(), reply.nextBytes()));
   }
 
   private Refusal whyUnreadable(Part part, Throwable failure) {

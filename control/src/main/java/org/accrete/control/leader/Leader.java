@@ -203,7 +203,8 @@ public final class Leader {
       case LeaderRequest.CloseLoad r -> loads.awaitClustering(r.caller(), r.load(), r.blocks());
       case LeaderRequest.CommitLoad r -> loads.commit(r.caller(), r.load(), r.blocks());
       case LeaderRequest.AbortLoad r -> done(() -> loads.abort(r.caller(), r.load()));
-      case LeaderRequest.ListDatasets r -> DeferredReply.of(datasets.list(r.after()));
+      case LeaderRequest.ListDatasets r ->
+          DeferredReply.of(datasets.list(r.after(), r.mostBytes()));
       case LeaderRequest.FindSchemas r ->
           DeferredReply.of(new LeaderReply.Schemas(datasets.schemas(r.dataset())));
       case LeaderRequest.Drop r -> done(() -> datasets.drop(r.caller(), r.dataset(), r.relation()));
@@ -222,7 +223,7 @@ public final class Leader {
       case LeaderRequest.FindPolicy _ ->
           DeferredReply.of(new LeaderReply.Policy(workingState.state().policy()));
       case LeaderRequest.ChangePolicy r -> DeferredReply.of(changePolicy(r.caller(), r.change()));
-      case LeaderRequest.ListQueries r -> DeferredReply.of(queries.list(r.after()));
+      case LeaderRequest.ListQueries r -> DeferredReply.of(queries.list(r.after(), r.mostBytes()));
       case LeaderRequest.Cancel r -> DeferredReply.of(queries.cancel(r.caller(), r.query()));
       case LeaderRequest.Forget r ->
           done(() -> queries.toForget(r.caller(), r.query()).ifPresent(catalogueGc::forget));

@@ -47,19 +47,19 @@ public sealed interface LeaderReply {
 
   record Clustering(ClusteringStatus status) implements LeaderReply {}
 
-  /** With {@code more}, a page of a listing that goes on. */
-  record Datasets(List<DatasetStatus> statuses, boolean more) implements LeaderReply {
+  /** Some of them, as in a {@link Page}. */
+  record Datasets(List<DatasetStatus> statuses, long nextBytes) implements LeaderReply {
     public Datasets(List<DatasetStatus> statuses) {
-      this(statuses, false);
+      this(statuses, 0);
     }
   }
 
   record Schemas(List<RelationSchema> relations) implements LeaderReply {}
 
-  /** With {@code more}, a page of a listing that goes on. */
-  record Queries(List<QueryReport> statuses, boolean more) implements LeaderReply {
+  /** Some of them, as in a {@link Page}. */
+  record Queries(List<QueryReport> statuses, long nextBytes) implements LeaderReply {
     public Queries(List<QueryReport> statuses) {
-      this(statuses, false);
+      this(statuses, 0);
     }
   }
 

@@ -47,9 +47,9 @@ public sealed interface LeaderRequest {
   record AbortLoad(Caller caller, long load) implements LeaderRequest {}
 
   /** Asks for a page of the data sets whose names come after this one. */
-  record ListDatasets(String after) implements LeaderRequest {
+  record ListDatasets(String after, long mostBytes) implements LeaderRequest {
     public ListDatasets() {
-      this("");
+      this("", Page.FIRST_BYTES);
     }
   }
 
@@ -76,7 +76,7 @@ public sealed interface LeaderRequest {
   record FindProgram(long query) implements LeaderRequest {}
 
   /** Asks for a page of the queries with higher ids. */
-  record ListQueries(long after) implements LeaderRequest {}
+  record ListQueries(long after, long mostBytes) implements LeaderRequest {}
 
   record Cancel(Caller caller, long query) implements LeaderRequest {}
 

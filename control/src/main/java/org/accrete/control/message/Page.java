@@ -6,18 +6,28 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.accrete.core.wire.Footprint;
 
-/** As much of a listing as goes into one reply, and at least one item. */
-public record Page<T>(List<T> items, boolean more) {
-  private static final long BYTES = 2 << 20;
+/**
+ * As much of a listing as the asker has room for, which may be nothing.
+ *
+ * @param nextBytes what the first item that was left out takes on the heap; 0 if there is none
+ */
+public record Page<T>(List<T> items, long nextBytes) {
+  /** A first page, for which the asker has reserved nothing. */
+  public static final long FIRST_BYTES = 128 << 10;
 
   /** Takes no more from the listing than it needs. */
-  public static <T> Page<T> firstOf(Stream<T> listing) {
+  public static <T> Page<T> of(Stream<T> listing, long mostBytes) {
     List<T> items = new ArrayList<>();
-    Iterator<T> rest = listing.iterator();
-    for (long bytes = 0; bytes < BYTES && rest.hasNext(); ) {
-      items.add(rest.next());
-      bytes += Footprint.upTo(BYTES, items.getLast());
+    long bytes = 0;
+    for (Iterator<T> rest = listing.iterator(); rest.hasNext(); ) {
+      T next = rest.next();
+      long nextBytes = Footprint.of(next);
+      bytes += nextBytes;
+      if (bytes > mostBytes) {
+        return new Page<>(items, nextBytes);
+      }
+      items.add(next);
     }
-    return new Page<>(items, rest.hasNext());
+    return new Page<>(items, 0);
   }
 }

@@ -171,13 +171,14 @@ public final class QueryManager implements ClusteringQueries {
     return ended.within(workingState, millis, () -> status(query));
   }
 
-  public LeaderReply list(long after) {
+  public LeaderReply list(long after, long mostBytes) {
     Page<QueryReport> page =
-        Page.firstOf(
+        Page.of(
             state.all(SubmissionEntry.class).stream()
                 .filter(query -> query.query() > after)
-                .map(query -> statusReporter.of(query, false)));
-    return new LeaderReply.Queries(page.items(), page.more());
+                .map(query -> statusReporter.of(query, false)),
+            mostBytes);
+    return new LeaderReply.Queries(page.items(), page.nextBytes());
   }
 
   public LeaderReply cancel(Caller caller, long query) {

@@ -73,10 +73,11 @@ class StateSizeTest extends QueryScenario {
     List<String> listed = new ArrayList<>();
     for (boolean more = true; more; ) {
       String after = listed.isEmpty() ? "" : listed.getLast();
-      var page = cluster.ask(new LeaderRequest.ListDatasets(after), LeaderReply.Datasets.class);
+      var page =
+          cluster.ask(new LeaderRequest.ListDatasets(after, 2 << 20), LeaderReply.Datasets.class);
       assertTrue(page.statuses().size() <= 5);
       page.statuses().forEach(dataset -> listed.add(dataset.name()));
-      more = page.more();
+      more = page.nextBytes() > 0;
     }
     assertTrue(listed.size() > 5);
     assertEquals(

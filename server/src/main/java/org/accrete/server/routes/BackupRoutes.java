@@ -136,14 +136,8 @@ final class BackupRoutes {
   }
 
   private List<QueryResult.Relation> relationsOf(String dataset) {
-    return await(service.datasets()).stream()
-        .map(ClusterResponses::dataset)
-        .filter(each -> each.name().equals(dataset))
-        .findAny()
-        .orElseThrow(() -> Refusal.notFound("there is no data set " + dataset))
-        .relations()
-        .stream()
-        .map(relation -> await(service.storedRelation(dataset, relation.name())))
+    return await(service.schemas(dataset)).stream()
+        .map(schema -> await(service.storedRelation(dataset, schema.relation())))
         .toList();
   }
 

@@ -32,7 +32,8 @@ final class ClusterRoutes {
     routeTable.add("POST", "/api/v1/nodes/{node}/drain", request -> drain(request, true));
     routeTable.add("DELETE", "/api/v1/nodes/{node}/drain", request -> drain(request, false));
 
-    routeTable.add("GET", "/api/v1/datasets", _ -> new DatasetInfo.Listing(datasets()));
+    routeTable.add(
+        "GET", "/api/v1/datasets", request -> new DatasetInfo.Listing(datasets(request)));
     routeTable.add("GET", "/api/v1/datasets/{dataset}", this::dataset);
     routeTable.add("DELETE", "/api/v1/datasets/{dataset}", this::drop);
     routeTable.add("DELETE", "/api/v1/datasets/{dataset}/relations/{relation}", this::dropRelation);
@@ -62,8 +63,10 @@ final class ClusterRoutes {
     return status();
   }
 
-  private List<DatasetInfo> datasets() {
-    return await(service.datasets()).stream().map(ClusterResponses::dataset).toList();
+  private List<DatasetInfo> datasets(RouteRequest request) {
+    return ListingRoom.<List<DatasetStatus>>await(request, service::datasets).stream()
+        .map(ClusterResponses::dataset)
+        .toList();
   }
 
   private DatasetInfo dataset(RouteRequest request) {
@@ -72,7 +75,7 @@ final class ClusterRoutes {
 
   private DatasetStatus named(RouteRequest request) {
     String name = request.text("dataset");
-    return await(service.datasets()).stream()
+    return ListingRoom.<List<DatasetStatus>>await(request, service::datasets).stream()
         .filter(dataset -> dataset.name().equals(name))
         .findFirst()
         .orElseThrow(() -> Refusal.notFound("there is no data set " + name));

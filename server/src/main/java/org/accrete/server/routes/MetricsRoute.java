@@ -48,17 +48,17 @@ final class MetricsRoute {
   }
 
   void addTo(RouteTable routeTable) {
-    routeTable.add("GET", "/metrics", _ -> scrape());
+    routeTable.add("GET", "/metrics", this::scrape);
   }
 
-  private HttpReply scrape() {
+  private HttpReply scrape(RouteRequest request) {
     MetricSnapshots.Builder metrics = MetricSnapshots.builder();
     Jvm.REGISTRY.scrape().forEach(metrics::metricSnapshot);
     node().forEach(metrics::metricSnapshot);
     int answers = 1;
     try {
       cluster(await(service.cluster())).forEach(metrics::metricSnapshot);
-      queries(await(service.queries())).forEach(metrics::metricSnapshot);
+      queries(ListingRoom.await(request, service::queries)).forEach(metrics::metricSnapshot);
     } catch (Refusal _) {
       answers = 0;
     }

@@ -56,12 +56,13 @@ final class ProgramCompiler {
 
   private <T> T compile(RouteRequest request, long textBytes, Supplier<T> compilation) {
     Deadline deadline = new Deadline();
-if (textBytes <= SMALL_BODY_BYTES) { AtomicInteger checks = new AtomicInteger();
+    if (textBytes <= SMALL_BODY_BYTES) {
+      AtomicInteger checks = new AtomicInteger();
       try {
         return Cancellation.run(
             () -> {
               deadline.run();
-if (checks.incrementAndGet() > SMALL_CHECKS) {
+              if (checks.incrementAndGet() > SMALL_CHECKS) {
                 throw new CancellationException();
               }
             },

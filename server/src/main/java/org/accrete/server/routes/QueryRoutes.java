@@ -59,7 +59,7 @@ final class QueryRoutes {
   void addTo(RouteTable routeTable) {
     routeTable.add("POST", "/api/v1/explain", this::explain);
     routeTable.add("POST", "/api/v1/queries", this::submit);
-    routeTable.add("GET", "/api/v1/queries", _ -> list());
+    routeTable.add("GET", "/api/v1/queries", this::list);
     routeTable.add("GET", "/api/v1/queries/{query}", this::status);
     routeTable.add("DELETE", "/api/v1/queries/{query}", this::forget);
     routeTable.add("POST", "/api/v1/queries/{query}/cancel", this::cancel);
@@ -130,9 +130,9 @@ final class QueryRoutes {
     return origin.requestId().orElseGet(() -> UUID.randomUUID().toString());
   }
 
-  private QueryStatus.Listing list() {
+  private QueryStatus.Listing list(RouteRequest request) {
     return new QueryStatus.Listing(
-        await(service.queries()).reversed().stream()
+        ListingRoom.await(request, service::queries).reversed().stream()
             .map(status -> QueryResponses.status(status, Optional.empty(), List.of()))
             .toList());
   }
