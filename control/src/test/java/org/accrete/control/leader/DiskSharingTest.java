@@ -108,8 +108,11 @@ class DiskSharingTest extends QueryScenario {
   void aQueryDoesNotWaitForAnIndexWhoseStageHasOtherWork() {
     cluster.load("small", 200_000);
     String lookup =
-        ".decl edge(x: number, y: number) .input edge .decl a(z: number) .output a\n"
-            + "a(z) :- edge(1, y), edge(y, z).\n";
+        """
+        .decl edge(x: number, y: number) .input edge
+        .decl a(z: number) .output a
+        a(z) :- edge(1, y), edge(y, z).
+        """;
     String slow = ".decl b(x: number) .output b b(x) :- x = range(0, 1000000000000000), x % 7 = 9.";
     long builder = submit(BOB, QueryRequest.of("slow", lookup + slow, "small"));
     assertTrue(

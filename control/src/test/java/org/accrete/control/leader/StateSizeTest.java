@@ -42,7 +42,7 @@ class StateSizeTest extends QueryScenario {
   @Test
   void aProgramIsChargedByItsBytesAndNotItsCharacters() {
     String japanese = ONE + "//" + "\u8a9e".repeat(349_000);
-    for (int i = 0; i < 3 * capacityBytes >> 20; i++) {
+    for (int i = 0; i < 3 * (capacityBytes >> 20); i++) {
       cluster.send(new LeaderRequest.Submit(ADA, request(japanese)));
     }
     assertStateWithin(capacityBytes);
@@ -62,7 +62,7 @@ class StateSizeTest extends QueryScenario {
   @Test
   void theNamesOfLoadedRelationsAreChargedAndListedInPages() {
     List<RelationSchema> relations = List.of(RelationSchema.ofNumbers("r".repeat(500_000), "x"));
-    for (int i = 0; i < 2 * capacityBytes >> 20; i++) {
+    for (int i = 0; i < 2 * (capacityBytes >> 20); i++) {
       LoadRequest load = new LoadRequest("long" + i, "d" + i, relations, false);
       if (cluster.ask(new LeaderRequest.BeginLoad(ADA, load), LeaderReply.class)
           instanceof LeaderReply.Begun(long id)) {
@@ -171,8 +171,11 @@ class StateSizeTest extends QueryScenario {
 
   private static String manyTables(int count) {
     String each =
-        ".decl t%1$d(x: number) .output t%1$d t%1$d(x) :- x = range(0, 9%1$d).\n"
-            + "n(0) :- !t%1$d(0).\n";
+        """
+        .decl t%1$d(x: number) .output t%1$d
+        t%1$d(x) :- x = range(0, 9%1$d).
+        n(0) :- !t%1$d(0).
+        """;
     return IntStream.range(0, count)
         .mapToObj(each::formatted)
         .collect(Collectors.joining("", ".decl n(x: number) .output n n(x + 1) :- n(x).\n", ""));

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
@@ -51,12 +52,11 @@ class LargeUpdateTest {
     for (int id = 0; id < 70; id++) {
       entries.add(new LoadEntry(id, Caller.OPERATOR, load, LoadEntry.Phase.OPEN, 0));
     }
-    nodes
-        .get(Members.id(0))
+    at(Members.id(0))
         .update(
             new ControlMessage.Update(
                 7, ControlMessage.Update.ANY, 1, new CatalogueEdits(entries, List.of())));
-    SharedStateCopy child = nodes.get(Members.id(1)).sharedState();
+    SharedStateCopy child = at(Members.id(1)).sharedState();
     for (int beat = 0; beat < 100 && child.version() == 0; beat++) {
       clock.advance(100);
       nodes.values().forEach(TreeNode::step);
@@ -67,13 +67,17 @@ class LargeUpdateTest {
     assertEquals(70, child.state().count(LoadEntry.class));
   }
 
+  private TreeNode at(NodeId id) {
+    return Objects.requireNonNull(nodes.get(id));
+  }
+
   private TreeNode node(NodeIdentity self) {
     ControlSender sender =
         new ControlSender((to, _, frame) -> {
           assertTrue(frame.length <= Network.MAX_FRAME_BYTES, "a frame of " + frame.length);
           if (random.nextInt(5) > 0) {
             deliveries.add(
-                () -> deliver(self.id(), nodes.get(to), Codec.decode(ControlMessage.class, frame)));
+                () -> deliver(self.id(), at(to), Codec.decode(ControlMessage.class, frame)));
           }
         });
     HeartbeatSettings timings = HeartbeatSettings.DEFAULT;
