@@ -1,9 +1,9 @@
 package org.accrete.verification.reference;
 
-import java.util.IdentityHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +28,6 @@ final class BodySolver {
 
   /** What binds each aggregate's witnesses. It needs the aggregate's result. */
   private final Map<Literal.Aggregate, List<Literal>> repeatedBodies = new IdentityHashMap<>();
-
 
   BodySolver(Function<String, DerivedRows> relations, StepBudget budget) {
     this.relations = relations;

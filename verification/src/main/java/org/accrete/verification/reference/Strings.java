@@ -1,18 +1,17 @@
 package org.accrete.verification.reference;
 
-import org.accrete.core.plan.MatchPatterns;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
+import org.accrete.core.plan.MatchPatterns;
 import org.accrete.core.plan.ScalarOperator;
 
 /** The operators on symbols. Patterns must be ones that Java reads as the engine does. */
 final class Strings {
   /** No pattern has enough states to pass the bound on a match of this many bytes. */
-private static final int LONGEST_CHEAP_MATCH = 1_000;
+  private static final int LONGEST_CHEAP_MATCH = 1_000;
 
-private Strings() {}
+  private Strings() {}
 
   static Value apply(ScalarOperator operator, String first, List<Value> operands) {
     Value last = operands.getLast();
@@ -36,8 +35,12 @@ private Strings() {}
 
   private static boolean matches(String pattern, String text) {
     try {
- if (text.length() > LONGEST_CHEAP_MATCH && !MatchPatterns.mayMatch(MatchPatterns.compile(pattern), text.length())) { throw new UndefinedValue(); }
- return Pattern.matches(pattern, text); } catch (IllegalArgumentException _) {
+      if (text.length() > LONGEST_CHEAP_MATCH
+          && !MatchPatterns.mayMatch(MatchPatterns.compile(pattern), text.length())) {
+        throw new UndefinedValue();
+      }
+      return Pattern.matches(pattern, text);
+    } catch (IllegalArgumentException _) {
       throw new UndefinedValue();
     }
   }

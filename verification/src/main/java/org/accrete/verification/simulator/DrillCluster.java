@@ -50,21 +50,31 @@ public final class DrillCluster {
 
   private record Submission(Example example, Optional<String> dataset) {}
 
-  private DrillCluster(long seed, DrillSettings settings) {
+  private DrillCluster(long seed, DrillSettings settings, Consumer<DrillCluster> equip) {
     random = new SeededRandom(seed).fork();
-    monitor = new PromiseMonitor(timeline, example -> faultFreeNanos(settings, example));
+    monitor = new PromiseMonitor(timeline, example -> faultFreeNanos(settings, equip, example));
     cluster =
         new SimulatedCluster(
             timeline, settings.shape(), settings.latencies(), settings.tuning(), random.fork());
     cluster.budgetBytes = settings.budgetBytes();
     client = new SimulatedClient(cluster, random.fork());
     injector = new FaultInjector(cluster, client, monitor, random.fork());
+    equip.accept(this);
   }
 
   /** Forms the cluster, and plays the script on it. */
   public static ScenarioResult play(
       Scenario scenario, DrillSettings settings, Consumer<DrillCluster> script) {
-    DrillCluster drill = new DrillCluster(scenario.seed(), settings);
+    return play(scenario, settings, _ -> {}, script);
+  }
+
+  /** First, {@code equip} makes the machines differ, here and in any twin without faults. */
+  static ScenarioResult play(
+      Scenario scenario,
+      DrillSettings settings,
+      Consumer<DrillCluster> equip,
+      Consumer<DrillCluster> script) {
+    DrillCluster drill = new DrillCluster(scenario.seed(), settings, equip);
     return ScenarioResult.of(
         scenario,
         drill.cluster,
@@ -78,7 +88,12 @@ public final class DrillCluster {
 
   /** How long a client waits for the query on a fresh cluster that suffers no fault. */
   static long faultFreeNanos(DrillSettings settings, Example example) {
-    DrillCluster twin = new DrillCluster(0, settings);
+    return faultFreeNanos(settings, _ -> {}, example);
+  }
+
+  private static long faultFreeNanos(
+      DrillSettings settings, Consumer<DrillCluster> equip, Example example) {
+    DrillCluster twin = new DrillCluster(0, settings, equip);
     try (SimulatedCluster cluster = twin.cluster) {
       cluster.machines.forEach(SimulatedMachine::start);
       twin.settle();
@@ -320,15 +335,9 @@ public final class DrillCluster {
     cluster.machine(node).incarnation().orElseThrow().memory().setBudget(1);
   }
 
-  /** Until it restarts, the node spills what it holds beyond this. */
+  /** From now on the node spills what it holds beyond this. */
   public void spillAt(NodeId node, long budgetBytes) {
-    cluster
-        .machine(node)
-        .incarnation()
-        .ifPresent(incarnation -> {
-          incarnation.memory().setBudget(budgetBytes);
-          incarnation.memory().enableSpills();
-        });
+    cluster.machine(node).spillAt(budgetBytes);
   }
 
   /** From now on a query may fail for want of disk. */

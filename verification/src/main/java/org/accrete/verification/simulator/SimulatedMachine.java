@@ -2,6 +2,7 @@ package org.accrete.verification.simulator;
 
 import java.time.Instant;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.accrete.control.ControlSettings;
 import org.accrete.control.Node;
@@ -32,6 +33,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
   private final Network network;
   private final SeededRandom random;
   private @Nullable Incarnation incarnation;
+  private OptionalLong spillBudgetBytes = OptionalLong.empty();
   private long starts;
   private int outages = 1;
   private boolean powered = true;
@@ -48,6 +50,12 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
 
   Optional<Incarnation> incarnation() {
     return Optional.ofNullable(incarnation);
+  }
+
+  /** Gives this process, and all later ones, so little memory. */
+  void spillAt(long budgetBytes) {
+    spillBudgetBytes = OptionalLong.of(budgetBytes);
+    incarnation().ifPresent(it -> it.memory().spillBeyond(budgetBytes));
   }
 
   /** Kills the process. It stays dead until {@link #start} has been called once for each stop. */
@@ -78,6 +86,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
     SimulatedMemory memory =
         new SimulatedMemory(
             cluster.budgetBytes, what -> cluster.counters.merge(what, 1L, Long::sum));
+    spillBudgetBytes.ifPresent(memory::spillBeyond);
     LogReplica replica = cluster.log.join(id, process);
     ControlSettings settings =
         new ControlSettings(

@@ -5,6 +5,7 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.AwkwardGraph;
 import org.accrete.verification.programs.Example;
@@ -46,7 +47,16 @@ public record WideScenario(long seed) implements Scenario {
             .withLargeRows(100)
             .withPartitionBytes((long) vertices * BYTES_PER_VERTEX / (2 * nodes) / slices + 1);
     AwkwardGraph graph = new AwkwardGraph(random.fork(), vertices);
-    return DrillCluster.play(this, settings, cluster -> new Script(cluster, graph).play(isLong()));
+    List<Integer> small =
+        random
+            .shuffled(IntStream.range(0, nodes).boxed().toList())
+            .subList(0, random.between(0, 2));
+    long budgetBytes = random.logUniform(1, 10_000);
+    return DrillCluster.play(
+        this,
+        settings,
+        cluster -> small.forEach(node -> cluster.spillAt(cluster.nodes().get(node), budgetBytes)),
+        cluster -> new Script(cluster, graph, small).play(isLong()));
   }
 
   /** Every third seed has one long query and mostly kills. The others mostly share views. */
@@ -57,21 +67,21 @@ public record WideScenario(long seed) implements Scenario {
   private static final class Script {
     private final DrillCluster cluster;
     private final AwkwardGraph graph;
+    private final List<NodeId> small;
     private final SeededRandom random;
     private final List<Long> queries = new ArrayList<>();
     private final SealDetector sealDetector = new SealDetector();
-    private List<NodeId> small = List.of();
     private int seals;
 
-    Script(DrillCluster cluster, AwkwardGraph graph) {
+    Script(DrillCluster cluster, AwkwardGraph graph, List<Integer> smallNodes) {
       this.cluster = cluster;
       this.graph = graph;
+      small = smallNodes.stream().map(cluster.nodes()::get).toList();
       random = cluster.random();
     }
 
     void play(boolean isLong) {
       cluster.network().watch(frame -> seals += sealDetector.announcesNewSeal(frame) ? 1 : 0);
-      small = random.shuffled(cluster.nodes()).subList(0, random.between(0, 2));
       Example first = isLong ? graph.components() : graph.componentsOfAView();
       queries.add(
           random.chance(0.25) ? cluster.submitClustered(first, "from") : cluster.submit(first));
@@ -96,7 +106,6 @@ public record WideScenario(long seed) implements Scenario {
      * Most wait for a stage to seal, when its checkpoints are oldest and its tables change hands.
      */
     private void awaitAMoment() {
-      small.forEach(node -> cluster.spillAt(node, random.logUniform(1, 10_000)));
       int before = seals;
       if (random.chance(0.7)) {
         cluster.timeline().runUntil(() -> seals > before, 60 * SECOND);

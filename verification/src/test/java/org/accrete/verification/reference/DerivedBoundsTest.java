@@ -1,9 +1,5 @@
 package org.accrete.verification.reference;
 
-import org.accrete.verification.programs.Dialect;
-import org.accrete.verification.programs.SeededRandom;
-import org.accrete.verification.programs.ExampleSize;
-import org.accrete.verification.programs.Example;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.math.BigDecimal;
@@ -18,24 +14,39 @@ import org.accrete.compiler.planner.analysis.Interval;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.lowering.ProgramLowering;
 import org.accrete.compiler.program.Program;
+import org.accrete.verification.programs.Dialect;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.ExampleSize;
+import org.accrete.verification.programs.SeededRandom;
 import org.junit.jupiter.api.Test;
 
-/** Passes drop tests and error checks on the word of the bounds, so every value must lie in them. */
+/**
+ * Passes drop tests and error checks on the word of the bounds, so every value must lie in them.
+ */
 class DerivedBoundsTest {
   private static final List<String> WEIGHTS =
-      List.of("0", "1", "2", "100", "9007199254740993", "4611686018427387904", "9223372036854775807");
+      List.of(
+          "0", "1", "2", "100", "9007199254740993", "4611686018427387904", "9223372036854775807");
 
   @Test
   void holdForRandomPrograms() {
     IntStream.range(0, 1_500)
         .parallel()
-        .forEach(seed -> check(Example.draw(new SeededRandom(seed), seed % 3 == 0 ? Dialect.MATHEMATICAL : Dialect.WHOLE, ExampleSize.SMALL)));
+        .forEach(seed ->
+            check(
+                Example.draw(
+                    new SeededRandom(seed),
+                    seed % 3 == 0 ? Dialect.MATHEMATICAL : Dialect.WHOLE,
+                    ExampleSize.SMALL)));
   }
 
   @Test
   void holdForPathsWhoseStepsAreRandomSums() {
     long complete =
-        IntStream.range(0, 3_000).parallel().filter(seed -> check(paths(new Random(seed * 0x9E3779B97F4A7C15L)))).count();
+        IntStream.range(0, 3_000)
+            .parallel()
+            .filter(seed -> check(paths(new Random(seed * 0x9E3779B97F4A7C15L))))
+            .count();
     assertTrue(complete > 500, complete + " were complete");
   }
 
@@ -44,7 +55,9 @@ class DerivedBoundsTest {
     boolean signed = random.nextBoolean();
     List<String> terms = new ArrayList<>();
     for (int more = 1 + random.nextInt(3); more > 0; more--) {
-      terms.add((random.nextInt(3) == 0 ? " - " : " + ") + pick(List.of("v", "w", "1", "2 * w", "7", "(v - w)"), random));
+      terms.add(
+          (random.nextInt(3) == 0 ? " - " : " + ")
+              + pick(List.of("v", "w", "1", "2 * w", "7", "(v - w)"), random));
     }
     terms.add(" + c");
     Collections.shuffle(terms, random);
@@ -54,11 +67,16 @@ class DerivedBoundsTest {
             .decl edge(x: number, y: number, v: TYPE, w: TYPE)
             .decl cost(x: number, min c: TYPE) .output cost
             cost(y, 0%s) :- cost(x, c), edge(x, y, v, w).
-            """.formatted(String.join("", terms)).replace("TYPE", signed ? "number" : "unsigned"));
+            """
+                .formatted(String.join("", terms))
+                .replace("TYPE", signed ? "number" : "unsigned"));
     List<String> weights = List.of(weight(signed, random), weight(signed, random));
     text.append("cost(0, %s).".formatted(weight(signed, random)));
     for (int to = 1; to < 6; to++) {
-      text.append(" edge(%d, %d, %s, %s).".formatted(to - 1 - random.nextInt(to) / 3, to, weights.getFirst(), pick(weights, random)));
+      text.append(
+          " edge(%d, %d, %s, %s)."
+              .formatted(
+                  to - 1 - random.nextInt(to) / 3, to, weights.getFirst(), pick(weights, random)));
     }
     return Example.of(text.toString(), Map.of());
   }
@@ -75,13 +93,19 @@ class DerivedBoundsTest {
     }
     Program program = example.program();
     InterpretedQuery query = new InterpretedQuery(2, PlannerThresholds.DEFAULT, new Random(1));
-    example.inputs().forEach((name, rows) -> query.load(name, program.relation(name).types(), rows));
-    var statistics = ProgramLowering.lower(program, List.copyOf(relations.keySet()), query.context()).statistics();
+    example
+        .inputs()
+        .forEach((name, rows) -> query.load(name, program.relation(name).types(), rows));
+    var statistics =
+        ProgramLowering.lower(program, List.copyOf(relations.keySet()), query.context())
+            .statistics();
     relations.forEach((name, rows) -> {
       for (List<Value> row : rows) {
         for (int column = 0; column < row.size(); column++) {
           Interval bounds = statistics.bounds(name, column);
-          assertTrue(holds(bounds, row.get(column)), () -> name + row + " is outside " + bounds + " in\n" + example);
+          assertTrue(
+              holds(bounds, row.get(column)),
+              () -> name + row + " is outside " + bounds + " in\n" + example);
         }
       }
     });
@@ -91,14 +115,19 @@ class DerivedBoundsTest {
   private static boolean holds(Interval bounds, Value value) {
     return switch (value) {
       case Value.Whole(BigInteger whole) ->
-          compare(bounds.low(), whole) <= 0 && compare(bounds.high(), whole) >= 0 && !(bounds.excludesZero() && whole.signum() == 0);
-      case Value.Real(double real) -> bounds.low() <= real && real <= bounds.high() && !(bounds.excludesZero() && real == 0);
+          compare(bounds.low(), whole) <= 0
+              && compare(bounds.high(), whole) >= 0
+              && !(bounds.excludesZero() && whole.signum() == 0);
+      case Value.Real(double real) ->
+          bounds.low() <= real && real <= bounds.high() && !(bounds.excludesZero() && real == 0);
       default -> !bounds.isEmpty();
     };
   }
 
   private static int compare(double end, BigInteger whole) {
-    return Double.isInfinite(end) ? (int) Math.signum(end) : new BigDecimal(end).compareTo(new BigDecimal(whole));
+    return Double.isInfinite(end)
+        ? (int) Math.signum(end)
+        : new BigDecimal(end).compareTo(new BigDecimal(whole));
   }
 
   private static String pick(List<String> choices, Random random) {

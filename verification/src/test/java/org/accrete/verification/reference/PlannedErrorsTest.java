@@ -1,7 +1,5 @@
 package org.accrete.verification.reference;
 
-import org.accrete.core.testing.ExpectedFailure;
-import org.accrete.verification.programs.Example;
 import static java.util.stream.Collectors.toCollection;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -18,6 +16,8 @@ import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
+import org.accrete.core.testing.ExpectedFailure;
+import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -104,7 +104,8 @@ final class PlannedErrorsTest {
   @Test
   void theMessageOfAnAssertionAlwaysHasItsValues() {
     for (int rows = 1; rows < 40; rows++) {
-      Program program = Compiler.compile("p.dl", ".error \"{x} is bad\" :- x = range(0, %d).".formatted(rows));
+      Program program =
+          Compiler.compile("p.dl", ".error \"{x} is bad\" :- x = range(0, %d).".formatted(rows));
       NextAction end = new InterpretedQuery(1, EVERY_REWRITE, new Random(1)).run(program, 0);
       String reason = assertInstanceOf(NextAction.Fail.class, end).reason();
       assertTrue(reason.matches(".* \\d+ is bad.*"), reason);
@@ -120,7 +121,8 @@ final class PlannedErrorsTest {
             .decl a, b(x: number, y: number) .decl big(x: number) .output big
             a(1, 0). a(2, 1). a(3, 0).
             big(x) :- a(x, y), k = x / y, %s : { b(k, _) } > 5. %s
-            """.formatted(aggregate, rows),
+            """
+                .formatted(aggregate, rows),
             Map.of());
       }
     }
@@ -164,7 +166,8 @@ final class PlannedErrorsTest {
           .decl e(x: number, w: number) .decl m, s, o(x: number) .output o
           e(0, 1). e(0, 2). e(1, 5). m(1). m(2). s(0). s(1).
           o(v) :- s(x), a = max w : { e(x, w), v = w + 1, w / x > 0 }, %s.
-          """.formatted(test),
+          """
+              .formatted(test),
           Map.of());
     }
   }
@@ -180,10 +183,17 @@ final class PlannedErrorsTest {
         """;
     String sum =
         repeated(12, ", ", at -> "a%d = (m + %<d) / r, b%<d = a%<d".formatted(at))
-            + ", t = " + repeated(12, " + ", at -> "b" + at);
-    String chain = "a0 = m, t = a40, " + repeated(40, ", ", at -> "a%d = a%d / r".formatted(at + 1, at));
-    String counts = "t = m, " + repeated(12, ", ", at -> "k%d = (m + %<d) / r, count : { halo(_, k%<d, _) } < 2".formatted(at));
-for (String formula : List.of(sum, chain, counts)) {
+            + ", t = "
+            + repeated(12, " + ", at -> "b" + at);
+    String chain =
+        "a0 = m, t = a40, " + repeated(40, ", ", at -> "a%d = a%d / r".formatted(at + 1, at));
+    String counts =
+        "t = m, "
+            + repeated(
+                12,
+                ", ",
+                at -> "k%d = (m + %<d) / r, count : { halo(_, k%<d, _) } < 2".formatted(at));
+    for (String formula : List.of(sum, chain, counts)) {
       // The negation comes last, so the stage divides by zero first.
       PlansAgreeTest.check(Example.of(text.formatted(1, formula), Map.of()), 1);
       assertFails(text.formatted(2, formula), Map.of());
@@ -194,9 +204,14 @@ for (String formula : List.of(sum, chain, counts)) {
   void aRuleOfManyRangesIsCheckedToo() {
     String text =
         ".decl e(x: number, y: number) .decl skip, o(x: number) .output o e(1, 0). e(2, 2). skip(1). skip(7). o(x) :- e(x, y), !skip(x), %s."
-            .formatted(repeated(11, ", ", at -> "_r%d = range(0, (x + %<d) / (y * %d))".formatted(at, at + 1)));
+            .formatted(
+                repeated(
+                    11, ", ", at -> "_r%d = range(0, (x + %<d) / (y * %d))".formatted(at, at + 1)));
     Example example = Example.of(text, Map.of());
-    ExpectedFailure.of("bug-guarded-formula-fails.md", "too many aggregates", () -> PlansAgreeTest.check(example, 1));
+    ExpectedFailure.of(
+        "bug-guarded-formula-fails.md",
+        "too many aggregates",
+        () -> PlansAgreeTest.check(example, 1));
   }
 
   @Test

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
  */
 final class RandomBody {
   /** A condition's text, and the ways in which it extends a binding. */
-  private record Condition(String text, Function<Map<String, Long>, Stream<Map<String, Long>>> extend) {}
+  private record Condition(
+      String text, Function<Map<String, Long>, Stream<Map<String, Long>>> extend) {}
 
   private final Random random;
   private final List<List<Long>> rows;
@@ -45,7 +46,8 @@ final class RandomBody {
     return body;
   }
 
-  private RandomBody(Random random, List<List<Long>> rows, Set<String> taken, List<String> inherited) {
+  private RandomBody(
+      Random random, List<List<Long>> rows, Set<String> taken, List<String> inherited) {
     this.random = random;
     this.rows = rows;
     this.taken = taken;
@@ -97,8 +99,12 @@ final class RandomBody {
     List<String> names = new ArrayList<>(unordered);
     Collections.shuffle(names, random);
     atoms++;
-    String text = names.stream().map(name -> name.startsWith("_") ? "_" : name).collect(joining(", ", "e(", ")"));
-    conditions.add(new Condition(text, binding -> rows.stream().flatMap(row -> bind(binding, names, row))));
+    String text =
+        names.stream()
+            .map(name -> name.startsWith("_") ? "_" : name)
+            .collect(joining(", ", "e(", ")"));
+    conditions.add(
+        new Condition(text, binding -> rows.stream().flatMap(row -> bind(binding, names, row))));
   }
 
   private void addAggregate(int depth) {
@@ -113,10 +119,14 @@ final class RandomBody {
     RandomBody inner = new RandomBody(random, rows, taken, visible);
     inner.fill(value, depth - 1);
 
-    List<String> shown = inner.matched.stream().skip(1).filter(_ -> isExtreme && random.nextBoolean()).toList();
+    List<String> shown =
+        inner.matched.stream().skip(1).filter(_ -> isExtreme && random.nextBoolean()).toList();
     String result = fresh("v");
-    String text = "%s = %s %s : { %s }".formatted(result, function, function.equals("count") ? "" : value, inner.text());
-    conditions.add(new Condition(text, binding -> inner.aggregate(function, binding, result, shown)));
+    String text =
+        "%s = %s %s : { %s }"
+            .formatted(result, function, function.equals("count") ? "" : value, inner.text());
+    conditions.add(
+        new Condition(text, binding -> inner.aggregate(function, binding, result, shown)));
     computed.add(result);
     witnesses.addAll(shown);
     shown.forEach(this::addSuccessor);
@@ -126,18 +136,30 @@ final class RandomBody {
   private void addSuccessor(String witness) {
     String next = fresh("v");
     computed.add(next);
-    conditions.add(new Condition(next + " = " + witness + " + 1", binding -> bind(binding, List.of(next), List.of(valuesOf(binding, List.of(witness)).getFirst() + 1))));
+    conditions.add(
+        new Condition(
+            next + " = " + witness + " + 1",
+            binding ->
+                bind(
+                    binding,
+                    List.of(next),
+                    List.of(valuesOf(binding, List.of(witness)).getFirst() + 1))));
   }
 
-  private Stream<Map<String, Long>> aggregate(String function, Map<String, Long> outside, String result, List<String> shown) {
+  private Stream<Map<String, Long>> aggregate(
+      String function, Map<String, Long> outside, String result, List<String> shown) {
     Map<String, Long> given = new HashMap<>(outside);
     given.keySet().retainAll(inherited);
     List<String> telling = new ArrayList<>(variables());
     telling.addAll(function.equals("sum") && atoms > 1 ? List.of() : wildcards);
-    List<List<Long>> terms = solutions(given).stream().map(each -> valuesOf(each, telling)).distinct().toList();
+    List<List<Long>> terms =
+        solutions(given).stream().map(each -> valuesOf(each, telling)).distinct().toList();
     LongSummaryStatistics values = terms.stream().mapToLong(List::getFirst).summaryStatistics();
     if (!function.startsWith("m")) {
-      return bind(outside, List.of(result), List.of(function.equals("sum") ? values.getSum() : values.getCount()));
+      return bind(
+          outside,
+          List.of(result),
+          List.of(function.equals("sum") ? values.getSum() : values.getCount()));
     }
     long best = function.equals("min") ? values.getMin() : values.getMax();
     return terms.stream()
@@ -152,9 +174,15 @@ final class RandomBody {
     return names.stream().map(name -> Objects.requireNonNull(binding.get(name))).toList();
   }
 
-  private static Stream<Map<String, Long>> bind(Map<String, Long> binding, List<String> names, List<Long> values) {
+  private static Stream<Map<String, Long>> bind(
+      Map<String, Long> binding, List<String> names, List<Long> values) {
     Map<String, Long> extended = new HashMap<>(binding);
-    boolean agrees = IntStream.range(0, names.size()).allMatch(at -> extended.computeIfAbsent(names.get(at), _ -> values.get(at)).equals(values.get(at)));
+    boolean agrees =
+        IntStream.range(0, names.size())
+            .allMatch(at ->
+                extended
+                    .computeIfAbsent(names.get(at), _ -> values.get(at))
+                    .equals(values.get(at)));
     return agrees ? Stream.of(extended) : Stream.empty();
   }
 

@@ -110,8 +110,9 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
     budgetBytes = bytes;
   }
 
-  /** From now on, blocks that are past the budget or paged out are spilled, and have checksums. */
-  public void enableSpills() {
+  /** From now on, blocks that are past this budget or paged out are spilled, and have checksums. */
+  public void spillBeyond(long bytes) {
+    budgetBytes = bytes;
     spills = true;
   }
 
