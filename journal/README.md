@@ -179,6 +179,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [One long symbol in many rows failed a query](bug-one-long-symbol.md) | fixed |
 | [On a slow disk, partitions that took turns recovered from "a message was lost" for ever](bug-turns-on-a-slow-disk.md) | fixed |
 | [Without TLS, frames and loaded blocks had only TCP's checksum](bug-unchecked-frames.md) | fixed |
+| [A stage was given up although the holders of its input were back in two seconds](bug-stage-given-up-at-once.md) | fixed |
 | **Recovery** | |
 | [a crash repeated all of a long firing](bug-long-firing-redone.md) | partly fixed |
 | [`lost_seconds` left out an interrupted firing](bug-lost-seconds-understated.md) | fixed |

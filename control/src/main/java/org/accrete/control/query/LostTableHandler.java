@@ -2,7 +2,9 @@ package org.accrete.control.query;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -12,6 +14,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.Member;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RunningStage;
@@ -24,9 +27,16 @@ import org.accrete.control.state.SealedWork;
  *
  * <p>The nodes that held a derived part usually held some of its sources too. While those are away
  * nothing can be derived again, and whoever brings them back will probably bring the part. So the
- * table is kept until then, and the stage that reads it.
+ * table is kept until then, and the stage that reads it. While any node is away, the inputs of a
+ * running stage are also kept for a time in proportion to the work that giving it up would lose.
  */
 final class LostTableHandler {
+  private static final int AGE_PER_WAIT = 4;
+  private static final long LONGEST_WAIT_MILLIS = 30_000;
+
+  /** By stage, until when it waits for its inputs. */
+  private final Map<Long, Long> waitUntilMillis = new HashMap<>();
+
   private final WorkingState workingState;
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
@@ -48,6 +58,11 @@ final class LostTableHandler {
   void step(Collection<ActiveQuery> runs) {
     Set<Long> lost = replicaTracker.unavailable();
     lost.removeIf(table -> !state.hasTable(table));
+    if (state.members().stream().allMatch(Member::live)) {
+      waitUntilMillis.clear();
+    } else if (!lost.isEmpty()) {
+      keepWhileWorthWaiting(lost);
+    }
     if (lost.isEmpty()) {
       return;
     }
@@ -66,6 +81,23 @@ final class LostTableHandler {
         .all(PublishedSnapshot.class)
         .forEach(published -> published.tables().values().forEach(lost::remove));
     lost.forEach(workingState::removeTable);
+  }
+
+  private void keepWhileWorthWaiting(Set<Long> lost) {
+    long now = workingState.millis();
+    List<RunningStage> waiting =
+        state.all(RunningStage.class).stream()
+            .filter(stage -> !Collections.disjoint(stage.inputs(), lost))
+            .toList();
+    waitUntilMillis
+        .keySet()
+        .retainAll(state.all(RunningStage.class).stream().map(RunningStage::id).toList());
+    for (RunningStage stage : waiting) {
+      long wait = Math.min(LONGEST_WAIT_MILLIS, (now - stage.startedAtMillis()) / AGE_PER_WAIT);
+      if (now < waitUntilMillis.computeIfAbsent(stage.id(), _ -> now + wait)) {
+        stage.inputs().forEach(lost::remove);
+      }
+    }
   }
 
   private void keepIfNotDerivable(Collection<ActiveQuery> runs, Set<Long> lost) {

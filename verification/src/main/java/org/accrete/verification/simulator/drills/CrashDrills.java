@@ -225,6 +225,24 @@ final class CrashDrills {
    * so that there is a derived table to lose.
    */
   static void ofBothHolders(DrillCluster cluster) {
+    long query = cluster.submit(depthsOverDerivedEdges());
+    double undone = emptyTwoDisksDuring(cluster, query);
+    cluster.assertAtMost(
+        "seconds lost and not reported", undone - mostLost(cluster.finish(query)), 0);
+  }
+
+  /** They are back at once with the table, so the stage that reads it goes on. */
+  static void ofBothHoldersForAMoment(DrillCluster cluster) {
+    long first = cluster.submit(depthsOverDerivedEdges());
+    double undisturbed = cluster.finish(first).seconds();
+    long query = cluster.submitAgain(first);
+    cluster.advance((long) (0.7 * undisturbed * SECOND));
+    cluster.twoHolders().forEach(node -> cluster.inject(FaultType.KILL, node, 2 * SECOND));
+    long givenUp = cluster.finish(query).stages().stream().filter(stage -> !stage.sealed()).count();
+    cluster.assertAtMost("stages given up", givenUp, 0);
+  }
+
+  private static Example depthsOverDerivedEdges() {
     String text =
         """
         .pragma "disable-passes" "inline-relations"
@@ -234,10 +252,7 @@ final class CrashDrills {
         depth(0, 0).
         depth(y, d + 1 + k) :- depth(x, d), edge(x, y), k = range(0, TRIES).
         """;
-    long query = cluster.submit(DrillPrograms.withRepeatedWork(text, Map.of(), 200));
-    double undone = emptyTwoDisksDuring(cluster, query);
-    cluster.assertAtMost(
-        "seconds lost and not reported", undone - mostLost(cluster.finish(query)), 0);
+    return DrillPrograms.withRepeatedWork(text, Map.of(), 200);
   }
 
   /**
