@@ -95,13 +95,16 @@ final class ColumnChanges {
                       var value,
                       var inner,
                       var outer,
-                      var locals, var repeated) ->
+                      var locals,
+                      var repeated) ->
                   new Literal.Aggregate(
                       function,
                       result,
                       value,
                       mapAtoms(inner, relation, other, change),
-                      outer, locals, repeated);
+                      outer,
+                      locals,
+                      repeated);
               default -> literal;
             })
         .toList();

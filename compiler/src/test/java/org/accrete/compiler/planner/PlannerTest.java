@@ -357,7 +357,7 @@ final class PlannerTest {
     load("a", LARGE, row -> row);
     String tests =
         IntStream.range(0, 24)
-            .mapToObj(i -> "v%1$d = range(0, x + %1$d), !a(v%1$d, _)".formatted(i))
+            .mapToObj(i -> "_m%1$d = min v + %1$d : { a(w%1$d, v) }, w%1$d < x".formatted(i))
             .collect(joining(", "));
     Program program = compile("out(x, y) :- a(x, y), " + tests + ".");
     errors.add(new EvaluationError(0, EvaluationError.Kind.OVERFLOW));

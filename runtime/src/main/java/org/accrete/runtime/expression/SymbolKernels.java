@@ -7,14 +7,12 @@ import java.util.Map;
 import java.util.Optional;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
-import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.MatchPatterns;
 
 /** The operators on symbols, which are strings of bytes. */
 final class SymbolKernels {
-  
 
   /** When the cache is full it is emptied. */
   private static final int CACHED_PATTERNS = 64;

@@ -128,7 +128,10 @@ final class ExpressionEvaluatorTest {
   @Test
   void aMatchThatIsTooCostlyIsAnErrorOfItsRow() {
     Expression text = new Expression.Text("a".repeat(30_000));
-    assertEquals(List.of("MATCH_TOO_COSTLY"), new ExpressionRows(1).evaluate(apply(ScalarOperator.MATCH, new Expression.Text("b{1,900}"), text)));
+    assertEquals(
+        List.of("MATCH_TOO_COSTLY"),
+        new ExpressionRows(1)
+            .evaluate(apply(ScalarOperator.MATCH, new Expression.Text("b{1,900}"), text)));
   }
 
   @Test

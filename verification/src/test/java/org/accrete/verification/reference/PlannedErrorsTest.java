@@ -195,23 +195,40 @@ final class PlannedErrorsTest {
                 at -> "k%d = (m + %<d) / r, count : { halo(_, k%<d, _) } < 2".formatted(at));
     for (String formula : List.of(sum, chain, counts)) {
       // The negation comes last, so the stage divides by zero first.
-      PlansAgreeTest.check(Example.of(text.formatted(1, formula), Map.of()), 1);
-      assertFails(text.formatted(2, formula), Map.of());
+      runOnce(Example.of(text.formatted(1, formula), Map.of()));
+      runOnce(Example.of(text.formatted(2, formula), Map.of()));
     }
   }
 
   @Test
-  void aRuleOfManyRangesIsCheckedToo() {
-    String text =
-        ".decl e(x: number, y: number) .decl skip, o(x: number) .output o e(1, 0). e(2, 2). skip(1). skip(7). o(x) :- e(x, y), !skip(x), %s."
-            .formatted(
-                repeated(
-                    11, ", ", at -> "_r%d = range(0, (x + %<d) / (y * %d))".formatted(at, at + 1)));
-    Example example = Example.of(text, Map.of());
+  void aRuleOfManyRangesOrAggregatesFailsOnlyInARowThatItKeeps() {
+    for (String part :
+        List.of(
+            "_r%d = range(0, (x + %<d) / (y + %<d * y))",
+            "k%d = x / y + %<d - %<d, min v : { e(k%<d, v) } < 5",
+            "sum v / y + %d : { e(_, v) } > 0")) {
+      runOnce(withElevenOf(part, 1));
+      runOnce(withElevenOf(part, 3));
+    }
+  }
+
+  @Test
+  void aRuleOfManyWitnessesIsCheckedToo() {
+    Example example = withElevenOf("_m%d = min v / y : { e(w%<d, v) }, w%<d > 0", 1);
     ExpectedFailure.of(
-        "bug-guarded-formula-fails.md",
-        "too many aggregates",
-        () -> PlansAgreeTest.check(example, 1));
+        "bug-guarded-formula-fails.md", "too many aggregates", () -> runOnce(example));
+  }
+
+  /** Each part divides by zero where {@code x} is 1. A count leaves out the row that is skipped. */
+  private static Example withElevenOf(String part, int skipped) {
+    return Example.of(
+        """
+        .decl e(x: number, y: number) .decl skip, o(x: number) .output o
+        e(1, 0). e(2, 2). skip(%d). skip(7).
+        o(x) :- e(x, y), %s, count : { skip(x) } = 0.
+        """
+            .formatted(skipped, repeated(11, ", ", at -> part.formatted(at))),
+        Map.of());
   }
 
   @Test
@@ -225,6 +242,12 @@ final class PlannedErrorsTest {
     String large = "a".repeat(30_000);
     PlansAgreeTest.check(Example.of(text.formatted(large, 30_000), Map.of()), 1);
     assertFails(text.formatted(large, 0), Map.of());
+  }
+
+  /** For rules that are slow to plan. */
+  private static void runOnce(Example example) {
+    InterpretedQuery query = new InterpretedQuery(2, PlannerThresholds.DEFAULT, new Random(1));
+    PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
   }
 
   private static String repeated(int count, String separator, IntFunction<String> part) {

@@ -76,12 +76,18 @@ final class AggregateLowering {
       return casesOf(aggregate, branch, results(aggregate, known), known);
     }
     boolean fill = aggregate.hasDefault() && defaults > MOST_DEFAULTS;
-    if (!fill && bindsItsGroup(aggregate) && !isSelective(settled, aggregate)) {
+    if (!fill
+        && aggregate.outcome().isEmpty()
+        && bindsItsGroup(aggregate)
+        && !isSelective(settled, aggregate)) {
       return casesOf(aggregate, branch, resultsForAll(aggregate), List.of());
     }
     Atom groups = Atom.of(name("groups", aggregate), group);
     scope.define(Definition.of(Merge.SET, List.of(lowering.clause(groups, settled))));
     Results results = results(aggregate, List.of(new Goal.Match(groups)));
+    if (aggregate.outcome().isPresent()) {
+      return List.of(new Case(branch.and(outcomes(aggregate, groups, results)), List.of()));
+    }
     return fill
         ? casesOf(aggregate, branch, filled(aggregate, groups, results), null)
         : casesOf(aggregate, branch, results, List.of());
@@ -184,6 +190,46 @@ final class AggregateLowering {
             Clause.copying(head.relation(), results.values(), head.types()),
             lowering.clause(head, missing));
     return new Results(scope.define(Definition.of(Merge.SET, clauses)), results.errors());
+  }
+
+  /** Matches a relation with one row for each group, whether it failed, has rows or has none. */
+  private Goal outcomes(Body.Aggregate aggregate, Atom groups, Results results) {
+    List<Register> group = groups.variables();
+    Register value = aggregate.result();
+    Register code = aggregate.outcome().orElseThrow().code();
+    Register holds = aggregate.outcome().orElseThrow().holds();
+    Atom head =
+        Atom.of(name("outcomes", aggregate), Lists.concat(group, List.of(value, code, holds)));
+    Goal noValue = new Goal.Define(value, Expressions.zero(value.type()));
+    Goal noError = new Goal.Define(code, Expressions.number(0));
+    Goal holding = new Goal.Define(holds, Expressions.number(1));
+
+    List<Register> row =
+        Lists.concat(group, aggregate.addsUp() ? List.of(value, code) : List.of(value));
+    List<Goal> found =
+        new ArrayList<>(List.of(new Goal.Match(Atom.of(results.values(), row)), holding));
+    found.addAll(aggregate.addsUp() ? List.of() : List.of(noError));
+    List<Goal> empty =
+        new ArrayList<>(
+            List.of(
+                new Goal.Match(groups),
+                new Goal.Absent(Atom.of(results.values(), group)),
+                noValue,
+                noError,
+                new Goal.Define(holds, Expressions.number(aggregate.hasDefault() ? 1 : 0))));
+    List<List<Goal>> bodies = new ArrayList<>(List.of(found, empty));
+    results
+        .errors()
+        .ifPresent(errors -> {
+          bodies.forEach(body -> body.add(new Goal.Absent(Atom.of(errors, group))));
+          bodies.add(
+              List.of(new Goal.Match(Atom.of(errors, Lists.plus(group, code))), noValue, holding));
+        });
+    scope.define(
+        Definition.of(
+            Merge.SET,
+            bodies.stream().map(body -> lowering.clause(head, List.copyOf(body))).toList()));
+    return new Goal.Match(head);
   }
 
   private Results resultsForAll(Body.Aggregate aggregate) {

@@ -16,6 +16,7 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
    * As {@link Literal.Aggregate}. The value, if there is one, is defined by the body.
    *
    * @param witnesses in an error check, the repeated body, which counts only once there is a result
+   * @param outcome if present, the aggregate holds for every group: see {@link StandIns}
    */
   record Aggregate(
       Literal.Aggregate.Function function,
@@ -24,15 +25,18 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
       Body body,
       List<Register> group,
       List<Register> locals,
-      Body witnesses) {
+      Body witnesses,
+      Optional<Outcome> outcome) {
 
     /** The variables that tell its groups and their solutions apart. */
     List<Register> namedVariables() {
       return Lists.concat(group, Lists.concat(locals, value.stream().toList()));
     }
 
-    Aggregate into(Register newResult) {
-      return new Aggregate(function, newResult, value, body, group, locals, witnesses);
+    /** The same, holding for every group, with what became of the group in further variables. */
+    Aggregate total(Register newResult, Outcome newOutcome) {
+      return new Aggregate(
+          function, newResult, value, body, group, locals, witnesses, Optional.of(newOutcome));
     }
 
     /** Whether its result can overflow, or be NaN. */
@@ -47,6 +51,9 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
           || function == Literal.Aggregate.Function.SUM;
     }
   }
+
+  /** The code of a group's error, and whether it has a result. */
+  record Outcome(Register code, Register holds) {}
 
   public Body after(List<Goal> first) {
     return new Body(Lists.concat(first, goals), aggregates);
@@ -76,7 +83,7 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
         && aggregates.stream()
             .noneMatch(each ->
                 each.result().equals(variable)
-                    || (!each.hasDefault() && each.group().contains(variable))
+                    || (each.outcome().isEmpty() && each.group().contains(variable))
                     || !each.witnesses().onlyComputesFrom(variable));
   }
 

@@ -35,7 +35,7 @@ record Branch(List<Goal> goals, List<Expression> errors, boolean hasFailed) {
   }
 
   /** A balanced tree, so that hundreds of codes do not make a deep expression. */
-  private static Expression worstOf(List<Expression> codes) {
+  static Expression worstOf(List<Expression> codes) {
     int half = codes.size() / 2;
     return half == 0
         ? codes.getFirst()

@@ -101,7 +101,8 @@ public final class LiteralTranslator {
         inner.body(),
         variablesFor(aggregate.outer()),
         variablesFor(aggregate.locals()),
-        witnesses.body());
+        witnesses.body(),
+        Optional.empty());
   }
 
   private Atom atom(Literal.Atom atom) {

@@ -26,10 +26,10 @@ import org.accrete.core.query.Cancellation;
  * in their place.
  *
  * <p>In an error check, a value that can fail carries its error's code to whatever is computed from
- * it. If an atom, a range, a {@code min} or the like needs the value, the check splits instead,
- * into the bindings where it fails and those where it does not. Where it does, the goals that need
- * the value are left out, which counts them as passed. An error check's goals never fail
- * themselves, so their order cannot matter.
+ * it. If an atom, a range or an aggregate needs the value, the check splits instead, into the
+ * bindings where it fails and those where it does not. Where it does, the goals that need the value
+ * are left out, which counts them as passed. An error check's goals never fail themselves, so their
+ * order cannot matter.
  */
 public final class RuleLowering {
 
@@ -89,7 +89,8 @@ public final class RuleLowering {
         .toList();
   }
 
-  List<Branch> branches(Body body) {
+  List<Branch> branches(Body written) {
+    Body body = isCheck ? StandIns.ifMany(written, variables()) : written;
     long defaults = body.aggregates().stream().filter(Body.Aggregate::hasDefault).count();
     List<Branch> branches = new ArrayList<>();
     Deque<Partial> waiting = new ArrayDeque<>(List.of(new Partial(Branch.EMPTY, body)));
@@ -143,9 +144,9 @@ public final class RuleLowering {
   }
 
   /**
-   * Gives a value that fails a stand-in, of which a stencil or a long formula has many. Tests,
-   * definitions and counts that read it raise its error again. A negation also looks for the
-   * error's code, in a copy of its relation where that is 0.
+   * Gives a value that fails a stand-in, of which a stencil or a long formula has many. Tests and
+   * definitions that read it raise its error again. A negation also looks for the error's code, in
+   * a copy of its relation where that is 0.
    */
   private Partial withoutSplitting(Branch branch, Goal.Define define, Body rest) {
     Expression value = define.value();
@@ -173,22 +174,12 @@ public final class RuleLowering {
         goals.add(goal);
       }
     }
-    List<Body.Aggregate> aggregates = new ArrayList<>();
-    for (Body.Aggregate aggregate : rest.aggregates()) {
-      if (aggregate.group().contains(define.variable())) {
-        Register result = variables().fresh(aggregate.result().type());
-        goals.add(new Goal.Define(aggregate.result(), new Expression.Raise(code, result)));
-        aggregates.add(aggregate.into(result));
-      } else {
-        aggregates.add(aggregate);
-      }
-    }
     Branch computed =
         branch.and(
             new Goal.Define(code, new Expression.ErrorCode(value)),
             new Goal.Define(
                 define.variable(), new Expression.OrElse(value, Expressions.zero(value.type()))));
-    return new Partial(computed.suspecting(code), new Body(goals, aggregates));
+    return new Partial(computed.suspecting(code), new Body(goals, rest.aggregates()));
   }
 
   private Stream<Branch> cases(Branch branch, Goal goal, Body rest) {

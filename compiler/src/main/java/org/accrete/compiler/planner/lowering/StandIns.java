@@ -1,0 +1,87 @@
+package org.accrete.compiler.planner.lowering;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.compiler.planner.logical.Expressions;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.Variables;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Expression.Register;
+
+/**
+ * Rewrites the ranges and aggregates of an error check so that they hold even where they, or their
+ * operands, have failed. They then give a stand-in, and reading it raises the error. Otherwise each
+ * would double the check's cases.
+ */
+final class StandIns {
+  /** With so few, splitting is cheaper than the relations that stand-ins need. */
+  private static final int MOST_SPLITS = 3;
+
+  private final Variables variables;
+  private final List<Goal> goals = new ArrayList<>();
+
+  private StandIns(Variables variables) {
+    this.variables = variables;
+  }
+
+  static Body ifMany(Body body, Variables variables) {
+    if (body.aggregates().size() + Lists.ofKind(Goal.Range.class, body.goals()).size()
+        <= MOST_SPLITS) {
+      return body;
+    }
+    StandIns rewritten = new StandIns(variables);
+    for (Goal goal : body.goals()) {
+      if (goal instanceof Goal.Range range) {
+        rewritten.add(range);
+      } else {
+        rewritten.goals.add(goal);
+      }
+    }
+    // Witnesses have no stand-ins, since a group may have any number of them.
+    List<Body.Aggregate> aggregates =
+        body.aggregates().stream()
+            .map(each -> each.witnesses().equals(Body.EMPTY) ? rewritten.total(each) : each)
+            .toList();
+    return new Body(List.copyOf(rewritten.goals), aggregates);
+  }
+
+  /** If a bound has failed, the range goes from 0 to 1. */
+  private void add(Goal.Range range) {
+    Register code = worstOf(List.of(), range.bounds());
+    Type type = range.variable().type();
+    Expression one =
+        new Expression.Constant(type == Type.FLOAT ? Double.doubleToLongBits(1) : 1, type);
+    List<Register> bounds = new ArrayList<>();
+    for (Register bound : range.bounds()) {
+      Expression standIn = bounds.isEmpty() ? Expressions.zero(type) : one;
+      bounds.add(variables.fresh(type));
+      goals.add(
+          new Goal.Define(
+              bounds.getLast(), new Expression.OrElse(new Expression.Raise(code, bound), standIn)));
+    }
+    Register value = variables.fresh(type);
+    goals.add(new Goal.Range(value, List.copyOf(bounds)));
+    goals.add(new Goal.Define(range.variable(), new Expression.Raise(code, value)));
+  }
+
+  private Body.Aggregate total(Body.Aggregate aggregate) {
+    Register value = variables.fresh(aggregate.result().type());
+    Body.Outcome outcome =
+        new Body.Outcome(variables.fresh(Type.NUMBER), variables.fresh(Type.NUMBER));
+    Register code = worstOf(List.of(outcome.code()), aggregate.group());
+    goals.add(new Goal.Test(new Expression.Raise(code, outcome.holds())));
+    goals.add(new Goal.Define(aggregate.result(), new Expression.Raise(code, value)));
+    return aggregate.total(value, outcome);
+  }
+
+  /** Defines a variable as the worst of these codes and of the operands' errors. */
+  private Register worstOf(List<Expression> codes, List<Register> operands) {
+    List<Expression> inherited =
+        operands.stream().<Expression>map(Expression.ErrorCode::new).toList();
+    Register code = variables.fresh(Type.NUMBER);
+    goals.add(new Goal.Define(code, Branch.worstOf(Lists.concat(codes, inherited))));
+    return code;
+  }
+}
