@@ -13,11 +13,14 @@ import org.apache.ratis.server.protocol.TermIndex;
 /**
  * Answers candidates.
  *
- * <p>In Raft a server votes whatever its own configuration says. Ratis does not: it votes only if
- * its log names both itself and the candidate. But a successor may not have the entry that names it
- * yet, and an old disk may name nobody who is left, and after a restart every vote is needed. So
- * this class gives the votes that Ratis will not, and keeps what they promise: no second vote in
- * that term, and nothing accepted from the leader of an earlier one.
+ * <p>After a restart every vote is needed, but Ratis votes only if its log names the candidate in
+ * the new group, and itself in both. A successor may not even have the entry that names it. So this
+ * class gives the votes that Ratis will not, and keeps what they promise: no second vote in that
+ * term, and nothing accepted from the leader of an earlier one.
+ *
+ * <p>A log that is empty, or too old to name the candidate, only <i>endorses</i> it: it knows of
+ * nothing that the candidate lacks. That counts as the vote beyond a majority and no more, so a
+ * former coordinator cannot take over from coordinators that were restored from a backup.
  */
 final class Voter {
   private record Vote(long term, NodeId candidate) {}
@@ -68,8 +71,7 @@ final class Voter {
     if (!timely || !isUpToDate(request)) {
       return ballot(server.isRunning() ? server.askRatis(request) : reply(request, false));
     }
-    if (server.lastEntry().getTerm() <= 0) {
-      // It may have lost any entry, so it can only be the vote beyond a majority.
+    if (server.lastEntry().getTerm() <= 0 || !server.configuration().contains(candidate)) {
       return new Ballot(Optional.empty(), false);
     }
     if (request.getPreVote()) {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.logging.Level;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.control.port.LastSeen;
 import org.accrete.server.process.Logs;
@@ -186,11 +187,14 @@ class ReconfigurationTest {
       replace(group, 2, 3);
       List.of("abandoned", "abandoned too").forEach(group::commit);
       group.confirmed(3);
+      group.close();
+      group.start(3);
       restore(group, 3);
       List.of("a", "b", "c", "d", "e", "f").forEach(group::commit);
 
-      replace(group, 1, 3);
-      assertEquals(List.of("first", "a", "b", "c", "d", "e", "f", "1"), group.confirmed(3));
+      group.stop(1);
+      group.replace(1, 3);
+      assertEquals(List.of("first", "a", "b", "c", "d", "e", "f"), group.confirmed(3));
     }
   }
 
@@ -201,6 +205,7 @@ class ReconfigurationTest {
       backUp(group, 5);
       List.of("abandoned", "abandoned too").forEach(group::commit);
       group.confirmed(4);
+      group.close();
       restore(group, 4);
       List.of("a", "b", "c").forEach(group::commit);
 
@@ -227,11 +232,12 @@ class ReconfigurationTest {
   }
 
   private void restore(TestCoordinators group, int members) {
-    group.close();
     for (int member = 0; member < members; member++) {
       group.start(member, root.resolve("backup" + member));
     }
-    group.awaitCaughtUp();
+    TestCoordinators.await(
+        "catching up",
+        () -> IntStream.range(0, members).allMatch(member -> group.consensus(member).caughtUp()));
   }
 
   private static void replaceAll(TestCoordinators group) {
