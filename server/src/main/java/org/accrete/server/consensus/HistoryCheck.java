@@ -20,9 +20,14 @@ import org.accrete.core.env.NodeId;
 final class HistoryCheck {
   private static final Logger LOG = Logger.getLogger(HistoryCheck.class.getName());
 
+  /** A peer that has not been refused for this long has stopped, or has become a worker. */
+  private static final long REMEMBERED_NANOS = 10_000_000_000L;
+
+  private record Refusal(String message, long atNanos) {}
+
   private final NodeId self;
   private final Supplier<AppliedState> applied;
-  private final Map<NodeId, String> refused = new ConcurrentHashMap<>();
+  private final Map<NodeId, Refusal> refused = new ConcurrentHashMap<>();
 
   HistoryCheck(NodeId self, Supplier<AppliedState> applied) {
     this.self = self;
@@ -35,7 +40,10 @@ final class HistoryCheck {
 
   /** Why some peer is being refused, if one is. */
   Optional<String> obstacle() {
-    return refused.values().stream().findAny();
+    return refused.values().stream()
+        .filter(each -> System.nanoTime() - each.atNanos() < REMEMBERED_NANOS)
+        .map(Refusal::message)
+        .findAny();
   }
 
   /** A cluster's id is 0 if the node has never joined one. */
@@ -61,7 +69,7 @@ final class HistoryCheck {
   private void refuse(NodeId peer, String cause) throws IOException {
     String message =
         cause + ", so they refuse each other; see 'A wrong folder' in docs/operations.md";
-    if (refused.put(peer, message) == null) {
+    if (refused.put(peer, new Refusal(message, System.nanoTime())) == null) {
       LOG.warning(message);
     }
     throw new IOException(message);
