@@ -26,6 +26,8 @@ public record WideScenario(long seed) implements Scenario {
   private enum Event {
     QUERY,
     DROP_VIEWS,
+    /** The views are dropped, and at once another query builds them again. */
+    REBUILD_VIEWS,
     APPEND,
     KILL,
     DAMAGE_SPILLS
@@ -44,7 +46,6 @@ public record WideScenario(long seed) implements Scenario {
     int slices = isLong() ? random.oneOf(1, 1, 2) : random.between(1, 4);
     DrillSettings settings =
         DrillSettings.slow(nodes)
-            .withLargeRows(100)
             .withPartitionBytes((long) vertices * BYTES_PER_VERTEX / (2 * nodes) / slices + 1);
     AwkwardGraph graph = new AwkwardGraph(random.fork(), vertices);
     List<Integer> small =
@@ -90,10 +91,12 @@ public record WideScenario(long seed) implements Scenario {
               ? List.of(Event.KILL, Event.KILL, Event.KILL, Event.APPEND, Event.DAMAGE_SPILLS)
               : List.of(
                   Event.QUERY,
-                  Event.QUERY,
-                  Event.DROP_VIEWS,
+                  Event.REBUILD_VIEWS,
                   random.oneOf(Event.values()),
                   random.oneOf(Event.values()));
+      for (int quiet = random.between(0, 4); quiet > 0 && !isLong; quiet--) {
+        awaitAMoment();
+      }
       for (int events = random.between(4, 12); events > 0; events--) {
         awaitAMoment();
         happen(random.pick(mix));
@@ -114,13 +117,19 @@ public record WideScenario(long seed) implements Scenario {
       }
     }
 
+    private void submit(Example example) {
+      if (queries.size() < MOST_QUERIES) {
+        queries.add(cluster.submitOver(queries.getFirst(), example));
+      }
+    }
+
     private void happen(Event event) {
       long first = queries.getFirst();
       switch (event) {
-        case QUERY -> {
-          if (queries.size() < MOST_QUERIES) {
-            queries.add(cluster.submitOver(first, graph.anyProgram()));
-          }
+        case QUERY -> submit(graph.anyProgram());
+        case REBUILD_VIEWS -> {
+          cluster.dropViewsUnder(first);
+          submit(graph.componentsOfAView());
         }
         case DROP_VIEWS -> cluster.dropViewsUnder(first);
         case APPEND -> cluster.appendUnder(first, "edge", graph.someEdgesAgain());
