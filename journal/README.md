@@ -117,6 +117,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [`--partitions` was not fixed for good](bug-fixed-partitions.md) | fixed |
 | [A power cut to all lost an index, and the stage that read it](bug-unsynced-indexes.md) | fixed |
 | [A block's checksum could miss a few flipped bits](bug-block-checksum.md) | fixed |
+| [A repartition that was too long for the log deposed each leader](bug-large-repartition.md) | fixed |
 | **Requests, tokens and connections** | |
 | [python gave up on a task that took over a minute](bug-python-gives-up-on-long-tasks.md) | fixed |
 | [a power cut emptied a new key and certificate](bug-tls-files-not-synced.md) | fixed |

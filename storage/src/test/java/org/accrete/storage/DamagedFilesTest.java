@@ -1,6 +1,5 @@
 package org.accrete.storage;
 
-import org.accrete.core.memory.MemoryBlock;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.table.BlockChecksums;
 import org.accrete.core.table.Part;
 import org.accrete.core.testing.ExpectedFailure;
@@ -56,7 +56,8 @@ class DamagedFilesTest {
 
   @Test
   void soDoThoseThatAreNoLongerPlacedWhereTheyLie() throws IOException {
-    disk(0).flip(part, 700, WHOLE_BYTE);
+    disk(0).flip(part, 1_000, WHOLE_BYTE);
+    disk(1).flip(part, 300, WHOLE_BYTE);
     Files.write(disk(1).file(part), Arrays.copyOf(Files.readAllBytes(disk(1).file(part)), 1_500));
     cluster.place(2, 3);
     cluster.runFor(60);

@@ -108,6 +108,9 @@ final class LeaderFixture implements Consensus {
   /** The coordinators that the nodes' folders name. */
   List<NodeId> remembered = List.of();
 
+  /** Of all that have been proposed. */
+  int longestEntryBytes;
+
   /** The next leader's option. */
   int partitions = 4;
 
@@ -294,6 +297,7 @@ final class LeaderFixture implements Consensus {
 
   @Override
   public CompletableFuture<Void> propose(byte[] entry) {
+    longestEntryBytes = Math.max(longestEntryBytes, entry.length);
     return CompletableFuture.runAsync(() -> committedState.apply(entry), rounds::add);
   }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.message.LeaderReply;
@@ -20,6 +21,9 @@ import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TableParts;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.Statistics;
 import org.accrete.core.wire.StoredCodec;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +59,23 @@ class RepartitioningTest extends QueryScenario {
     cluster.pass(20_000);
     assertNotEquals(4, cluster.state().view().placement().size());
     assertEquals(1, cluster.state().parts(edges).size());
+  }
+
+  @Test
+  void rewritingManyLargeDescriptionsTakesNoEntryThatTheLogWouldRefuse() {
+    List<CatalogueEntry> keyed = new ArrayList<>();
+    Statistics large = new Statistics(1, 0, List.of(new byte[1 << 20]), List.of(), List.of());
+    List<Integer> key = List.of(0);
+    for (int dataset = 0; dataset < 20; dataset++) {
+      long id = cluster.load("set" + dataset, 1);
+      keyed.add(
+          new TableDescription(new Table(id, EDGE.types(), new Route.Hashed(key), key, large)));
+    }
+    cluster.partitions = 0;
+    takeOverAfter(keyed, List.of(new FixedPartitions(4).key()));
+    cluster.pass(20_000);
+    assertNotEquals(4, cluster.state().view().placement().size());
+    assertTrue(cluster.longestEntryBytes < (16 << 20), cluster.longestEntryBytes + " bytes");
   }
 
   @Test

@@ -3,7 +3,10 @@ package org.accrete.storage.download;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** A part's bytes, as native memory that is valid until {@link #close}. They may be on disk, so the reader must verify what it reads. */
+/**
+ * A part's bytes, as native memory that is valid until {@link #close}. They may be on disk, so the
+ * reader must verify what it reads.
+ */
 public final class PartLease implements AutoCloseable {
   private final MemorySegment bytes;
   private final Runnable release;

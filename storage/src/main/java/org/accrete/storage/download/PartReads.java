@@ -1,6 +1,5 @@
 package org.accrete.storage.download;
 
-import org.accrete.core.memory.MemoryBlock;
 import static java.util.Objects.requireNonNull;
 import static org.accrete.storage.message.StorageIo.SECOND;
 
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.table.Part;
 import org.accrete.storage.files.LocalParts;

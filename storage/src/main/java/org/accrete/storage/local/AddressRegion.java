@@ -143,7 +143,10 @@ final class AddressRegion {
     }
   }
 
-  /** Leaves the block where it is if it would keep more than the limit resident, and says whether it moved. */
+  /**
+   * Leaves the block where it is if it would keep more than the limit resident, and says whether it
+   * moved.
+   */
   boolean pageIn(MemorySegment block, long limitBytes) throws IOException {
     int from = firstUnit(block);
     int to = from + unitsFor(block.byteSize());

@@ -1,12 +1,12 @@
 package org.accrete.storage.local;
 
-import java.util.function.LongFunction;
-import org.accrete.core.memory.CorruptSpill;
-import org.accrete.core.memory.MemoryBlock;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import org.accrete.core.memory.CorruptSpill;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.memory.Pager;
 
@@ -61,8 +61,10 @@ public final class BudgetedMemory implements Memory, Pager {
 
   @Override
   public MemoryBlock allocate(long bytes) {
-    long address = bytes < SMALL_BYTES ? fromLibraryIfRoom(bytes) : region.allocate(bytes, capacityBytes());
-    MemoryBlock block = address == 0 ? spill(bytes, this::allocateChecksums) : block(address, bytes);
+    long address =
+        bytes < SMALL_BYTES ? fromLibraryIfRoom(bytes) : region.allocate(bytes, capacityBytes());
+    MemoryBlock block =
+        address == 0 ? spill(bytes, this::allocateChecksums) : block(address, bytes);
     peakBytes.accumulateAndGet(usedBytes() + spilledBytes(), Math::max);
     return block;
   }
@@ -154,8 +156,8 @@ public final class BudgetedMemory implements Memory, Pager {
   }
 
   /**
-   * Leaves some room for blocks of one line, which never spill. They are hardly larger than what the
-   * heap holds for them, so the heap bounds them.
+   * Leaves some room for blocks of one line, which never spill. They are hardly larger than what
+   * the heap holds for them, so the heap bounds them.
    */
   private long fromLibraryIfRoom(long bytes) {
     long wanted = libraryBytes.get() + bytes;

@@ -1,12 +1,12 @@
 package org.accrete.storage.upload;
 
-import java.util.zip.CRC32C;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.zip.CRC32C;
 import org.accrete.core.table.Part;
 import org.accrete.storage.download.PartFetcher;
 import org.accrete.storage.files.LocalParts;
@@ -96,7 +96,9 @@ public final class PartUploads {
         });
   }
 
-  /** The bytes may lie in a spill or a mapped file, so the very ones that are written are checked. */
+  /**
+   * The bytes may lie in a spill or a mapped file, so the very ones that are written are checked.
+   */
   private void copyVerified(Part part, MemorySegment bytes) throws IOException {
     CRC32C checksum = new CRC32C();
     MemorySegment buffer = MemorySegment.ofArray(new byte[Math.clamp(part.bytes(), 1, COPY_BYTES)]);

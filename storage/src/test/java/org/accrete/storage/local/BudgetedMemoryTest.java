@@ -1,11 +1,7 @@
 package org.accrete.storage.local;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import org.accrete.core.memory.CorruptSpill;
-import org.accrete.core.memory.MemoryBlock;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -21,11 +17,15 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.accrete.core.memory.CorruptSpill;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.Rows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BudgetedMemoryTest {
   private static final long BUDGET = 16 << 20;

@@ -59,7 +59,9 @@ final class CoordinatorDrills {
     cluster.finish(query);
     NodeId worker = cluster.workers().getFirst();
     cluster.restartCoordinatorsOn(wrong);
-    assertNotServedAt(cluster, worker);
+    // They start after a second, so this request is waiting when the first of them leads.
+    cluster.advance(SECOND + SECOND / 100);
+    assertNotServedAt(cluster, cluster.coordinators().getFirst());
     cluster.advance(15 * SECOND);
     waiveConflicts(cluster, cluster.coordinators().getFirst());
     Refusal.Kind kind =
