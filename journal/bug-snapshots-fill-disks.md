@@ -4,6 +4,6 @@
 
 **Cause.** A snapshot asked for no space, and `SpaceManager` knew nothing of snapshots. The newest 16 were counted for the query, whoever had taken them.
 
-**Fix.** `SnapshotSpace` refuses a snapshot unless it leaves room. If a query would still have to yield or fail, it waits up to two minutes for large snapshots to expire, since they are promised that long. The last resort is to delete the table that the next snapshot would be merged with, after which there is none until the relation is complete. Each analyst has her own newest 16.
+**Fix.** `SnapshotSpace` refuses a snapshot unless it leaves room. If a query would still have to yield or fail, it waits up to two minutes for large snapshots to expire, since they are promised that long. The last resort is to delete the table that the next snapshot would be merged with, after which there is none until the relation is complete. Each analyst has their own newest 16.
 
 **Test.** `DiskSharingTest`: `aSnapshotThatWouldFillTheDisksIsRefused`, `aQueryWaitsForSnapshotsToExpireRatherThanFailAndNoLaterOneShowsLess` and `anotherAnalystsSnapshotsDoNotPushOutTheOwners`.
