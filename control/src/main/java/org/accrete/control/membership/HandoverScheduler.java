@@ -179,12 +179,10 @@ final class HandoverScheduler {
     }
     long lastCostly = costly.stream().mapToLong(RunningStage::id).max().orElse(NO_STAGE);
     List<ReplicaSet> ready = moving.stream().filter(aim -> isReady(aim, lastCostly)).toList();
-    if (ready.isEmpty()) {
-      addStandInBackups();
-      return false;
+    if (!ready.isEmpty()) {
+      handOver(ready, lastCostly);
     }
-    handOver(ready, lastCostly);
-    return true;
+    return !ready.isEmpty();
   }
 
   /** What the last handover left behind need not wait as long, unless a fault has come since. */

@@ -14,6 +14,7 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.LoadedBlock;
+import org.accrete.control.state.Member;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableParts;
@@ -53,6 +54,9 @@ final class SpaceManager {
   /** By then a load that has filled the disks has failed. */
   private static final long LOAD_GRACE_MILLIS = 30_000;
 
+  /** The copies of a node that is away may fill the others' disks. It may be back by then. */
+  private static final long ABSENCE_GRACE_MILLIS = 30_000;
+
   /** The query has to fail. */
   record Verdict(ActiveQuery run, String reason) {}
 
@@ -69,6 +73,7 @@ final class SpaceManager {
   private long measuredAtMillis;
   private long steppedAtMillis;
   private long roomAtMillis;
+  private long allLiveAtMillis;
   private long tableBytes;
   private long stateBytes;
 
@@ -95,6 +100,7 @@ final class SpaceManager {
     cache = new IndexCache(workingState);
     snapshots = new SnapshotSpace(workingState);
     roomAtMillis = workingState.millis();
+    allLiveAtMillis = workingState.millis();
   }
 
   ClusterSpace space() {
@@ -149,6 +155,12 @@ final class SpaceManager {
     boolean isShort = refused || free < space.workingBytes() / SHORT_DIVISOR;
     long wanted = refused ? Long.MAX_VALUE : space.workingBytes() / HEADROOM_DIVISOR - free;
     long freed = wanted > 0 ? cache.evict(wanted, isShort, runs) : 0;
+    if (state.all(Member.class).stream().allMatch(Member::live)) {
+      allLiveAtMillis = now;
+    } else if (freed == 0 && now - allLiveAtMillis < ABSENCE_GRACE_MILLIS) {
+      roomAtMillis = now;
+      return Optional.empty();
+    }
     List<ActiveQuery> large = largeOnesOldestFirst();
     // The copies that replace a lost node's may fill the disks to the brim before a query yields.
     boolean yieldsDisk = refused || (isShort && !space.lacksNodes());

@@ -139,4 +139,19 @@ class DiskSharingTest extends QueryScenario {
   private static long tableOf(QueryResult result) {
     return result.relations().getFirst().parts().getFirst().table();
   }
+
+  @Test
+  void disksThatFillWhileANodeIsBrieflyAwayFailNoQuery() {
+    long query = submit(ADA, request(ENDLESS));
+    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, 1 << 20), 0, List.of());
+    cluster.pass(1000);
+    cluster.kill(3);
+    cluster.disk = new DiskUsage(2 * GIBIBYTE, 0, Optional.of("the disk is full"));
+
+    cluster.pass(20_000);
+    assertFalse(cluster.status(query).state().ended());
+
+    cluster.pass(20_000);
+    assertEquals(QueryState.FAILED, cluster.status(query).state());
+  }
 }

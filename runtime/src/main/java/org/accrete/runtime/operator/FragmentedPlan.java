@@ -318,15 +318,15 @@ public final class FragmentedPlan {
   }
 
   /**
-   * Gives a fragment that joins with a store the place where a long firing parks its rows, since no
-   * cursor goes past that join: before it if earlier steps multiply rows, or else before the next
-   * step that does.
+   * Gives a fragment that joins with improving values the place where a long firing parks its rows,
+   * since no cursor goes past that join: before it if earlier steps multiply rows, or else before
+   * the next step that does.
    */
   private PlanFragment withParking(PlanFragment whole) {
     List<Step> steps = whole.steps();
-    int join = whole.firstStoreJoin();
+    int join = whole.firstUnresumable(plan.stores());
     int at =
-        whole.resumableSteps() > 0
+        whole.resumableSteps(plan.stores()) > 0
             ? join
             : IntStream.range(join + 1, steps.size())
                 .filter(step -> OperatorChain.expands(steps.get(step)))

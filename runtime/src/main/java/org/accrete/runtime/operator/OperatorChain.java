@@ -66,7 +66,7 @@ public final class OperatorChain {
     int length = fragment.steps().size();
     deferred = new DeferredColumns(fragment, vectorRows);
     entry = new RowVector(fragment.pipeline().registers().size(), vectorRows);
-    resumable = fragment.resumableSteps();
+    resumable = fragment.resumableSteps(plan.stores());
     joins = new boolean[length];
     List<VectorOperator> operators = new ArrayList<>();
     List<RowVector> outputs = new ArrayList<>();
@@ -147,8 +147,8 @@ public final class OperatorChain {
 
   /**
    * Parks the vector that has passed the materialization point, if there is one; what it had
-   * already led to is done twice. A join with a store has no cursor, so all its further rows are
-   * parked too.
+   * already led to is done twice. A join with improving values has no cursor, so all its further
+   * rows are parked too.
    */
   public void park() {
     fragment

@@ -6,9 +6,10 @@ import java.util.stream.Stream;
 /**
  * Operators that pass vectors on depth first, and the cursor from which each made its last output.
  *
- * <p>Invariant: from the same input and cursor, an operator that reads no store makes the same
- * vectors. So those cursors, down to the operator that is to advance next, say exactly which rows
- * are still to come. The vectors between them need not be saved, since they can be made again.
+ * <p>Invariant: from the same input and cursor, an operator that reads no improving values makes
+ * the same vectors. So those cursors, down to the operator that is to advance next, say exactly
+ * which rows are still to come. The vectors between them need not be saved, since they can be made
+ * again.
  */
 final class OperatorStack {
   private final VectorOperator[] operators;

@@ -8,6 +8,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Step;
+import org.accrete.core.plan.Store;
 
 /**
  * The steps of a pipeline that run in one partition: from its source or an exchange, up to and
@@ -40,24 +41,26 @@ public record PlanFragment(
         number, pipeline, isFirst, entry, steps, liveAfter, exit, exitLevel, Optional.of(point));
   }
 
-  /** The first step that reads a store, or the number of steps if none does. */
-  int firstStoreJoin() {
-    return (int) steps.stream().takeWhile(step -> !readsStore(step)).count();
+  /** The first step that no cursor covers, or the number of steps if there is none. */
+  int firstUnresumable(List<Store> stores) {
+    return (int) steps.stream().takeWhile(step -> isResumable(step, stores)).count();
   }
 
-  /**
-   * How many of the first steps a cursor covers; 0 if it would say nothing. A store changes, so a
-   * join with one would not come to the same rows again.
-   */
-  int resumableSteps() {
-    int count = firstStoreJoin();
+  /** How many of the first steps a cursor covers; 0 if it would say nothing. */
+  int resumableSteps(List<Store> stores) {
+    int count = firstUnresumable(stores);
     return steps.subList(0, count).stream().anyMatch(OperatorChain::expands) ? count : 0;
   }
 
-  private static boolean readsStore(Step step) {
-    return step instanceof Step.ProbeStore
-        || (step instanceof Step.Aggregate aggregate
-            && aggregate.steps().stream().anyMatch(PlanFragment::readsStore));
+  /** A join with values that improve would not come to the same rows again. */
+  private static boolean isResumable(Step step, List<Store> stores) {
+    return switch (step) {
+      case Step.ProbeStore probe -> stores.get(probe.store()).merge() == Store.Merge.SET;
+      case Step.Aggregate aggregate ->
+          aggregate.steps().stream()
+              .allMatch(inner -> !(inner instanceof Step.ProbeStore) && isResumable(inner, stores));
+      default -> true;
+    };
   }
 
   /** The types of the columns that arrive. */

@@ -1,13 +1,17 @@
 package org.accrete.runtime.operator;
 
 import java.util.Collection;
+import java.util.Objects;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Step;
 import org.accrete.runtime.state.HeavyHitterSketch;
 import org.accrete.runtime.state.StoreIndex;
 import org.jspecify.annotations.Nullable;
 
-/** Joins with the facts that a store holds now. Those that come later fire and find their own. */
+/**
+ * Joins with the facts that a store holds now. Those that come later fire and find their own. A set
+ * only appends facts, and a checkpoint keeps their order, so a join with one can be restored.
+ */
 final class StoreJoin extends ExpandingOperator {
   private final Step.ProbeStore step;
   private final long[][] keys;
@@ -15,6 +19,9 @@ final class StoreJoin extends ExpandingOperator {
   private final int[] facts;
   private @Nullable StoreIndex index;
   private @Nullable HeavyHitterSketch sketch;
+
+  /** How many facts the store had when the join was opened. */
+  private int visible;
 
   StoreJoin(RowVector input, RowVector output, Collection<Integer> carried, Step.ProbeStore step) {
     super(input, output, carried);
@@ -29,7 +36,29 @@ final class StoreJoin extends ExpandingOperator {
     index = partition.lookup(step.store(), step.lookup());
     sketch = partition.heavyHitters(step.store()).orElse(null);
     index.first(keys, input.rows, next);
+    visible = index.facts().size();
     current = 0;
+  }
+
+  @Override
+  public void save(Cursor out) {
+    out.put(visible);
+    out.put(current);
+    out.put(current < input.rows ? next[current] : StoreIndex.END);
+  }
+
+  @Override
+  public void restore(Cursor in, PartitionContext partition, int generation) {
+    StoreIndex chains = Objects.requireNonNull(index);
+    visible = Objects.checkIndex(in.nextInt(), visible + 1);
+    current = in.nextInt();
+    int resumeAt = in.nextInt();
+    for (int row = current; row < input.rows; row++) {
+      next[row] = row == current ? resumeAt : next[row];
+      while (next[row] >= visible) {
+        next[row] = chains.next(next[row]);
+      }
+    }
   }
 
   @Override

@@ -85,7 +85,7 @@ public final class SequentialPending implements PendingFacts {
   @Override
   public long rewind(int point, int ahead) {
     // A firing that was cut short is done again too.
-    long before = position + taken;
+    long before = position + Math.min(taken, 1);
     taken = 0;
     marks.removeIf(mark -> mark.generation() > ahead);
     knownAhead = Math.max(knownAhead, markedPosition());

@@ -72,7 +72,7 @@ class PartitionTest {
 
   @Test
   void aRowThatIsParkedAgainIsKeptOnce() {
-    try (Partition partition = partition(joinAndRange(JOIN_WITH_A_STORE), Merge.SET)) {
+    try (Partition partition = partition(joinAndRange(JOIN_WITH_A_STORE), Merge.MIN)) {
       partition.park(PARKING_CHANNEL, new long[][] {{1}, {2}}, 1);
       partition.park(PARKING_CHANNEL, new long[][] {{1}, {2}}, 1);
 
@@ -89,7 +89,7 @@ class PartitionTest {
 
   @Test
   void parkedRowsAreFreedOnceEveryCheckpointIsPastTheirFiring() {
-    try (Partition partition = partition(joinAndRange(JOIN_WITH_A_STORE), Merge.SET)) {
+    try (Partition partition = partition(joinAndRange(JOIN_WITH_A_STORE), Merge.MIN)) {
       PendingFacts parked = partition.firingSources().getLast();
       for (long row = 0; row < 100_000; row++) {
         partition.park(PARKING_CHANNEL, new long[][] {{row}, {row}}, 1);

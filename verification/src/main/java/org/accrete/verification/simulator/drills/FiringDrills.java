@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.accrete.compiler.Compiler;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.ExampleSize;
 import org.accrete.verification.reference.Outcome;
 import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.DrillCluster;
@@ -56,15 +57,15 @@ final class FiringDrills {
   /** After many quick facts, a whole vector of slow ones is taken at once. */
   static void inAVectorOfSlowFacts(DrillCluster cluster) {
     String text =
-        DrillPrograms.EDGES
-            + """
-            .pragma "disable-passes" "inline-relations"
-            .decl job(host: number, id: number, size: number)
-            job(0, i, i / 42 * 2000) :- i = range(0, 74).
-            .decl found(id: number) .output found
-            found(1) :- job(h, i, n), edge(h, y, _), k = range(0, n), k * k = i + y.
-            """;
-    crashOfTheBusiest(cluster, withAnswer(text, Map.of("edge", DrillPrograms.star(2)), "found", 1));
+        """
+        .pragma "disable-passes" "inline-relations"
+        .decl job(id: number, size: number)
+        job(i, i / 600 * 15000) :- i = range(0, 660).
+        .decl found(id: number) .output found
+        found(i / 600) :- job(i, n), k = range(0, n), k * k = i.
+        """;
+    crashAfter(
+        cluster, withAnswer(text, Map.of(), "found", 1), cluster.random().between(20, 45) / 100.0);
   }
 
   /**
@@ -98,40 +99,59 @@ final class FiringDrills {
                 + rules));
   }
 
-  /** A store has no cursor, so the rows that are joined with it are parked. */
-  static void inAJoinWithAStore(DrillCluster cluster) {
-    crashUntilTheEnd(
-        cluster,
-        DrillPrograms.over(
-            DrillPrograms.star(100),
-            """
-            .decl link(from: number, to: number)
-            .decl start(id: number)
-            .decl found(id: number, value: number) .output found
-            link(x, y) :- edge(x, y, _).
-            start(40).
-            start(x - 1) :- start(x), x > 0.
-            found(y, k) :- start(x), link(x, y), k = range(0, y + 100), k % 9 = 0.
-            link(x, y), start(x) :- found(x, y), y < 0.
-            """));
+  /** The join with the set has a cursor, and the range has another under it. */
+  static void inAJoinWithASet(DrillCluster cluster) {
+    inAJoinWithAStore(cluster, "length");
   }
 
-  /** One fact meets a relation of its own recursion, in which one key has very many rows. */
-  static void inOneFactsJoinWithAStore(DrillCluster cluster) {
+  /** Values that improve have no cursor, so the rows that are joined with them are parked. */
+  static void inAJoinWithAMinimum(DrillCluster cluster) {
+    inAJoinWithAStore(cluster, "min length");
+  }
+
+  /** The links have all fired before the start exists, so only its firing derives the answer. */
+  private static void inAJoinWithAStore(DrillCluster cluster, String lastColumn) {
     String text =
         """
-        .decl link(from: number, to: number)
-        .decl start(id: number)
-        .decl found(id: number) .output found
-        link(0, y) :- y = range(0, 6000).
-        start(y / 6000) :- link(0, y), y = 5999.
-        found(1) :- start(x), link(x, y), %s.
-        link(x, x), start(x) :- found(x), x < 0.
+        .pragma "disable-passes" "remove-constant-columns"
+        .decl link(from: number, to: number, %s: number)
+        .decl start(id: number, limit: number)
+        .decl found(id: number, value: number) .output found
+        link(0, y, y) :- y = range(0, 100).
+        start(0, y + 1) :- link(0, y, _), y > 98.
+        found(y, k) :- start(x, t), link(x, y, w), w < t, k = range(0, y + t), k %% 9 = 0.
+        link(x, y, 0), start(x, y) :- found(x, y), y < 0.
         """
-            .formatted(
-                IntStream.range(0, 16)
-                    .mapToObj(test -> "y + x != -" + (test + 1))
-                    .collect(Collectors.joining(", ")));
+            .formatted(lastColumn);
+    crashUntilTheEnd(cluster, Example.of(text, Map.of(), ExampleSize.COMPONENTS));
+  }
+
+  /** One fact meets a set of its own recursion, in which one key has very many rows. */
+  static void inOneFactsJoinWithASet(DrillCluster cluster) {
+    inOneFactsJoinWithAStore(cluster, "length");
+  }
+
+  static void inOneFactsJoinWithAMinimum(DrillCluster cluster) {
+    inOneFactsJoinWithAStore(cluster, "min length");
+  }
+
+  private static void inOneFactsJoinWithAStore(DrillCluster cluster, String lastColumn) {
+    String tests =
+        IntStream.rangeClosed(1, 16)
+            .mapToObj(test -> "y + t != -" + test)
+            .collect(Collectors.joining(", "));
+    String text =
+        """
+        .pragma "disable-passes" "remove-constant-columns"
+        .decl link(from: number, to: number, %s: number)
+        .decl start(id: number, limit: number)
+        .decl found(id: number) .output found
+        link(0, y, y) :- y = range(0, 3000).
+        start(0, y) :- link(0, y, _), y > 2998.
+        found(1) :- start(x, t), link(x, y, w), w < t, %s.
+        link(x, x, 0), start(x, x) :- found(x), x < 0.
+        """
+            .formatted(lastColumn, tests);
     crashOfTheBusiest(cluster, withAnswer(text, Map.of(), "found", 1));
   }
 
@@ -148,9 +168,13 @@ final class FiringDrills {
   }
 
   static void crashHalfWay(DrillCluster cluster, Example job) {
+    crashAfter(cluster, job, 0.45);
+  }
+
+  private static void crashAfter(DrillCluster cluster, Example job, double fraction) {
     double undisturbed = cluster.finish(cluster.submit(job)).seconds();
     long query = cluster.submit(job);
-    cluster.advance((long) (0.45 * undisturbed * SECOND));
+    cluster.advance((long) (fraction * undisturbed * SECOND));
     cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), 5 * SECOND);
     cluster.assertAtMost(
         "seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, MINUTE);

@@ -120,7 +120,7 @@ enum Flaw {
           "List.copyOf(everRestored)",
           "everRestored.stream().filter(each -> covers.get(each) < leastOfOthers).toList()")),
   MATERIALIZED_ROWS_ARE_DROPPED(
-      drill(Drill.LONG_JOIN_WITH_A_STORE),
+      drill(Drill.LONG_JOIN_WITH_A_MINIMUM),
       edit(
           "OperatorChain",
           "stack.unwindTo(point.step() - 1); materialize();",
@@ -216,6 +216,13 @@ enum Flaw {
   A_RESUMED_SUM_STARTS_FROM_NOTHING(
       drill(Drill.RESUMED_FIRINGS),
       edit("AggregateOperator", "sum.addLimb(limb, in.next());", "in.next();")),
+  A_RESUMED_JOIN_SKIPS_A_FACT(
+      drill(Drill.LONG_JOIN_WITH_A_SET),
+      edit(
+          "StoreJoin",
+          "int resumeAt = in.nextInt();",
+          "int resumeAt = in.nextInt(); resumeAt = resumeAt < 0 ? resumeAt :"
+              + " chains.next(resumeAt);")),
   CHECKPOINTS_ARE_NOT_SOUGHT(
       drill(Drill.BOTH_HOLDERS_RESTARTED),
       edit("StageDecisionHandler", "!membership.seeksCheckpoints(stage, staleCovers)", "true")),
@@ -256,8 +263,10 @@ enum Flaw {
       drill(Drill.SNAPSHOT_ASKED_AT_ONCE),
       edit("SnapshotManager", "published.sequence() > served", "false")),
 
+  /** The search for checkpoints makes up for it if the node returns, so that goes too. */
   OLD_OWNER_IS_BACKUP_AT_ONCE(
       drill(Drill.CRASH_AFTER_HANDOVER),
+      edit("StageDecisionHandler", "!membership.seeksCheckpoints(stage, staleCovers)", "true"),
       edit("HandoverScheduler", "towards(aim, now.get(aim.partition()), lastStage)", "aim")),
 
   HANDOVERS_WAIT_FOR_EACH_OTHER(
