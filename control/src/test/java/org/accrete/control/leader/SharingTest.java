@@ -137,7 +137,7 @@ class SharingTest extends QueryScenario {
     long stage = stage(younger).id();
 
     cluster.kill(3);
-    cluster.pass(10_000);
+    cluster.pass(60_000);
 
     assertEquals(
         Optional.of(stage),

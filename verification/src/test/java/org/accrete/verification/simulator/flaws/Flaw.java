@@ -223,6 +223,22 @@ enum Flaw {
           "int resumeAt = in.nextInt();",
           "int resumeAt = in.nextInt(); resumeAt = resumeAt < 0 ? resumeAt :"
               + " chains.next(resumeAt);")),
+  OWNERS_CHANGE_WITHIN_AN_EPOCH(
+      drill(Drill.DRAIN_UNDONE), edit("Rebalancer", "!owners().equals(before)", "false")),
+  A_LOST_BATCH_GOES_UNNOTICED(
+      drill(Drill.VANISHED_BATCH), edit("GenerationClock", "return stillNanos;", "return 0;")),
+  A_NEW_LEADER_REVIEWS_AT_ONCE(
+      test("EstimateReviewTest", "aNewLeaderAsksOnlyWhenTheLastOneWouldHave"),
+      edit("EstimateReview", "inherited = true;", "")),
+  A_LOST_NODE_MAKES_MEMORY_SHORT(
+      test("SharingTest", "theLossOfANodeMakesNoQueryYield"),
+      edit("SpaceManager", "all > space.fullMemoryBytes()", "all > space.memoryBytes()")),
+  STUTTERING_IS_TOLERATED(
+      test("FailureDetectorTest", "aNodeWhosePausesGrowWithItsTimeoutIsLost"),
+      edit("StutterDetector", "return stutteredAt.containsKey(node)", "return false")),
+  YOUNG_STAGES_HOLD_UP_HANDOVERS(
+      test("RebalancingTest", "aHandoverDoesNotWaitForCheckpointsOfShortStagesBesideALongOne"),
+      edit("HandoverScheduler", "isReady(aim, lastCostly)", "isReady(aim)")),
   CHECKPOINTS_ARE_NOT_SOUGHT(
       drill(Drill.BOTH_HOLDERS_RESTARTED),
       edit("StageDecisionHandler", "!membership.seeksCheckpoints(stage, staleCovers)", "true")),
