@@ -13,6 +13,7 @@ import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
 import org.accrete.compiler.program.Stratum;
 import org.accrete.compiler.program.Term;
+import org.accrete.core.query.Cancellation;
 
 /**
  * Warns of two atoms that no chain of shared variables connects, so that every row of one is paired
@@ -61,6 +62,7 @@ final class CrossProducts {
 
   /** Inside an aggregate, the outer variables count as connected: they have one value at a time. */
   private void check(String head, List<Literal> body, List<Term.Variable> outer) {
+    Cancellation.check();
     Map<String, String> parents = new HashMap<>();
     unite(outer, parents);
     List<Literal.Atom> atoms = new ArrayList<>();

@@ -14,6 +14,7 @@ import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Statement.Component;
 import org.accrete.compiler.syntax.Statement.ComponentType;
 import org.accrete.compiler.syntax.Token;
+import org.accrete.core.query.Cancellation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +121,7 @@ final class ComponentExpansion {
 
   /** Takes the inherited rules and facts of a relation out. */
   private static void override(Token relation, List<Statement> inherited) {
+    Cancellation.check();
     if (inherited.stream()
         .noneMatch(each ->
             each instanceof Statement.Declaration declared
@@ -161,6 +163,7 @@ final class ComponentExpansion {
   }
 
   private void charge(Token place, List<Statement> copied) {
+    Cancellation.check();
     copiedCharacters += CHARACTERS_PER_STATEMENT;
     for (Statement statement : copied) {
       copiedCharacters +=

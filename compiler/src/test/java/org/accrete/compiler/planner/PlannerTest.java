@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -389,7 +390,11 @@ final class PlannerTest {
     load("a", 42_000, row -> row / 140, row -> row % 140);
     load("b", 140, row -> row);
     Table tags = load("c", 7_000, row -> row / 50, row -> row % 500);
-    Statistics large = Statistics.counted(12_000_000);
+    // Sketches of 6 million keys and 12 million values.
+    List<byte[]> sketches = List.of(new byte[256], new byte[256]);
+    Arrays.fill(sketches.getFirst(), (byte) 15);
+    Arrays.fill(sketches.getLast(), (byte) 16);
+    Statistics large = new Statistics(12_000_000, 0, sketches, List.of());
     stored.put("d", List.of(new Table(nextTable++, tags.types(), tags.route(), List.of(), large)));
     Program program =
         compile(

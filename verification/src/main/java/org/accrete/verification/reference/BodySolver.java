@@ -27,7 +27,8 @@ final class BodySolver {
   private final StepBudget budget;
 
   /** What binds each aggregate's witnesses. It needs the aggregate's result. */
-  private final Map<Literal.Aggregate, List<Literal>> repeatedBodies = new IdentityHashMap<>();
+  private final IdentityHashMap<Literal.Aggregate, List<Literal>> repeatedBodies =
+      new IdentityHashMap<>();
 
   BodySolver(Function<String, DerivedRows> relations, StepBudget budget) {
     this.relations = relations;

@@ -127,7 +127,7 @@ final class InterpretedQuery {
     throw new AssertionError("the planner never finishes");
   }
 
-  /** As if another query had built a cached table anew: its rows come in another order. */
+  /** As if another query had built a cached table anew: its rows lie otherwise. */
   void rebuild(String name, Random order) {
     InterpretedTable old = Objects.requireNonNull(tables.get(context().table(name).id()));
     List<List<List<Value>>> parts = new ArrayList<>();
@@ -136,6 +136,13 @@ final class InterpretedQuery {
       Collections.shuffle(parts.getLast(), order);
     }
     Table table = old.table();
+    if (name.matches(".*\\.join of [\\w ]*")) {
+      // A view's name does not say how it is partitioned.
+      parts.forEach(List::clear);
+      old.rows().forEach(row -> parts.get(order.nextInt(partitions)).add(row));
+      parts.forEach(part -> Collections.shuffle(part, order));
+      table = new Table(0, table.types(), new Route.Anywhere(), List.of(), table.statistics());
+    }
     sealed.put(
         name,
         register(

@@ -137,9 +137,24 @@ class PlannedComponentsTest {
         .forEach(seed -> check(programs.get(seed % programs.size()), seed));
   }
 
+  /** Memory is short, so the graph is eliminated in several slices. */
   @Test
-  void answersOverViewsAreTheReferences() {
-    IntStream.range(0, 300).parallel().forEach(seed -> check(OVER_A_VIEW, seed));
+  void answersOverViewsThatComeAndGoAreTheReferences() {
+    IntStream.range(0, 100)
+        .parallel()
+        .forEach(seed -> {
+          Example example = example(OVER_A_VIEW, seed);
+          Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+          PlannerThresholds thresholds =
+              new PlannerThresholds(0, 999, 0, 0, 1, 1, 1_024L << random.nextInt(3));
+          InterpretedQuery query = new InterpretedQuery(2, thresholds, random);
+          example
+              .inputs()
+              .forEach(
+                  (name, rows) -> query.load(name, example.program().relation(name).types(), rows));
+          query.betweenStages = PlansAgreeTest.meddling(query, random, 8);
+          PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+        });
   }
 
   @Test
@@ -283,6 +298,10 @@ class PlannedComponentsTest {
   }
 
   private static void check(String rules, int seed) {
+    PlansAgreeTest.check(example(rules, seed), seed);
+  }
+
+  private static Example example(String rules, int seed) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     boolean symbols = random.nextInt(3) == 0;
     IntFunction<Value> id = vertex -> symbols ? Value.of("v" + vertex) : Value.of(vertex - 20);
@@ -298,7 +317,7 @@ class PlannedComponentsTest {
     Map<String, List<List<Value>>> inputs =
         new TreeMap<>(Map.of("edge", edges, "seed", pairs(random, vertices / 4, vertices + 9, id)));
     Outcome expected = ReferenceEvaluator.evaluate(program, inputs, new StepBudget(Long.MAX_VALUE));
-    PlansAgreeTest.check(new Example(text, program, inputs, expected), seed);
+    return new Example(text, program, inputs, expected);
   }
 
   private static List<List<Value>> pairs(Random random, int count, int of, IntFunction<Value> id) {

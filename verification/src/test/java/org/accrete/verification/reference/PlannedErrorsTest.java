@@ -136,7 +136,7 @@ final class PlannedErrorsTest {
         .decl a(source: number, x: number, min v: number)
         .decl b(x: number, min v: number) .output b
         e(1, 2). e(2, 3). a(1, 1, 9223372036854775807). a(2, 1, 0).
-        a(3, y, v) :- b(x, v), e(x, y).
+        a(s, y, v) :- a(s, x, v), e(x, y), b(x, _).
         b(x, v + 1) :- a(_, x, v).
         """,
         Map.of());

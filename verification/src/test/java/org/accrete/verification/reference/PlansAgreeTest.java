@@ -138,7 +138,7 @@ class PlansAgreeTest {
   }
 
   /** So many times, a cached table is dropped, or replaced by another with the same rows. */
-  private static Runnable meddling(InterpretedQuery query, Random random, int times) {
+  static Runnable meddling(InterpretedQuery query, Random random, int times) {
     int[] left = {times};
     return () -> {
       List<String> cached = query.cached();
