@@ -14,4 +14,5 @@ derived tables were read for the same mistake. An increment of an index is named
 forest's ids, and the giant after its pivot and now its links. The rest hold rows that the program alone decides.
 
 **Test.** `PlannedComponentsTest.slicesAreNotMixedWhenAnotherQueryRebuildsTheirLinks`. The random programs of
-`PlansAgreeTest` and `PlannedComponentsTest` now have cached tables dropped and rebuilt between stages.
+`PlansAgreeTest` and `PlannedComponentsTest` now have cached tables dropped and rebuilt between stages, and
+`answersOverViewsThatComeAndGoAreTheReferences` finds the bug when the fix is taken out.

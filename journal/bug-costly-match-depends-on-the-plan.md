@@ -7,4 +7,4 @@
 **Fix.** It is an evaluation error, so it counts only in a row that passes the rule's other conditions. The message names the
 rule, and no longer the sizes.
 
-**Test.** `PlannedErrorsTest.aMatchThatIsTooCostlyFailsOnlyInARowThatItsRuleKeeps`, and `ExpressionEvaluatorTest`.
+**Test.** `matched` in `CornersTest`, and `ExpressionEvaluatorTest`.

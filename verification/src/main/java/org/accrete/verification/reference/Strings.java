@@ -3,14 +3,11 @@ package org.accrete.verification.reference;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.accrete.core.plan.MatchPatterns;
+import java.util.regex.PatternSyntaxException;
 import org.accrete.core.plan.ScalarOperator;
 
 /** The operators on symbols. Patterns must be ones that Java reads as the engine does. */
 final class Strings {
-  /** No pattern has enough states to pass the bound on a match of this many bytes. */
-  private static final int LONGEST_CHEAP_MATCH = 1_000;
-
   private Strings() {}
 
   static Value apply(ScalarOperator operator, String first, List<Value> operands) {
@@ -35,12 +32,8 @@ final class Strings {
 
   private static boolean matches(String pattern, String text) {
     try {
-      if (text.length() > LONGEST_CHEAP_MATCH
-          && !MatchPatterns.mayMatch(MatchPatterns.compile(pattern), text.length())) {
-        throw new UndefinedValue();
-      }
       return Pattern.matches(pattern, text);
-    } catch (IllegalArgumentException _) {
+    } catch (PatternSyntaxException _) {
       throw new UndefinedValue();
     }
   }

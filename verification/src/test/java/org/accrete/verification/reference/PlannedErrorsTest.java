@@ -231,19 +231,6 @@ final class PlannedErrorsTest {
         Map.of());
   }
 
-  @Test
-  void aMatchThatIsTooCostlyFailsOnlyInARowThatItsRuleKeeps() {
-    String text =
-        """
-        .decl s(t: symbol) .decl skip, o(n: number) .output o
-        s("b"). s("%s"). skip(%d). skip(7).
-        o(strlen(t)) :- s(t), match("b{1,900}", t), !skip(strlen(t)).
-        """;
-    String large = "a".repeat(30_000);
-    PlansAgreeTest.check(Example.of(text.formatted(large, 30_000), Map.of()), 1);
-    assertFails(text.formatted(large, 0), Map.of());
-  }
-
   /** For rules that are slow to plan. */
   private static void runOnce(Example example) {
     InterpretedQuery query = new InterpretedQuery(2, PlannerThresholds.DEFAULT, new Random(1));
