@@ -10,8 +10,10 @@ gone.
 **Fix.** `RequestLedger` runs every change. Copies of a request take turns, and a refusal is committed as a receipt too, also one
 that a node made while compiling. A request with no id is known by a digest of its text. The node gets a *ticket* with the
 leader's time, then checks that the client is still connected, and the leader turns the copy away if the same text has been
-answered since the ticket. A request that may have lain through a pause, or on a kept connection, has its ticket dated back. Each
+answered since the ticket. A request that may have lain through a pause, or on a kept connection, has its ticket dated back.
+A drop, a replacement, a drain or a limit is also turned away if its subject has changed since the ticket, since its client may have given
+up and started afresh. Each
 change costs one more round trip to the leader, and each refusal a commit. A change of leader between the two trips gives a 503,
-and so may two equal changes with no id in quick succession.
+and so may two changes of one thing at once.
 
 **Test.** `LateCopiesTest`, `HeldUpRequestsTest` and `BlockingRequestReaderTest`.

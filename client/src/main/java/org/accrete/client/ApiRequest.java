@@ -1,10 +1,10 @@
 package org.accrete.client;
 
-import java.util.zip.CRC32;
-import java.util.StringJoiner;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.zip.CRC32;
 import org.accrete.client.api.Json;
 
 /**

@@ -6,7 +6,7 @@ import java.util.Optional;
  * What the node that took a client's request knows about it.
  *
  * @param tokenSerial names the caller's token, which may have been revoked unknown to that node
- * @param ticket for a change: a moment at which no copy of the request had a final answer yet
+ * @param ticket for a change
  * @param requestId the same in all copies of the request, if its client chose one
  * @param digest of the request's text
  */

@@ -15,14 +15,19 @@ import org.accrete.control.state.RequestReceipt;
  *
  * @param receipt the name of its receipt, if it has an id
  */
-record Change(Caller caller, Success success, Optional<String> receipt, Optional<Origin> origin) {
+record Change(
+    LeaderRequest request,
+    Caller caller,
+    Success success,
+    Optional<String> receipt,
+    Optional<Origin> origin) {
   /** What keeps a change that has succeeded from acting again. */
   enum Success {
     /** The ledger writes a receipt. */
     NEEDS_RECEIPT,
     /** It writes its own receipt, with the number of the query or load that it began. */
     WRITES_RECEIPT,
-    /** It ends a query or a load, whose number is never used again. */
+    /** It ends a query, or a step of a load, whose number is never used again. */
     IDEMPOTENT
   }
 
@@ -30,26 +35,35 @@ record Change(Caller caller, Success success, Optional<String> receipt, Optional
   static Optional<Change> of(LeaderRequest request, Optional<Origin> origin) {
     return switch (request) {
       case LeaderRequest.Submit r ->
-          named("submit", r.caller(), r.query().requestId(), WRITES_RECEIPT, origin);
+          named(request, "submit", r.caller(), r.query().requestId(), WRITES_RECEIPT, origin);
       case LeaderRequest.RefuseSubmission r ->
-          named("submit", r.caller(), r.requestId(), WRITES_RECEIPT, origin);
+          named(request, "submit", r.caller(), r.requestId(), WRITES_RECEIPT, origin);
       case LeaderRequest.BeginLoad r ->
-          named("load", r.caller(), r.load().requestId(), WRITES_RECEIPT, origin);
-      case LeaderRequest.Drop r -> named("drop", r.caller(), r.requestId(), NEEDS_RECEIPT, origin);
+          named(request, "load", r.caller(), r.load().requestId(), WRITES_RECEIPT, origin);
+      case LeaderRequest.Drop r ->
+          named(request, "drop", r.caller(), r.requestId(), NEEDS_RECEIPT, origin);
       case LeaderRequest.DropViews r ->
-          named("drop-views", r.caller(), r.requestId(), NEEDS_RECEIPT, origin);
+          named(request, "drop-views", r.caller(), r.requestId(), NEEDS_RECEIPT, origin);
       case LeaderRequest.Drain r ->
-          namedByOrigin(r.draining() ? "drain" : "undrain", r.caller(), NEEDS_RECEIPT, origin);
+          namedByOrigin(
+              request, r.draining() ? "drain" : "undrain", r.caller(), NEEDS_RECEIPT, origin);
       case LeaderRequest.ChangePolicy r ->
           namedByOrigin(
+              request,
               r.change().revocation().isPresent() ? "revoke" : "limit",
               r.caller(),
               NEEDS_RECEIPT,
               origin);
-      case LeaderRequest.CommitLoad r -> namedByOrigin("commit", r.caller(), IDEMPOTENT, origin);
-      case LeaderRequest.AbortLoad r -> namedByOrigin("abort", r.caller(), IDEMPOTENT, origin);
-      case LeaderRequest.Cancel r -> namedByOrigin("cancel", r.caller(), IDEMPOTENT, origin);
-      case LeaderRequest.Forget r -> namedByOrigin("forget", r.caller(), IDEMPOTENT, origin);
+      case LeaderRequest.CommitLoad r ->
+          namedByOrigin(request, "commit", r.caller(), IDEMPOTENT, origin);
+      case LeaderRequest.CloseLoad r ->
+          namedByOrigin(request, "close", r.caller(), IDEMPOTENT, origin);
+      case LeaderRequest.AbortLoad r ->
+          namedByOrigin(request, "abort", r.caller(), IDEMPOTENT, origin);
+      case LeaderRequest.Cancel r ->
+          namedByOrigin(request, "cancel", r.caller(), IDEMPOTENT, origin);
+      case LeaderRequest.Forget r ->
+          namedByOrigin(request, "forget", r.caller(), IDEMPOTENT, origin);
       default -> Optional.empty();
     };
   }
@@ -57,6 +71,26 @@ record Change(Caller caller, Success success, Optional<String> receipt, Optional
   /** Whether its client gave it no id, so that its copies have only their text in common. */
   boolean isAnonymous() {
     return origin.filter(known -> known.requestId().isEmpty()).isPresent();
+  }
+
+  /** What it adds to, replaces or removes, if that can be named again afterwards. */
+  Optional<String> subject() {
+    return switch (request) {
+      case LeaderRequest.Submit r -> r.query().saveAs().map(Change::dataset);
+      case LeaderRequest.BeginLoad r -> Optional.of(dataset(r.load().dataset()));
+      case LeaderRequest.Drop r -> Optional.of(dataset(r.dataset()));
+      case LeaderRequest.Drain r -> Optional.of("/nodes/" + r.node());
+      case LeaderRequest.ChangePolicy r when r.change().revocation().isEmpty() ->
+          Optional.of("/limits");
+      default -> Optional.empty();
+    };
+  }
+
+  /** Whether it would undo an earlier change of its subject. */
+  boolean overwrites() {
+    return request instanceof LeaderRequest.Submit r
+        ? r.query().replace()
+        : success == NEEDS_RECEIPT;
   }
 
   /** The same for all its copies. */
@@ -69,20 +103,31 @@ record Change(Caller caller, Success success, Optional<String> receipt, Optional
     return "refused-" + receipt.orElseThrow() + " " + digest();
   }
 
+  private static String dataset(String name) {
+    return "/datasets/" + name;
+  }
+
   private String digest() {
     return origin.map(Origin::digest).orElse("");
   }
 
   private static Optional<Change> named(
-      String verb, Caller caller, String id, Success success, Optional<Origin> origin) {
+      LeaderRequest request,
+      String verb,
+      Caller caller,
+      String id,
+      Success success,
+      Optional<Origin> origin) {
     return Optional.of(
-        new Change(caller, success, Optional.of(RequestReceipt.name(verb, caller, id)), origin));
+        new Change(
+            request, caller, success, Optional.of(RequestReceipt.name(verb, caller, id)), origin));
   }
 
   private static Optional<Change> namedByOrigin(
-      String verb, Caller caller, Success success, Optional<Origin> origin) {
+      LeaderRequest request, String verb, Caller caller, Success success, Optional<Origin> origin) {
     return origin.map(known ->
         new Change(
+            request,
             caller,
             success,
             known.requestId().map(id -> RequestReceipt.name(verb, caller, id)),

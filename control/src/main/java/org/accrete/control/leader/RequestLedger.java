@@ -32,12 +32,15 @@ import org.jspecify.annotations.Nullable;
  * answered since the copy's {@link Ticket}. Neither record is kept for ever, so a copy whose ticket
  * is older than the records is turned away too. A client that is still waiting then just repeats
  * it.
+ *
+ * <p>A client may also give up, and start afresh with another id. So a change that would undo
+ * another is turned away if that other was made after its client was last seen.
  */
 final class RequestLedger {
   /** Well within the time for which receipts are kept. */
   private static final long TICKET_NANOS = Duration.ofMinutes(10).toNanos();
 
-  private static final int MOST_ANONYMOUS = 10_000;
+  private static final int MOST_TIMES = 10_000;
   private static final long RECOUNT_MILLIS = 1_000;
 
   private final WorkingState workingState;
@@ -45,8 +48,8 @@ final class RequestLedger {
   private final long term;
   private final Set<String> underWay = new HashSet<>();
 
-  /** When each request with no id was last answered, oldest first. */
-  private final SequencedMap<String, Long> answeredAtNanos = new LinkedHashMap<>();
+  /** When each text with no id was last answered, and each subject last changed. Oldest first. */
+  private final SequencedMap<String, Long> happenedAtNanos = new LinkedHashMap<>();
 
   private long forgottenUntilNanos;
   private final Map<String, Long> bytesByAnalyst = new HashMap<>();
@@ -60,7 +63,7 @@ final class RequestLedger {
   }
 
   Ticket issueTicket() {
-    return new Ticket(term, clock.nanos());
+    return new Ticket(term, clock.nanos(), clock.nanos());
   }
 
   /**
@@ -148,18 +151,28 @@ final class RequestLedger {
 
   private void checkFresh(Change change, Ticket ticket) {
     if (ticket.term() != term
-        || clock.nanos() - ticket.nanos() > TICKET_NANOS
-        || (change.isAnonymous()
-            && answeredAtNanos.getOrDefault(change.key(), forgottenUntilNanos) - ticket.nanos()
-                > 0)) {
+        || clock.nanos() - ticket.sentNanos() > TICKET_NANOS
+        || (change.isAnonymous() && happenedSince(change.key(), ticket.sentNanos()))
+        || (change.overwrites()
+            && change
+                .subject()
+                .filter(subject -> happenedSince(subject, ticket.issuedNanos()))
+                .isPresent())) {
       throw Refusal.unavailable(
           "the request was held up, and may have been answered elsewhere; repeat it if it was not");
     }
   }
 
+  private boolean happenedSince(String key, long nanos) {
+    return happenedAtNanos.getOrDefault(key, forgottenUntilNanos) - nanos > 0;
+  }
+
   private void succeed(Change change) {
     underWay.remove(change.key());
-    noteIfAnonymous(change);
+    change.subject().ifPresent(this::note);
+    if (change.isAnonymous() && change.success() != Change.Success.IDEMPOTENT) {
+      note(change.key());
+    }
     if (change.success() == Change.Success.NEEDS_RECEIPT) {
       change.receipt().ifPresent(name -> keep(new RequestReceipt(name, 0, workingState.millis())));
     }
@@ -169,8 +182,9 @@ final class RequestLedger {
   private Refusal refuse(Change change, Refusal refusal) {
     underWay.remove(change.key());
     if (!refusal.kind().isWorthRepeating()) {
-      noteIfAnonymous(change);
-      if (!change.isAnonymous()) {
+      if (change.isAnonymous()) {
+        note(change.key());
+      } else {
         checkRoom(change.caller());
         keep(RequestReceipt.refused(change.refusalReceipt(), refusal, workingState.millis()));
       }
@@ -178,12 +192,10 @@ final class RequestLedger {
     return refusal;
   }
 
-  private void noteIfAnonymous(Change change) {
-    if (change.isAnonymous()) {
-      answeredAtNanos.putLast(change.key(), clock.nanos());
-      if (answeredAtNanos.size() > MOST_ANONYMOUS) {
-        forgottenUntilNanos = answeredAtNanos.pollFirstEntry().getValue();
-      }
+  private void note(String key) {
+    happenedAtNanos.putLast(key, clock.nanos());
+    if (happenedAtNanos.size() > MOST_TIMES) {
+      forgottenUntilNanos = happenedAtNanos.pollFirstEntry().getValue();
     }
   }
 

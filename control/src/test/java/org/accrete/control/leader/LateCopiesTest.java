@@ -67,6 +67,18 @@ class LateCopiesTest extends QueryScenario {
   }
 
   @Test
+  void aChangeThatItsClientGaveUpDoesNotUndoALaterOne() {
+    Origin drop = origin(ADA, "given up");
+    Origin limit = origin(OPERATOR, "given up");
+    cluster.load("web", 10);
+    ask(limit(9000), origin(OPERATOR, "afresh"));
+
+    assertRefused(Refusal.Kind.UNAVAILABLE, ask(drop("web", "given up"), drop));
+    assertRefused(Refusal.Kind.UNAVAILABLE, ask(limit(1000), limit));
+    assertTrue(has("web"));
+  }
+
+  @Test
   void aCopyDoesNotPutBackALimitOrADrain() {
     LeaderRequest drain = new LeaderRequest.Drain(OPERATOR, Members.id(3), true);
     ask(limit(1000), origin(OPERATOR, "short"));

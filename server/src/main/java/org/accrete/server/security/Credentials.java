@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -74,7 +75,8 @@ public record Credentials(Path folder) {
 
   /** Only the owner may read the file. Of several nodes that start together, the first wins. */
   private static void writeOnce(Path file, String text) throws IOException {
-    Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "draft", null);
+    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    Path draft = Files.createTempFile(folder, "draft", null);
     Files.writeString(draft, text + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     try {
       Files.createLink(file, draft);
@@ -84,8 +86,8 @@ public record Credentials(Path folder) {
       Files.delete(draft);
     }
     // The folder may be as new as the file.
-    sync(draft.getParent());
-    sync(draft.getParent().resolve(".."));
+    sync(folder);
+    sync(folder.resolve(".."));
   }
 
   /** Makes a file's bytes, or a folder's names, survive a power cut. */
