@@ -18,6 +18,8 @@ checked again as they are written to its file, and a copy of a probed table is d
 | a buffer pool of our own, with no mapping | a miss costs a system call and a page's checksum, even where the page cache holds the file |
 | handling page faults in the process | a thread that waits for a fault stops the collector, and so the handler |
 
-Checksums take 1/32 of what is spilled, and each read of spilled state reads 256 bytes.
+Checksums take 1/32 of what is spilled, and each read of spilled state reads 256 bytes. A recursion of 20 million facts on three nodes of 448M, which spill most of it,
+took 25 and 29 s in place of 5.0 and 5.7. With no spills, and together with [the secret hash](bug-colliding-keys.md), a second query for components of 15 million edges took 6.6 and 7.2 s
+in place of 6.3 to 6.4, and for shortest paths 1.5 and 1.8 s in place of 1.3 to 1.8. The builds ran in turns, on four cores of a busy machine.
 
 **Test.** `MemoryBlockTest`, `BudgetedMemoryTest`, `PublishTest.bytesThatWereDamagedInASpillAreNoCopy`, and the drill `ROT_IN_SPILLS`.

@@ -55,11 +55,21 @@ public final class MemoryBlock {
   }
 
   public void putLong(long offset, long value) {
-    put(offset, value, Long.BYTES);
+    LineChecksums lines = checksums;
+    if (lines == null) {
+      NativeAccess.putLong(address + offset, value);
+    } else {
+      lines.put(offset, value, Long.BYTES);
+    }
   }
 
   public void putInt(long offset, int value) {
-    put(offset, value, Integer.BYTES);
+    LineChecksums lines = checksums;
+    if (lines == null) {
+      NativeAccess.putInt(address + offset, value);
+    } else {
+      lines.put(offset, value, Integer.BYTES);
+    }
   }
 
   /** Writes the value's lowest 1, 2, 4 or 8 bytes. */
