@@ -10,5 +10,5 @@ those can vote (`SecondHost`). Commits on two hosts therefore wait for the secon
 survivor's log by hand. No fix is possible for that: one host cannot tell the other's loss from a cut link, and both must not go
 on.
 
-**Test.** `CoordinatorLimitsTest.nothingIsCommittedOnOneHostWhileAnotherVotes`.
-`BadDiskTest.afterTwoLogsAreLostOnlyTheOperatorCanChooseTheThird` shows the hand work.
+**Test.** `CoordinatorLimitsTest.nothingIsCommittedOnOneHostWhileAnotherVotes` passes, and `theSmallerOfTwoHostsGoesOnAlone` is expected to
+fail.

@@ -7,5 +7,6 @@ up, and kept every copy.
 
 **Fix.** `LogScrubber` checks them every minute, and every two seconds while another node may need them. If one is bad it takes a
 new snapshot from memory. A refused snapshot is sent again after 250 ms, and the receiver deletes earlier attempts.
+The check reads through the page cache, as the sender does, so rot under cached pages is found only at the next boot.
 
 **Test.** `LogRecoveryTest.aLeaderWhoseSnapshotHasRottedWritesAnother`.

@@ -93,6 +93,23 @@ class CoordinatorLimitsTest {
     }
   }
 
+  @Test
+  void theSmallerOfTwoHostsGoesOnAlone() {
+    ExpectedFailure.of(
+        "bug-decision-on-one-host.md",
+        "no leader",
+        () -> {
+          try (TestCoordinators group =
+              new TestCoordinators(root, 3, member -> "host" + member / 2)) {
+            List.of(0, 1).forEach(group::stop);
+            Thread.sleep(TEMPTATION);
+            assertTrue(
+                TestCoordinators.succeeds(group.consensus(2).propose("load".getBytes(UTF_8))),
+                "no leader");
+          }
+        });
+  }
+
   private static void restartAllButTheLast(TestCoordinators group, int size) {
     group.commit("kept");
     group.close();

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.logging.Level;
 import org.accrete.server.process.Logs;
-import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,7 +109,7 @@ class LogRecoveryTest {
       TestCoordinators.await(
           "a failure", () -> followers.stream().anyMatch(it -> !group.consensus(it).caughtUp()));
       for (int member : followers) {
-        FileUtils.deleteFully(draftOfTermFile(group, member));
+        Files.move(draftOfTermFile(group, member), root.resolve("obstacle" + member));
       }
       group.start(leader);
       assertEquals(List.of("kept"), group.confirmed(group.leader()));
@@ -156,6 +155,7 @@ class LogRecoveryTest {
   void aSnapshotSurvivesDamageToItsDigestAndACrashWhileAnotherTakesItsPlace() throws IOException {
     try (TestCoordinators group = new TestCoordinators(root, 1)) {
       List<String> entries = group.outrunTheLog("x");
+      group.commit(entries.getLast());
       group.stop(0);
       Path digest = group.files(0, "snapshot.").getLast();
       assertTrue(digest.toString().endsWith(".md5"));
@@ -170,21 +170,23 @@ class LogRecoveryTest {
   @Test
   void aLeaderWhoseSnapshotHasRottedWritesAnother() throws IOException {
     try (TestCoordinators group = new TestCoordinators(root, 3)) {
-      group.stop((group.leader() + 1) % 3);
+      int victim = (group.leader() + 1) % 3;
+      group.stop(victim);
       List<String> entries = group.outrunTheLog("x");
       group.commit("last");
       int leader = group.leader();
       for (Path file : LogFiles.list(new LogFolder(group.folder(leader)).snapshots())) {
         if (!file.toString().endsWith(".md5")) {
-          Files.write(file, "rot".getBytes(UTF_8), StandardOpenOption.WRITE);
+          Files.write(
+              file, "rot".getBytes(UTF_8), StandardOpenOption.WRITE, StandardOpenOption.CREATE);
         }
       }
-      int victim = (leader + 1) % 3;
       group.wipe(victim);
       group.start(victim);
 
       group.awaitCaughtUp();
       assertEquals(entries, group.confirmed(victim).subList(0, entries.size()));
+      group.stop(victim);
       assertEquals(List.of(), group.files(victim, "snapshot-"));
     }
   }
