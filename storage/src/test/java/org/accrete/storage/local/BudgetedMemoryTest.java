@@ -110,7 +110,7 @@ class BudgetedMemoryTest {
 
       slots.pageInInsteadOf(rows);
       long checksumBytes = rows.bytes() / 32;
-      assertEquals(BUDGET / 2 + checksumBytes / 2, memory.usedBytes(), checksumBytes / 2.0);
+      assertTrue(Math.abs(BUDGET / 2 + checksumBytes / 2 - memory.usedBytes()) <= checksumBytes / 2);
       assertEquals(42, rows.get(7, 0));
     }
   }
