@@ -40,6 +40,7 @@ nav:
   - Explanations:
       - ARCHITECTURE.md
       - docs/promises.md
+      - docs/promise-list.md
       - docs/simulator.md
       - docs/sharing.md
       - docs/performance.md

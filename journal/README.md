@@ -241,3 +241,6 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [HDF5 chunks that skipped a filter, or were never written, gave garbage](bug-hdf5-skipped-filters.md) | fixed |
 | [A resizable HDF5 dataset was read as other values](bug-hdf5-growing-dataset.md) | fixed |
 | **The checks** | |
+| [Nine doctored records passed every outside checker](bug-checkers-pass-doctored-records.md) | fixed |
+| [The simulator excused too much, and could not see a restart](bug-simulator-excuses.md) | fixed |
+| [`FaultRunTest` could fail by chance on a busy machine](bug-fault-run-margin.md) | partly fixed |

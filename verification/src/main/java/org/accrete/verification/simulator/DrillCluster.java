@@ -27,6 +27,7 @@ import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.SeededRandom;
 import org.accrete.verification.reference.Value;
+import org.accrete.verification.simulator.promises.FaultFreeRun;
 import org.accrete.verification.simulator.promises.Observation;
 import org.accrete.verification.simulator.world.SimulatedNetwork;
 import org.accrete.verification.simulator.world.Timeline;
@@ -52,7 +53,7 @@ public final class DrillCluster {
 
   private DrillCluster(long seed, DrillSettings settings, Consumer<DrillCluster> equip) {
     random = new SeededRandom(seed).fork();
-    monitor = new PromiseMonitor(timeline, example -> faultFreeNanos(settings, equip, example));
+    monitor = new PromiseMonitor(timeline, example -> runFaultFree(settings, equip, example));
     cluster =
         new SimulatedCluster(
             timeline, settings.shape(), settings.latencies(), settings.tuning(), random.fork());
@@ -86,12 +87,12 @@ public final class DrillCluster {
         });
   }
 
-  /** How long a client waits for the query on a fresh cluster that suffers no fault. */
-  static long faultFreeNanos(DrillSettings settings, Example example) {
-    return faultFreeNanos(settings, _ -> {}, example);
+  /** Runs the query on a fresh cluster that suffers no fault. */
+  static FaultFreeRun runFaultFree(DrillSettings settings, Example example) {
+    return runFaultFree(settings, _ -> {}, example);
   }
 
-  private static long faultFreeNanos(
+  private static FaultFreeRun runFaultFree(
       DrillSettings settings, Consumer<DrillCluster> equip, Example example) {
     DrillCluster twin = new DrillCluster(0, settings, equip);
     try (SimulatedCluster cluster = twin.cluster) {
@@ -99,7 +100,7 @@ public final class DrillCluster {
       twin.settle();
       long query = twin.submit(example);
       long submittedAt = twin.timeline.now();
-      return twin.awaitEnd(query) - submittedAt;
+      return new FaultFreeRun(twin.awaitEnd(query) - submittedAt, twin.status(query));
     }
   }
 
@@ -292,7 +293,7 @@ public final class DrillCluster {
 
   /** The node's backups are left with the checkpoints that they had at the last copy. */
   public void rollBackCheckpointsOf(NodeId owner) {
-    monitor.observe(new Observation.FaultInjected(Observation.FaultSeverity.OUTAGE, 0));
+    monitor.observe(new Observation.FaultInjected(Observation.FaultSeverity.LOST_CHECKPOINTS, 0));
     state().view().placement().stream()
         .filter(replicas -> replicas.owner().equals(owner))
         .flatMap(replicas -> replicas.backups().stream())
@@ -342,7 +343,7 @@ public final class DrillCluster {
 
   /** From now on a query may fail for want of disk. */
   public void expectShortage() {
-    monitor.observe(new Observation.FaultInjected(FaultType.FULL_DISK.severity, 0));
+    monitor.observe(new Observation.DisksLimited());
   }
 
   /** What the fullest disk holds. */

@@ -13,7 +13,7 @@ public enum FaultType {
   /** A host goes silent, and loses what it had not synced. */
   POWER_CUT(10, FaultSeverity.CRASH),
   /** A process dies, and some checkpoints everywhere turn out to have lost their ends. */
-  KILL_WITH_STALE_CHECKPOINTS(4, FaultSeverity.OUTAGE),
+  KILL_WITH_STALE_CHECKPOINTS(4, FaultSeverity.LOST_CHECKPOINTS),
   EMPTY_DISK(6, FaultSeverity.CRASH),
   OLD_DISK(6, FaultSeverity.CRASH),
   CORRUPT_DISK(4, FaultSeverity.CRASH),
@@ -24,7 +24,7 @@ public enum FaultType {
   /** Bits flip in what a node has spilled. Only drills and wide seeds have spills. */
   DAMAGED_SPILLS(0, FaultSeverity.DISTURBANCE),
   /** A host goes silent for good. */
-  DESTRUCTION(5, FaultSeverity.CRASH),
+  DESTRUCTION(5, FaultSeverity.DESTRUCTION),
   /** Every host loses power at once. */
   BLACKOUT(4, FaultSeverity.OUTAGE),
   PAUSE(6, FaultSeverity.DISTURBANCE),

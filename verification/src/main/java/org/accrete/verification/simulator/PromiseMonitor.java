@@ -5,9 +5,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import org.accrete.control.api.Refusal;
 import org.accrete.verification.programs.Example;
+import org.accrete.verification.simulator.promises.FaultFreeRun;
 import org.accrete.verification.simulator.promises.Observation;
 import org.accrete.verification.simulator.promises.Promise;
 import org.accrete.verification.simulator.world.Timeline;
@@ -19,10 +20,10 @@ final class PromiseMonitor {
   private final Map<String, Long> counters = new TreeMap<>();
   private int openQueries;
 
-  /** {@code faultFreeNanos} runs a query without faults. It is asked only about slow queries. */
-  PromiseMonitor(Timeline timeline, ToLongFunction<Example> faultFreeNanos) {
+  /** {@code twin} runs a query without faults. It is asked only about suspect queries. */
+  PromiseMonitor(Timeline timeline, Function<Example, FaultFreeRun> twin) {
     this.timeline = timeline;
-    promises = Promise.all(timeline::now, faultFreeNanos);
+    promises = Promise.all(timeline::now, twin);
   }
 
   /** A broken promise stops the timeline at its next event, so that no future can swallow it. */

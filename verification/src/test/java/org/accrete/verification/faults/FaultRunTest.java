@@ -11,9 +11,15 @@ import org.accrete.verification.faults.history.Event.MemoryMeasured;
 import org.accrete.verification.faults.history.Event.Read;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.Recorder;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** One fault of each kind, on six processes under eight clients. */
+/**
+ * One fault of each kind, on six processes under eight clients. It times queries by the wall clock,
+ * and would blame a crash for the time that other tests take from it, so {@code bin/test} runs it
+ * alone.
+ */
+@Tag("alone")
 class FaultRunTest {
   @Test
   void everyPromiseIsKept() throws IOException {

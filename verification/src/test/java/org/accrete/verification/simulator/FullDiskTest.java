@@ -23,7 +23,9 @@ import org.junit.jupiter.api.RepetitionInfo;
  */
 final class FullDiskTest {
   private final Timeline timeline = new Timeline();
-  private final PromiseMonitor monitor = new PromiseMonitor(timeline, _ -> 0);
+  private final PromiseMonitor monitor =
+      new PromiseMonitor(
+          timeline, example -> DrillCluster.runFaultFree(DrillSettings.of(3), example));
 
   @RepeatedTest(60)
   void itCostsOnlyTimeAndTheNodeGetsItsPartitionsBack(RepetitionInfo repetition) {

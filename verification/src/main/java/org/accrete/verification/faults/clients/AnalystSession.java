@@ -88,9 +88,7 @@ final class AnalystSession {
     return acknowledged;
   }
 
-  /**
-   * The query met a fault and took over a minute, so the checkers need a run to compare it with.
-   */
+  /** The query took most of a minute, so the checkers need a run to compare it with. */
   void noteSlow(CheckedQuery query) {
     slowByKind.put(query.kind(), query);
   }

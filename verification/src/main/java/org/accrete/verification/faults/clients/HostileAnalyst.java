@@ -58,7 +58,10 @@ record HostileAnalyst(AnalystSession session) {
     CheckedQuery endless = CheckedQuery.endless();
     String text = endless.text() + "debt(x10, d) :- debt(x0, d), " + body + ".";
     return new CheckedQuery(
-        endless.kind(), text, null, Expectation.toFail("time limit|" + TOO_MUCH));
+        endless.kind(),
+        text,
+        null,
+        Expectation.toFail("time limit|planning takes more|" + TOO_MUCH));
   }
 
   /** Its rows are sent with back-references, and searched a slice of a vector at a time. */

@@ -81,7 +81,7 @@ record SubmittedQuery(AnalystSession session, CheckedQuery checked, String name,
             .attempt(Event.Action.FOLLOW, name, client -> client.await(id, _ -> {}))
             .filter(status -> status.state() == QueryState.COMPLETE);
     complete
-        .filter(status -> status.seconds() > SLOW_SECONDS && !status.recoveries().isEmpty())
+        .filter(status -> status.seconds() > SLOW_SECONDS)
         .ifPresent(_ -> session.noteSlow(checked));
     complete.ifPresent(
         status -> session.attempt(Event.Action.FETCH, name, client -> fetch(client, status)));

@@ -64,9 +64,15 @@ public record Fault(long begun, long ended, Kind kind, List<String> nodes, Strin
     return kind == Kind.ADDITION || kind == Kind.DRAIN;
   }
 
-  /** A node must live through a pause, and through whatever is neither a crash nor an outage. */
-  public boolean endsProcesses() {
-    return (kind == Kind.CRASH || kind == Kind.OUTAGE) && !what.startsWith("pause");
+  /**
+   * A node must live through a pause, and through whatever is neither a crash nor an outage. A
+   * fault that also pauses the leader names that node first.
+   */
+  public boolean endsProcessOf(String node) {
+    boolean paused =
+        what.startsWith("pause")
+            || (what.endsWith("pause leader") && nodes.getFirst().equals(node));
+    return (kind == Kind.CRASH || kind == Kind.OUTAGE) && hit(node) && !paused;
   }
 
   /** Whether it lasted long enough for a node to be evicted or a write to be given up. */

@@ -85,6 +85,11 @@ public final class History {
     return faults.stream().filter(fault -> !fault.isUpkeep() && fault.overlaps(from, to)).toList();
   }
 
+  /** Those that were in force between its first turn and its end. */
+  public List<Fault> faultsOf(QueryHistory query) {
+    return faultsDuring(query.started(), query.ended());
+  }
+
   /** The successful replies to requests whose method and target match, as they arrived. */
   public <T> Stream<TimedReply<T>> replies(String request, Class<T> type) {
     Predicate<String> wanted = Pattern.compile(request).asMatchPredicate();

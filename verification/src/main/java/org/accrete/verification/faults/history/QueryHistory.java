@@ -37,6 +37,11 @@ public record QueryHistory(Asked asked, List<TimedReply<QueryStatus>> statuses, 
     return statuses.stream().filter(seen -> seen.value().state().ended()).findFirst();
   }
 
+  /** When it was first seen ended; never, if it was not. */
+  public long ended() {
+    return ending().map(TimedReply::answered).orElse(Long.MAX_VALUE);
+  }
+
   public boolean endedAs(QueryState state) {
     return ending().filter(seen -> seen.value().state() == state).isPresent();
   }

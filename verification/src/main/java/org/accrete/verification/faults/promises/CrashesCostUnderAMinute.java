@@ -23,6 +23,7 @@ final class CrashesCostUnderAMinute implements Promise {
             RecoveryTimes.compared(history),
             RecoveryTimes.felt(history),
             RecoveryTimes.watched(history),
+            RecoveryTimes.queued(history),
             RecoveryTimes.reported(history))
         .flatMap(costs -> costs)
         .filter(cost -> cost.seconds() > MOST_SECONDS);

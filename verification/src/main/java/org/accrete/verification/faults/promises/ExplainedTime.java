@@ -30,10 +30,10 @@ final class ExplainedTime {
 
   /**
    * By the faults other than crashes: the time for which any was in force, and a recovery from each
-   * that the cluster could notice. An outage may also lose the work since {@code workBegun}, or
-   * since the outage before.
+   * that the cluster could notice. An outage is granted a whole minute. It leaves the checkpoints
+   * on their disks, so it does not excuse starting again.
    */
-  static long byOtherKinds(History history, long from, long to, long workBegun) {
+  static long byOtherKinds(History history, long from, long to) {
     List<Fault> faults =
         history.faultsDuring(from, to).stream()
             .filter(fault -> fault.kind() != Fault.Kind.CRASH && fault.kind() != Fault.Kind.CLOCK)
@@ -49,7 +49,7 @@ final class ExplainedTime {
       if (fault.kind() == Fault.Kind.OUTAGE) {
         // Each machine may have written its own line for the same outage.
         if (fault.begun() > outageUntil) {
-          explained += MINUTE + Math.max(0, fault.begun() - Math.max(workBegun, outageUntil));
+          explained += MINUTE;
         }
         outageUntil = Math.max(outageUntil, fault.ended());
       } else if (fault.kind() != Fault.Kind.NUISANCE && fault.isNoticeable()) {

@@ -17,7 +17,10 @@ import org.accrete.verification.faults.history.TimedReply;
  * analyst asked. One that stalls or fails says why. Nothing excuses an internal exception.
  */
 final class FailsOnlyWithCause implements Promise {
-  private static final Pattern INTERNAL = Pattern.compile("internal error|\\w(Exception|Error)\\b");
+  static final Pattern INTERNAL = Pattern.compile("internal error|\\w(Exception|Error)\\b");
+
+  private static final Pattern NO_ROOM =
+      Pattern.compile("(?i)no space left|disks?\\b.*\\b(is|are) (full|too small)");
 
   @Override
   public Stream<String> breaches(History history) {
@@ -54,15 +57,14 @@ final class FailsOnlyWithCause implements Promise {
             .filter(Fault::isNoticeable)
             .anyMatch(fault ->
                 fault.kind() == Fault.Kind.PARTITION
-                    || (fault.kind() == Fault.Kind.FULL_DISK
-                        && message.matches("(?is).*(disk|space).*")));
+                    || (fault.kind() == Fault.Kind.FULL_DISK && NO_ROOM.matcher(message).find()));
   }
 
   private static boolean isExcused(History history, QueryHistory query, String reason) {
     return isExcused(history, query.asked().at(), query.ending().orElseThrow().answered(), reason);
   }
 
-  private static boolean isExpected(QueryHistory query, String reason) {
+  static boolean isExpected(QueryHistory query, String reason) {
     String expected = query.asked().expected().failure();
     return expected != null
         && Pattern.compile(expected).matcher(reason).find()

@@ -8,7 +8,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.verification.faults.history.Event.Exited;
-import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.TimedReply;
 
@@ -45,7 +44,6 @@ final class NodesDieOnlyWhenKilled implements Promise {
 
   private static boolean wasHit(History history, String node, long from, long to) {
     return history.faults().stream()
-        .filter(Fault::endsProcesses)
-        .anyMatch(fault -> fault.hit(node) && fault.overlaps(from, to));
+        .anyMatch(fault -> fault.endsProcessOf(node) && fault.overlaps(from, to));
   }
 }

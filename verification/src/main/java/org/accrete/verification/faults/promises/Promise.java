@@ -40,6 +40,7 @@ public interface Promise {
         new RedundancyReturns(),
         new MachinesComeAndGo(),
         new MemoryIsBounded(),
-        new NodesDieOnlyWhenKilled());
+        new NodesDieOnlyWhenKilled(),
+        new SomethingWasChecked());
   }
 }

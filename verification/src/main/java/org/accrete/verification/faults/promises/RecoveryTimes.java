@@ -1,19 +1,21 @@
 package org.accrete.verification.faults.promises;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.core.query.QueryState;
 import org.accrete.verification.faults.history.Event.Exchange;
+import org.accrete.verification.faults.history.Event.Loaded;
 import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.QueryHistory;
 import org.accrete.verification.faults.history.TimedRecovery;
 import org.accrete.verification.faults.history.TimedReply;
 
-/** What faults cost, measured in four ways. Only {@link #reported} takes the cluster's word. */
+/** What faults cost, measured in five ways. Only {@link #reported} takes the cluster's word. */
 public final class RecoveryTimes {
   /**
    * A delay, and what was delayed.
@@ -22,14 +24,13 @@ public final class RecoveryTimes {
    */
   public record Cost(double seconds, double explainedSeconds, String what) {}
 
+  private record Span(long begun, long ended) {}
+
   private RecoveryTimes() {}
 
   /** How much longer each query that met a crash took than it does without faults. */
   public static Stream<Cost> compared(History history) {
-    List<QueryHistory> undisturbed =
-        history.queries().stream()
-            .filter(query -> query.ending().isPresent() && faultsOf(history, query).isEmpty())
-            .toList();
+    FaultFreeRuns undisturbed = new FaultFreeRuns(history);
     return history.queries().stream()
         .filter(query -> query.ending().isPresent())
         .flatMap(query -> compared(history, query, undisturbed).stream());
@@ -52,9 +53,16 @@ public final class RecoveryTimes {
     return history.queries().stream().flatMap(query -> watched(history, query));
   }
 
+  /** The time for which each query was queued with nothing to wait for. */
+  public static Stream<Cost> queued(History history) {
+    return history.queries().stream()
+        .filter(query -> query.started() > query.asked().at())
+        .map(query -> queued(history, query));
+  }
+
   private static Optional<Cost> compared(
-      History history, QueryHistory query, List<QueryHistory> undisturbed) {
-    List<Fault> faults = faultsOf(history, query);
+      History history, QueryHistory query, FaultFreeRuns undisturbed) {
+    List<Fault> faults = history.faultsOf(query);
     List<Fault> crashes =
         faults.stream().filter(fault -> fault.kind() == Fault.Kind.CRASH).toList();
     if (crashes.isEmpty()) {
@@ -62,41 +70,43 @@ public final class RecoveryTimes {
     }
     long started = query.started();
     long beforeFaults = faults.stream().mapToLong(Fault::begun).min().orElseThrow() - started;
-    long needed = Math.max(beforeFaults, faultFreeMillis(query, undisturbed));
+    long needed = Math.max(beforeFaults, undisturbed.millisNeededBy(query));
     long explained =
         ExplainedTime.byFurtherCrashes(history, crashes)
-            + ExplainedTime.byOtherKinds(history, started, ended(query), started);
+            + ExplainedTime.byOtherKinds(history, started, query.ended());
     return Optional.of(
         new Cost(
-            (ended(query) - started - needed) / 1e3,
+            (query.ended() - started - needed) / 1e3,
             explained / 1e3,
             "%s, which is known to need %.1f s without faults"
                 .formatted(query.name(), needed / 1e3)));
   }
 
-  /**
-   * The longest undisturbed run of the same query, or else of its kind. If there is none, nothing
-   * shows that the query needs any time at all.
-   */
-  private static long faultFreeMillis(QueryHistory query, List<QueryHistory> undisturbed) {
-    List<QueryHistory> alike =
-        undisturbed.stream().filter(other -> other.kind().equals(query.kind())).toList();
-    List<QueryHistory> same =
-        alike.stream()
-            .filter(other ->
-                other.asked().expected().equals(query.asked().expected())
-                    && !other.endedAs(QueryState.CANCELLED))
-            .toList();
-    return (same.isEmpty() ? alike : same)
-        .stream().mapToLong(other -> ended(other) - other.started()).max().orElse(0);
+  private static Cost queued(History history, QueryHistory query) {
+    long from = query.asked().at();
+    long to = query.started();
+    long idle = 0;
+    long busyUntil = from;
+    for (Span busy : workDuring(history, from, to)) {
+      idle += Math.max(0, busy.begun() - busyUntil);
+      busyUntil = Math.max(busyUntil, Math.min(to, busy.ended()));
+    }
+    return new Cost(
+        (idle + to - busyUntil) / 1e3,
+        ExplainedTime.byOtherKinds(history, from, to) / 1e3,
+        query.name() + ", which was queued on an idle cluster");
   }
 
-  private static List<Fault> faultsOf(History history, QueryHistory query) {
-    return history.faultsDuring(query.started(), ended(query));
-  }
-
-  private static long ended(QueryHistory query) {
-    return query.ending().orElseThrow().answered();
+  /** The queries and loads that were under way, in the order in which they began. */
+  private static List<Span> workDuring(History history, long from, long to) {
+    return Stream.concat(
+            history.queries().stream()
+                .filter(query -> !query.statuses().isEmpty())
+                .map(query -> new Span(query.started(), query.ended())),
+            history.all(Loaded.class).map(load -> new Span(load.begun(), load.ended())))
+        .filter(span -> span.begun() < to && span.ended() > from)
+        .sorted(Comparator.comparingLong(Span::begun))
+        .toList();
   }
 
   private static Stream<Cost> watched(History history, QueryHistory query) {
@@ -109,7 +119,7 @@ public final class RecoveryTimes {
         first = first == null ? seen : first;
         last = Math.max(seen.sent(), first.answered());
       } else if (first != null) {
-        long explained = ExplainedTime.byOtherKinds(history, first.sent(), last, query.started());
+        long explained = ExplainedTime.byOtherKinds(history, first.sent(), last);
         costs.add(
             new Cost(
                 (last - first.answered()) / 1e3,
@@ -125,7 +135,7 @@ public final class RecoveryTimes {
     long to = timed.latest() + timed.lostMillis();
     return new Cost(
         timed.recovery().lostSeconds(),
-        ExplainedTime.byOtherKinds(history, timed.earliest(), to, timed.query().started()) / 1e3,
+        ExplainedTime.byOtherKinds(history, timed.earliest(), to) / 1e3,
         timed.query().name() + ": " + timed.recovery().cause());
   }
 
@@ -139,7 +149,7 @@ public final class RecoveryTimes {
             .mapToLong(TimedReply::answered)
             .min()
             .orElse(end);
-    long explained = ExplainedTime.byOtherKinds(history, crash.begun(), resumed, crash.begun());
+    long explained = ExplainedTime.byOtherKinds(history, crash.begun(), resumed);
     return new Cost((resumed - crash.begun()) / 1e3, explained / 1e3, crash.line());
   }
 }

@@ -3,6 +3,7 @@ package org.accrete.verification.faults.promises;
 import java.util.stream.Stream;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.core.query.QueryState;
+import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Event.Refused;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.QueryHistory;
@@ -10,15 +11,25 @@ import org.accrete.verification.faults.history.QueryHistory;
 /**
  * Clients ride out every fault: a data set that was acknowledged can be queried, and a query and
  * its answer can be read until they are dropped. Only new work may be refused, for a partition or a
- * full disk, and a snapshot of a query that has come to nothing.
+ * full disk, and a snapshot of a query that has come to nothing. No reply shows an internal
+ * exception, even if a repeat succeeds.
  */
 final class RefusesOnlyWithCause implements Promise {
   @Override
   public Stream<String> breaches(History history) {
-    return history
-        .all(Refused.class)
-        .filter(refused -> !hasCause(history, refused))
-        .map(Refused::toString);
+    return Stream.concat(
+        history
+            .all(Refused.class)
+            .filter(refused -> !hasCause(history, refused))
+            .map(Refused::toString),
+        history
+            .all(Exchange.class)
+            .filter(RefusesOnlyWithCause::showsAnInternalError)
+            .map(Exchange::toString));
+  }
+
+  private static boolean showsAnInternalError(Exchange exchange) {
+    return exchange.status() >= 400 && FailsOnlyWithCause.INTERNAL.matcher(exchange.reply()).find();
   }
 
   @Override
@@ -38,7 +49,8 @@ final class RefusesOnlyWithCause implements Promise {
   private static boolean hasCause(History history, Refused refused) {
     boolean excused = isExcused(history, refused);
     return switch (refused.action()) {
-      case LOAD, SUBMIT -> excused;
+      case LOAD -> excused;
+      case SUBMIT -> excused || failedAsItMust(history, refused);
       case SNAPSHOT ->
           excused
               || history
@@ -47,6 +59,14 @@ final class RefusesOnlyWithCause implements Promise {
                   .isPresent();
       case FOLLOW, CANCEL, FETCH, DROP -> false;
     };
+  }
+
+  /** A program that is too costly to plan may be found out before it is accepted. */
+  private static boolean failedAsItMust(History history, Refused refused) {
+    return history
+        .query(refused.subject())
+        .filter(query -> FailsOnlyWithCause.isExpected(query, refused.message()))
+        .isPresent();
   }
 
   private static boolean hadComeToNothing(QueryHistory query, long time) {

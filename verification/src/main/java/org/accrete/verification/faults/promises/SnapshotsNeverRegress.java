@@ -19,7 +19,28 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotsNeverRegress implements Promise {
   @Override
   public Stream<String> breaches(History history) {
-    return history.queries().stream().flatMap(SnapshotsNeverRegress::breaches);
+    return history.queries().stream()
+        .flatMap(query -> Stream.concat(breaches(query), surpluses(query)));
+  }
+
+  /** The answer need not have been read: it is known without the cluster. */
+  private static Stream<String> surpluses(QueryHistory query) {
+    List<String> surpluses = new ArrayList<>();
+    for (Read snapshot : query.snapshots()) {
+      query
+          .asked()
+          .expected()
+          .outputs()
+          .forEach((relation, fixpoint) -> {
+            RowSample seen = snapshot.outputs().get(relation);
+            if (seen != null && seen.whole().rows() > fixpoint.rows()) {
+              surpluses.add(
+                  "%s, in %s: %s has more rows than the fixpoint"
+                      .formatted(query.name(), title(snapshot), relation));
+            }
+          });
+    }
+    return surpluses.stream();
   }
 
   private static Stream<String> breaches(QueryHistory query) {

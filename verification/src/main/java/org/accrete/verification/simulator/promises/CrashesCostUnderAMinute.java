@@ -3,22 +3,23 @@ package org.accrete.verification.simulator.promises;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import org.accrete.control.api.QueryReport;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.reference.Outcome;
-import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
+import org.accrete.verification.simulator.promises.FaultLog.Fault;
 
 /**
  * Promise 4, by the client's clock: a query that meets a crash takes at most a minute longer than
- * it does on a cluster without faults. Each further fault excuses only the time that it explains.
+ * it does on a cluster without faults. If each further fault were granted a minute too, frequent
+ * faults would excuse any delay. So it excuses the time for which it lasted, and the recovery that
+ * the cluster owned up to.
  *
  * <p>The cluster's own {@code lost_seconds} can break the promise too, but never shows it kept.
  */
@@ -28,33 +29,22 @@ final class CrashesCostUnderAMinute extends QueryPromise {
   /** A shorter disturbance evicts nobody. */
   private static final long NOTICEABLE = SECOND;
 
-  private record Fault(FaultSeverity severity, long at, long nanos) {
-    boolean isCrash() {
-      return severity == FaultSeverity.CRASH;
-    }
+  /** The longest that the cluster may take to notice a fault. */
+  private static final long NOTICE = 15 * SECOND;
 
-    /** What a disaster destroys stays destroyed. */
-    boolean matters(long since) {
-      return severity == FaultSeverity.DISASTER || at + nanos >= since;
-    }
-
-    /** How much it may delay work that began at {@code since}. */
-    long explains(long since) {
-      long inForce = at + nanos - Math.max(at, since);
-      return switch (severity) {
-        case CRASH -> MINUTE;
-        case OUTAGE -> inForce + MINUTE + Math.max(0, at - since);
-        case DISTURBANCE, SHORTAGE -> inForce + (nanos >= NOTICEABLE ? MINUTE : 0);
-        case DISASTER -> Duration.ofDays(1).toNanos();
-      };
+  /** A recovery that a query has listed, by the client's clock. */
+  private record Recovery(long begun, long lostNanos) {
+    boolean mayFollow(Fault fault) {
+      return fault.begun() - NOTICEABLE <= begun && begun <= fault.ended() + NOTICE;
     }
   }
 
   private final LongSupplier clock;
   private final ToLongFunction<Example> faultFreeNanos;
-  private final List<Fault> faults = new ArrayList<>();
+  private final FaultLog faults = new FaultLog();
   private final Map<Long, Long> submittedAt = new TreeMap<>();
   private final Map<Long, Long> endedAt = new HashMap<>();
+  private final Map<Long, List<Recovery>> recoveries = new HashMap<>();
   private final Map<String, String> excuses = new TreeMap<>();
 
   CrashesCostUnderAMinute(LongSupplier clock, ToLongFunction<Example> faultFreeNanos) {
@@ -65,17 +55,10 @@ final class CrashesCostUnderAMinute extends QueryPromise {
   @Override
   void judge(Observation observation) {
     long now = clock.getAsLong();
+    faults.note(observation, now);
     switch (observation) {
-      case Observation.FaultInjected(FaultSeverity severity, long nanos) ->
-          faults.add(new Fault(severity, now, nanos));
       case Observation.Submitted(long query, _) -> submittedAt.put(query, now);
-      case Observation.Reported(QueryReport status) -> {
-        long since = submittedAt.getOrDefault(status.id(), now);
-        status.recoveries().forEach(recovery -> judgeReport(status.id(), since, now, recovery));
-        if (status.state().ended() && endedAt.putIfAbsent(status.id(), now) == null) {
-          judgeWait(status.id(), since, now);
-        }
-      }
+      case Observation.Reported(QueryReport status) -> judgeStatus(status, now);
       default -> {}
     }
   }
@@ -85,13 +68,27 @@ final class CrashesCostUnderAMinute extends QueryPromise {
     return List.copyOf(excuses.values());
   }
 
+  private void judgeStatus(QueryReport status, long now) {
+    long query = status.id();
+    long since = submittedAt.getOrDefault(query, now);
+    List<Recovery> listed =
+        status.recoveries().stream()
+            .map(each -> new Recovery(since + nanos(each.atSeconds()), nanos(each.lostSeconds())))
+            .toList();
+    recoveries.put(query, listed);
+    listed.forEach(recovery -> judgeReport(query, since, now, recovery));
+    if (status.state().ended() && endedAt.putIfAbsent(query, now) == null) {
+      judgeWait(query, since, now);
+    }
+  }
+
   private void judgeWait(long query, long since, long now) {
-    List<Fault> met = faultsSince(since);
-    if (now - since > MINUTE && met.stream().anyMatch(Fault::isCrash)) {
+    List<Fault> crashes = faults.since(since).stream().filter(Fault::isCrash).toList();
+    if (now - since > MINUTE && !crashes.isEmpty()) {
       judgeDelay(
           "query " + query + ", compared with a fault-free run,",
           now - since - honestWorkNanos(since),
-          explained(met.stream(), since) - MINUTE);
+          explainedByFurtherCrashes(crashes, since) + explainedByOtherKinds(since, since));
     }
   }
 
@@ -100,15 +97,12 @@ final class CrashesCostUnderAMinute extends QueryPromise {
    * leader guesses how long it was away by a wall clock, and those are all wrong here. Such guesses
    * add up, so after several faults a report counts for no more than the query's true age.
    */
-  private void judgeReport(long query, long since, long now, QueryReport.Recovery recovery) {
-    long begun = since + (long) (recovery.atSeconds() * SECOND);
-    long reported = (long) (recovery.lostSeconds() * SECOND);
+  private void judgeReport(long query, long since, long now, Recovery recovery) {
     judgeDelay(
         "query %d, by its own report of the recovery at %.1f s,"
-            .formatted(query, recovery.atSeconds()),
-        faults.size() > 1 ? Math.min(now - since, reported) : reported,
-        explained(
-            faultsSince(begun - NOTICEABLE).stream().filter(fault -> !fault.isCrash()), since));
+            .formatted(query, (recovery.begun() - since) / 1e9),
+        faults.size() > 1 ? Math.min(now - since, recovery.lostNanos()) : recovery.lostNanos(),
+        explainedByOtherKinds(recovery.begun() - NOTICEABLE, since));
   }
 
   private void judgeDelay(String subject, long lostNanos, long explainedNanos) {
@@ -131,11 +125,50 @@ final class CrashesCostUnderAMinute extends QueryPromise {
         .sum();
   }
 
-  private List<Fault> faultsSince(long since) {
-    return faults.stream().filter(fault -> fault.matters(since)).toList();
+  /**
+   * The dearest crash excuses nothing, since its cost is what is being judged. Crashes that overlap
+   * are an outage, which excuses a minute.
+   */
+  private long explainedByFurtherCrashes(List<Fault> crashes, long workBegun) {
+    LongSummaryStatistics costs =
+        crashes.stream().mapToLong(crash -> explainedBy(crash, workBegun)).summaryStatistics();
+    return Math.max(costs.getSum() - costs.getMax(), FaultLog.overlap(crashes, 0) ? MINUTE : 0);
   }
 
-  private static long explained(Stream<Fault> met, long since) {
-    return met.mapToLong(fault -> fault.explains(since)).sum();
+  private long explainedByOtherKinds(long from, long workBegun) {
+    return faults.since(from).stream()
+        .filter(fault -> !fault.isCrash())
+        .mapToLong(fault -> explainedBy(fault, workBegun))
+        .sum();
+  }
+
+  /** How much the fault may delay work that began at that time. */
+  private long explainedBy(Fault fault, long workBegun) {
+    long inForce = fault.ended() - Math.max(fault.begun(), workBegun);
+    boolean noticeable = fault.ended() - fault.begun() >= NOTICEABLE;
+    return switch (fault.severity()) {
+      case CRASH -> Math.min(MINUTE, inForce + admitted(fault));
+      case DESTRUCTION -> MINUTE;
+      case OUTAGE -> inForce + MINUTE;
+      case LOST_CHECKPOINTS -> inForce + MINUTE + Math.max(0, fault.begun() - workBegun);
+      case DISTURBANCE -> inForce + (noticeable ? admitted(fault) : 0);
+      // A node whose disk was full owns nothing until the running queries have ended.
+      case SHORTAGE -> inForce + (noticeable ? MINUTE : 0);
+      case DISASTER -> Duration.ofDays(1).toNanos();
+    };
+  }
+
+  /** The most that any query says that it lost in a recovery from this fault, up to a minute. */
+  private long admitted(Fault fault) {
+    return recoveries.values().stream()
+        .flatMap(List::stream)
+        .filter(recovery -> recovery.mayFollow(fault))
+        .mapToLong(recovery -> Math.min(MINUTE, recovery.lostNanos()))
+        .max()
+        .orElse(0);
+  }
+
+  private static long nanos(double seconds) {
+    return (long) (seconds * SECOND);
   }
 }

@@ -1,8 +1,13 @@
 package org.accrete.verification.simulator.promises;
 
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.accrete.control.api.QueryReport;
 import org.accrete.verification.programs.Example;
@@ -13,6 +18,8 @@ import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
  * A survivable fault costs time and nothing else. A request fails only if a rule has an evaluation
  * error on final values, it never ends, a client cancelled it, it met a full disk or memory, or too
  * much was destroyed. Nothing excuses an internal exception.
+ *
+ * <p>A shortage excuses only a failure that names one, and that came while it lasted or just after.
  */
 final class FailsOnlyWithCause extends QueryPromise {
   private static final Pattern SHORTAGE =
@@ -20,17 +27,31 @@ final class FailsOnlyWithCause extends QueryPromise {
 
   private static final Pattern INTERNAL = Pattern.compile("internal error|\\w(Exception|Error)\\b");
 
+  /** How long the news of a refused write may take to reach the leader, and end the work. */
+  private static final long AFTERMATH = 15 * SECOND;
+
   private final Set<String> excuses = new TreeSet<>();
   private final Set<Long> cancelled = new HashSet<>();
-  private final Set<FaultSeverity> severities = new HashSet<>();
+  private final Map<Long, Long> submittedAt = new HashMap<>();
+  private final Map<Long, Long> failedAt = new HashMap<>();
+  private final FaultLog faults = new FaultLog();
+  private final LongSupplier clock;
+  private boolean disksLimited;
+
+  FailsOnlyWithCause(LongSupplier clock) {
+    this.clock = clock;
+  }
 
   @Override
   void judge(Observation observation) {
+    long now = clock.getAsLong();
+    faults.note(observation, now);
     switch (observation) {
+      case Observation.Submitted(long query, _) -> submittedAt.put(query, now);
       case Observation.Cancelling(long query) -> cancelled.add(query);
-      case Observation.FaultInjected(FaultSeverity severity, _) -> severities.add(severity);
+      case Observation.DisksLimited() -> disksLimited = true;
       case Observation.Refused(String request, String reason) ->
-          require(isExcused(request, reason), () -> request + " was refused: " + reason);
+          require(isExcused(request, reason, now), () -> request + " was refused: " + reason);
       case Observation.Reported(QueryReport status) ->
           require(
               isJustified(status),
@@ -45,11 +66,18 @@ final class FailsOnlyWithCause extends QueryPromise {
           blamesFailingRule(status)
               || (exampleOf(status.id()).expected() instanceof Outcome.Endless
                   && status.reason().contains("time limit"))
-              || isExcused("query " + status.id(), status.reason());
+              || isExcused("query " + status.id(), status.reason(), failureTime(status));
       case CANCELLED -> cancelled.contains(status.id());
       case STALLED -> !status.reason().isBlank();
       default -> true;
     };
+  }
+
+  /** A client that was cut off may hear of it much later. */
+  private long failureTime(QueryReport status) {
+    long now = clock.getAsLong();
+    long reported = submittedAt.getOrDefault(status.id(), now) + (long) (status.seconds() * SECOND);
+    return failedAt.computeIfAbsent(status.id(), _ -> Math.min(now, reported));
   }
 
   private boolean blamesFailingRule(QueryReport status) {
@@ -63,14 +91,19 @@ final class FailsOnlyWithCause extends QueryPromise {
     return excuses;
   }
 
-  private boolean isExcused(String subject, String reason) {
+  private boolean isExcused(String subject, String reason, long time) {
+    boolean wasShort = disksLimited || wasInForce(FaultSeverity.SHORTAGE, time);
     boolean explained =
-        (severities.contains(FaultSeverity.DISASTER) && !reason.isBlank())
-            || (severities.contains(FaultSeverity.SHORTAGE) && SHORTAGE.matcher(reason).find());
+        (wasInForce(FaultSeverity.DISASTER, time) && !reason.isBlank())
+            || (wasShort && SHORTAGE.matcher(reason).find());
     if (!explained || INTERNAL.matcher(reason).find()) {
       return false;
     }
     excuses.add(subject + " failed: " + reason);
     return true;
+  }
+
+  private boolean wasInForce(FaultSeverity severity, long time) {
+    return faults.since(time - AFTERMATH).stream().anyMatch(fault -> fault.severity() == severity);
   }
 }

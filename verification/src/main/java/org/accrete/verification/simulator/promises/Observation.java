@@ -52,6 +52,9 @@ public sealed interface Observation {
   /** A fault was injected, and will be undone after {@code nanos}. */
   record FaultInjected(FaultSeverity severity, long nanos) implements Observation {}
 
+  /** From now on, the disks may be too small for what is asked of them. */
+  record DisksLimited() implements Observation {}
+
   /** The list of all queries, after every client has finished. */
   record Listed(List<QueryReport> queries) implements Observation {}
 
@@ -72,8 +75,12 @@ public sealed interface Observation {
   enum FaultSeverity {
     /** One host stopped: it excuses a little time. */
     CRASH,
-    /** Several hosts stopped, or checkpoints were lost, so work may have to start again. */
+    /** One host is gone for good, and the others must do its share. */
+    DESTRUCTION,
+    /** Several hosts stopped, and kept what they had synced: it excuses a minute. */
     OUTAGE,
+    /** Checkpoints were lost on several hosts, so a stage may have to start again. */
+    LOST_CHECKPOINTS,
     /** Anything else that excuses only time. */
     DISTURBANCE,
     /** A disk or memory was full, which may fail the operation that met it. */

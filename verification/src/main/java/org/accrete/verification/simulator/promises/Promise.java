@@ -2,9 +2,9 @@ package org.accrete.verification.simulator.promises;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.accrete.verification.programs.Example;
 
 /** Something that must hold in every simulation. */
@@ -18,13 +18,13 @@ public interface Promise {
   }
 
   /** Fresh checkers for one simulation. */
-  static List<Promise> all(LongSupplier clock, ToLongFunction<Example> faultFreeNanos) {
+  static List<Promise> all(LongSupplier clock, Function<Example, FaultFreeRun> twin) {
     return List.of(
         new MatchesFixpoint(),
-        new FailsOnlyWithCause(),
+        new FailsOnlyWithCause(clock),
         new AcknowledgedLoadsSurvive(),
-        new CrashesCostUnderAMinute(clock, faultFreeNanos),
-        new QueriesNeverRestart(),
+        new CrashesCostUnderAMinute(clock, example -> twin.apply(example).nanos()),
+        new QueriesNeverRestart(clock, twin),
         new SnapshotsNeverRegress(),
         new SnapshotsStayReadable(),
         new EndingsAreFinal(),

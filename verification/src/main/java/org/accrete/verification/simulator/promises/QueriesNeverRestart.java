@@ -1,27 +1,127 @@
 package org.accrete.verification.simulator.promises;
 
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.accrete.control.api.QueryReport;
+import org.accrete.core.query.QueryState;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.simulator.promises.FaultLog.Fault;
 
-/** Promise 4: whatever the faults, a stage that has been seen sealed stays sealed. */
-final class QueriesNeverRestart implements Promise {
+/**
+ * Promise 4: a stage that has been seen sealed stays sealed, and is not run again.
+ *
+ * <p>A status lists every attempt, so a restart shows as a title that is sealed again after a
+ * recovery. Rounds and slices share their titles, so the count is compared with a fault-free run's.
+ * A sealed table has two copies, and only faults that can take both at once excuse its loss.
+ */
+final class QueriesNeverRestart extends QueryPromise {
+  /** How long after a crash its node may still be away. */
+  private static final long RETURN = 5 * SECOND;
+
+  private final LongSupplier clock;
+  private final Function<Example, FaultFreeRun> twin;
+  private final FaultLog faults = new FaultLog();
+  private final Map<Long, Long> submittedAt = new HashMap<>();
   private final Map<Long, List<String>> sealedTitles = new HashMap<>();
+  private final Set<Long> ended = new HashSet<>();
+  private final Set<String> excuses = new TreeSet<>();
+
+  QueriesNeverRestart(LongSupplier clock, Function<Example, FaultFreeRun> twin) {
+    this.clock = clock;
+    this.twin = twin;
+  }
 
   @Override
-  public void check(Observation observation) {
-    if (observation instanceof Observation.Reported(QueryReport status)) {
-      List<String> sealed =
-          status.stages().stream()
-              .filter(QueryReport.Stage::sealed)
-              .map(QueryReport.Stage::title)
-              .toList();
-      List<String> before = sealedTitles.getOrDefault(status.id(), List.of());
-      require(
-          sealed.size() >= before.size() && sealed.subList(0, before.size()).equals(before),
-          () -> "query %d had sealed %s, and now %s".formatted(status.id(), before, sealed));
-      sealedTitles.put(status.id(), sealed);
+  void judge(Observation observation) {
+    faults.note(observation, clock.getAsLong());
+    switch (observation) {
+      case Observation.Submitted(long query, _) -> submittedAt.put(query, clock.getAsLong());
+      case Observation.Reported(QueryReport status) -> {
+        requireStillSealed(status);
+        if (status.state().ended() && ended.add(status.id())) {
+          restartOf(status).ifPresent(restart -> judgeRestart(status.id(), restart));
+        }
+      }
+      default -> {}
     }
+  }
+
+  @Override
+  public Set<String> excuses() {
+    return excuses;
+  }
+
+  private void requireStillSealed(QueryReport status) {
+    List<String> sealed = titles(sealed(status));
+    List<String> before = sealedTitles.getOrDefault(status.id(), List.of());
+    require(
+        sealed.size() >= before.size() && sealed.subList(0, before.size()).equals(before),
+        () -> "query %d had sealed %s, and now %s".formatted(status.id(), before, sealed));
+    sealedTitles.put(status.id(), sealed);
+  }
+
+  private void judgeRestart(long query, String restart) {
+    String account = "query " + query + " " + restart;
+    require(
+        mayTakeTwoHosts(faults.since(submittedAt.getOrDefault(query, 0L) - RETURN)), () -> account);
+    excuses.add(account);
+  }
+
+  private Optional<String> restartOf(QueryReport status) {
+    List<String> again = sealedAroundARecovery(status);
+    if (again.isEmpty() || status.state() != QueryState.COMPLETE) {
+      return status.recoveries().stream()
+          .map(QueryReport.Recovery::cause)
+          .filter(cause -> cause.contains("both copies"))
+          .map(cause -> "went back, since " + cause)
+          .findFirst();
+    }
+    List<String> done = titles(sealed(status));
+    List<String> needed = titles(sealed(twin.apply(exampleOf(status.id())).ending()));
+    return again.stream()
+        .filter(needed::contains)
+        .filter(title -> Collections.frequency(done, title) > Collections.frequency(needed, title))
+        .map(title -> "sealed \"" + title + "\" more often than without faults")
+        .findFirst();
+  }
+
+  /** Not indexes: how many a relation has depends on its appends, and on the order of joins. */
+  private static List<String> sealedAroundARecovery(QueryReport status) {
+    List<QueryReport.Stage> sealed = sealed(status);
+    return sealed.stream()
+        .filter(stage -> !stage.title().startsWith("index of"))
+        .filter(stage -> sealed.stream().anyMatch(later -> repeats(later, stage, status)))
+        .map(QueryReport.Stage::title)
+        .toList();
+  }
+
+  private static boolean repeats(
+      QueryReport.Stage later, QueryReport.Stage stage, QueryReport status) {
+    return later.title().equals(stage.title())
+        && status.recoveries().stream()
+            .mapToDouble(QueryReport.Recovery::atSeconds)
+            .anyMatch(at -> stage.atSeconds() < at && at <= later.atSeconds());
+  }
+
+  private static boolean mayTakeTwoHosts(List<Fault> met) {
+    return !met.stream().allMatch(Fault::isCrash) || FaultLog.overlap(met, RETURN);
+  }
+
+  private static List<QueryReport.Stage> sealed(QueryReport status) {
+    return status.stages().stream().filter(QueryReport.Stage::sealed).toList();
+  }
+
+  private static List<String> titles(List<QueryReport.Stage> stages) {
+    return stages.stream().map(QueryReport.Stage::title).toList();
   }
 }

@@ -14,7 +14,8 @@ import org.accrete.verification.faults.history.Event.Exchange;
 
 /**
  * Records that are short enough to read. An event is written with single quotes. An exchange is
- * {@code TIME METHOD TARGET REPLY}, and its reply may be {@code {KIND KEY=VALUE ...}}.
+ * {@code TIME METHOD TARGET REPLY}, and its reply may be {@code {KIND KEY=VALUE ...}}, with
+ * underscores for spaces.
  */
 final class RecordShorthand {
   private RecordShorthand() {}
@@ -39,7 +40,7 @@ final class RecordShorthand {
     Pattern.compile("(\\w+)=([^ }]+)")
         .matcher(text)
         .results()
-        .forEach(field -> fields.put(field.group(1), field.group(2)));
+        .forEach(field -> fields.put(field.group(1), field.group(2).replace('_', ' ')));
     if (text.startsWith("{datasets")) {
       return new DatasetInfo.Listing(
           List.of(dataset("d", fields, "rows"), dataset("v", fields, "a", "b")));
@@ -86,7 +87,10 @@ final class RecordShorthand {
     status.put("stages", Collections.nCopies(number(fields, "stages"), stage));
     int lost = number(fields, "lost");
     status.put(
-        "recoveries", lost == 0 ? List.of() : List.of(new QueryStatus.Recovery("", lost, 2)));
+        "recoveries",
+        lost == 0
+            ? List.of()
+            : List.of(new QueryStatus.Recovery(fields.getOrDefault("cause", ""), lost, 2)));
     String digest = fields.get("digest");
     status.put(
         "outputs",

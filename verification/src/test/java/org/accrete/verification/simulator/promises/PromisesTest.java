@@ -19,6 +19,7 @@ import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryResult;
 import org.accrete.core.query.QueryState;
+import org.accrete.runtime.port.StageUsage;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
@@ -48,15 +49,15 @@ final class PromisesTest {
   @Test
   void aFailureNeedsItsCause() {
     Observation full = reported(FAILED, "No space left on device");
-    breaksAtTheEnd(new FailsOnlyWithCause(), fault(FaultSeverity.CRASH, SECOND), full);
+    breaksAtTheEnd(new FailsOnlyWithCause(() -> 0), fault(FaultSeverity.CRASH, SECOND), full);
     breaksAtTheEnd(
-        new FailsOnlyWithCause(),
+        new FailsOnlyWithCause(() -> 0),
         fault(FaultSeverity.SHORTAGE, SECOND),
         full,
         reported(FAILED, "oops"));
     breaksAtTheEnd(
-        new FailsOnlyWithCause(), new Observation.Cancelling(2), reported(CANCELLED, ""));
-    breaksAtTheEnd(new FailsOnlyWithCause(), new Observation.Refused("a load", "oops"));
+        new FailsOnlyWithCause(() -> 0), new Observation.Cancelling(2), reported(CANCELLED, ""));
+    breaksAtTheEnd(new FailsOnlyWithCause(() -> 0), new Observation.Refused("a load", "oops"));
   }
 
   @Test
@@ -71,7 +72,7 @@ final class PromisesTest {
   @Test
   void anInternalExceptionIsNeverExcused() {
     breaksAtTheEnd(
-        new FailsOnlyWithCause(),
+        new FailsOnlyWithCause(() -> 0),
         fault(FaultSeverity.DISASTER, SECOND),
         reported(FAILED, "its input is lost"),
         reported(FAILED, "java.lang.ArrayIndexOutOfBoundsException: 7"));
@@ -103,20 +104,76 @@ final class PromisesTest {
     Observation blip = fault(FaultSeverity.DISTURBANCE, MILLISECOND);
     Observation pause = fault(FaultSeverity.DISTURBANCE, 10 * SECOND);
     assertThrows(Promise.Broken.class, () -> excusesForALateEnd(61, crash, blip));
-    assertEquals(1, excusesForALateEnd(120, crash, crash).size());
-    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(121, crash, crash));
-    assertEquals(1, excusesForALateEnd(130, crash, pause).size());
-    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(131, crash, pause));
+    assertEquals(1, excusesForALateEnd(60 + 1 + 2, crash, crash).size());
+    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(64, crash, crash));
+    Observation lasting = fault(FaultSeverity.CRASH, 10 * SECOND);
+    assertEquals(1, excusesForALateEnd(120, lasting, lasting, lasting).size());
+    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(121, lasting, lasting, lasting));
+    assertEquals(1, excusesForALateEnd(60 + 10 + 2, crash, pause).size());
+    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(73, crash, pause));
   }
 
-  /** The query takes 100 seconds without faults, and says that it lost two. */
+  @Test
+  void aShortageExcusesNoFailureLongAfterIt() {
+    long[] now = {0};
+    Promise promise = new FailsOnlyWithCause(() -> now[0]);
+    Observation refused = new Observation.Refused("a load", "No space left on device");
+    promise.check(fault(FaultSeverity.SHORTAGE, SECOND));
+    now[0] = 16 * SECOND;
+    promise.check(refused);
+    now[0] = 17 * SECOND;
+    assertThrows(Promise.Broken.class, () -> promise.check(refused));
+  }
+
+  @Test
+  void aStageThatIsSealedAgainIsARestartUnlessItAlwaysIs() {
+    Observation crash = fault(FaultSeverity.CRASH, SECOND);
+    assertEquals(Set.of(), excusesForSealing("a a b", "a a b", crash));
+    assertThrows(Promise.Broken.class, () -> excusesForSealing("a a b", "a b", crash));
+    assertThrows(Promise.Broken.class, () -> excusesForSealing("a a a b", "a a b", crash));
+    assertEquals(1, excusesForSealing("a a b", "a b", crash, crash).size());
+  }
+
+  private static Set<String> excusesForSealing(
+      String titles, String faultFreeTitles, Observation... faults) {
+    QueriesNeverRestart promise =
+        new QueriesNeverRestart(() -> 0, _ -> new FaultFreeRun(0, sealing(faultFreeTitles)));
+    promise.check(SUBMITTED);
+    Arrays.stream(faults).forEach(promise::check);
+    promise.check(new Observation.Reported(sealing(titles)));
+    return promise.excuses();
+  }
+
+  /** A stage begins each second, and a recovery between the first two. */
+  private static QueryReport sealing(String titles) {
+    List<QueryReport.Stage> stages = new ArrayList<>();
+    for (String title : titles.split(" ", -1)) {
+      stages.add(
+          new QueryReport.Stage(
+              title,
+              stages.size(),
+              1,
+              true,
+              0,
+              List.of(),
+              List.of(),
+              StageUsage.NONE,
+              Optional.empty()));
+    }
+    return report(COMPLETE, "", List.of(new QueryReport.Recovery("a crash", 0.5, 1)), stages);
+  }
+
+  /** The query takes 100 seconds without faults, and says that it lost two. They are 2 s apart. */
   private static List<String> excusesForALateEnd(long lateSeconds, Observation... faults) {
     long[] now = {0};
     CrashesCostUnderAMinute promise = new CrashesCostUnderAMinute(() -> now[0], _ -> 100 * SECOND);
     promise.check(SUBMITTED);
-    Arrays.stream(faults).forEach(promise::check);
+    for (Observation fault : faults) {
+      promise.check(fault);
+      now[0] += 2 * SECOND;
+    }
     now[0] = (100 + lateSeconds) * SECOND;
-    promise.check(reported(COMPLETE, "", new QueryReport.Recovery("a crash", 0, 2)));
+    promise.check(reported(COMPLETE, "", new QueryReport.Recovery("a crash", 2, 2)));
     return promise.excuses();
   }
 
@@ -170,22 +227,29 @@ final class PromisesTest {
 
   private static Observation.Reported reported(
       QueryState state, String reason, QueryReport.Recovery... recoveries) {
-    return new Observation.Reported(
-        new QueryReport(
-            1,
-            "",
-            "",
-            Optional.empty(),
-            0,
-            state,
-            reason,
-            0,
-            0,
-            0,
-            List.of(recoveries),
-            List.of(),
-            List.of(),
-            Optional.empty(),
-            List.of()));
+    return new Observation.Reported(report(state, reason, List.of(recoveries), List.of()));
+  }
+
+  private static QueryReport report(
+      QueryState state,
+      String reason,
+      List<QueryReport.Recovery> recoveries,
+      List<QueryReport.Stage> stages) {
+    return new QueryReport(
+        1,
+        "",
+        "",
+        Optional.empty(),
+        0,
+        state,
+        reason,
+        0,
+        0,
+        0,
+        recoveries,
+        List.of(),
+        stages,
+        Optional.empty(),
+        List.of());
   }
 }
