@@ -67,7 +67,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [transcripts](transcripts.md) | The runtime's own tests and coverage, and each module's size before and after the redesign |
 | [runs of crashes](runs-of-crashes.md) | Why partitions went unprotected; splitting long ranges; power cuts; what `lost_seconds` overstated |
 | [strict checks](strict-checks.md) | Taking back every easing of a test, and mending what then failed |
-| [outside checks](outside-checks.md) | Earlier runs on real machines, and the bugs that they found |
+| [outside checks](outside-checks.md), [and on one machine](checks-on-one-machine.md) | Earlier runs on real machines, and the bugs that they found |
 | [workloads](workloads.md) | Synthetic data, and the opponents that run on it |
 | [raw output](raw-output.md) | Reading what simulation codes write, and what the library checks of its data |
 
@@ -243,4 +243,5 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | **The checks** | |
 | [Nine doctored records passed every outside checker](bug-checkers-pass-doctored-records.md) | fixed |
 | [The simulator excused too much, and could not see a restart](bug-simulator-excuses.md) | fixed |
+| [A data set stayed unreadable after two nodes restarted together](bug-unreadable-after-two-restarts.md) | open |
 | [`FaultRunTest` could fail by chance on a busy machine](bug-fault-run-margin.md) | partly fixed |
