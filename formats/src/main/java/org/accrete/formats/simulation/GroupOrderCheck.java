@@ -33,6 +33,7 @@ final class GroupOrderCheck {
       JoinedColumn lengths = columns.integers(subhaloes, "SubhaloLen");
       List<OfType> types =
           particles.stream()
+              .filter(type -> type.has("ParticleIDs"))
               .map(type ->
                   new OfType(
                       new HaloCursor(groups, subhaloes, type, columns), columns.particleIds(type)))
@@ -40,7 +41,8 @@ final class GroupOrderCheck {
       for (long number = 0; number < Math.min(SUBHALOES_CHECKED, subhaloes.rows()); number++) {
         types.forEach(type -> type.halo().advance());
         long length = types.stream().mapToLong(OfType::length).sum();
-        // A snapshot may leave a type out, and the most bound particle with it.
+        // A snapshot, or a download of it, may leave a type out, and the most bound particle with
+        // it.
         boolean whole = length > 0 && length == lengths.get(number);
         if (whole && !holds(types, length, mostBound.get(number))) {
           throw particles

@@ -113,6 +113,17 @@ class SimulationTest {
         read(folder, new SnapshotSelection(0, 0, Set.of(), List.of(1))).get("stellar"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void aTypeThatIsNotLoadedNeedNotHaveBeenDownloaded(int missing) throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 2, 1).add(0, 9, 9);
+    SnapshotSelection darkMatter = new SnapshotSelection(0, 0, Set.of(), List.of(1));
+    Map<String, Set<String>> whole = read(folder, darkMatter);
+    toy.writeWithout(missing, "snap_000");
+    assertEquals(whole, read(folder, darkMatter));
+    assertFails(SnapshotSelection.ALL, "it has no PartType" + missing);
+  }
+
   @Test
   void aRunWhoseStellarMassesAreUnknownIsNotTakenToHaveNoStars() throws IOException {
     new ToySimulation(folder, Code.SWIFT, 0, 1).add(0, 9, 9);

@@ -54,6 +54,7 @@ final class ToySimulation {
 
   private int snapshot;
   private long nextId;
+  private String leftOut = "";
 
   /** With 0 chunks, each output is one file with no number. */
   ToySimulation(Path folder, Code code, int chunks, long seed) {
@@ -87,6 +88,12 @@ final class ToySimulation {
   /** Writes the last snapshot's particles again, in reverse order, as before a halo finder ran. */
   void writeUnordered(String stem) throws IOException {
     USED_TYPES.forEach(type -> table("PartType" + type).values().forEach(Collections::reverse));
+    write("snapdir_%03d".formatted(snapshot), stem, true);
+  }
+
+  /** Writes the last snapshot again without one type's datasets. Its header still counts them. */
+  void writeWithout(int type, String stem) throws IOException {
+    leftOut = "PartType" + type;
     write("snapdir_%03d".formatted(snapshot), stem, true);
   }
 
@@ -208,7 +215,9 @@ final class ToySimulation {
           int from = cut.getValue()[chunk];
           int to = cut.getValue()[chunk + 1];
           here.put(cut.getKey(), to - from);
-          if (from < to && cut.getKey().startsWith("PartType") == particles) {
+          if (from < to
+              && cut.getKey().startsWith("PartType") == particles
+              && !cut.getKey().equals(leftOut)) {
             WritableGroup group = file.putGroup(cut.getKey());
             table(cut.getKey())
                 .forEach((name, rows) -> writeDataset(group, name, rows.subList(from, to)));
