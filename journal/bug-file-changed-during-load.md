@@ -9,6 +9,7 @@ happen on the nodes after they had compared their files, and when a clustered lo
 and after each split. The cost is that a `chmod` or a new hard link during a load fails it too. A network file system that caches
 attributes can hide a change for as long as it caches them.
 
-A node that finds a new version between two tasks compares its files with the plan's again, and goes on if every byte is the same.
+A node that finds a new version between two tasks, among [a sample of the files](bug-many-files-quadratic.md),
+compares its files with the plan's again, and goes on if every byte is the same.
 
 **Test.** `ChangedFilesTest`, and `LoadTaskPlannerTest.aFileThatIsRewrittenAfterItWasComparedIsRefused`.

@@ -10,9 +10,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
+import org.accrete.formats.common.FileOpener;
+import org.accrete.formats.common.InputVersions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +58,28 @@ class ChangedFilesTest {
             throw new UncheckedIOException(e);
           }
         }));
+  }
+
+  /** A node asks before each task, and an input has a task for each file. */
+  @Test
+  void askingWhetherAnInputWasTouchedDoesNotVisitEveryFile() throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (int number = 0; number < 1000; number++) {
+      files.add(Files.createFile(folder.resolve(number + ".facts")));
+    }
+    AtomicInteger visits = new AtomicInteger();
+    FileOpener counting =
+        new FileOpener() {
+          @Override
+          public <T> T with(Path name, Use<T> use) throws IOException {
+            visits.incrementAndGet();
+            return use.of(name);
+          }
+        };
+    InputVersions versions = new InputVersions(files, counting);
+    visits.set(0);
+    assertTrue(versions.seemCurrent());
+    assertTrue(visits.get() < 100, visits + " visits");
   }
 
   private void replaceAndRead(Path file, RowSource source) throws IOException {

@@ -26,6 +26,7 @@ import org.accrete.core.rows.RowSource;
  */
 public final class InputVersions {
   private static final ScopedValue<Reading> READING = ScopedValue.newInstance();
+  private static final int FILES_PROBED = 64;
 
   /** One call, and the files that it has opened. */
   private record Reading(InputVersions input, Set<Path> opened) {}
@@ -59,10 +60,10 @@ public final class InputVersions {
     return Objects.requireNonNull(versions.get(file));
   }
 
-  /** Whether every file is still the version that was first seen. */
-  public boolean areCurrent() {
+  /** Whether a sample of the files is unchanged. Each of the others is checked when it is read. */
+  public boolean seemCurrent() {
     try {
-      versions.keySet().forEach(this::requireUnchanged);
+      versions.keySet().stream().limit(FILES_PROBED).forEach(this::requireUnchanged);
       return true;
     } catch (InputError _) {
       return false;

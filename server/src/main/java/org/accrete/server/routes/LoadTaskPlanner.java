@@ -295,7 +295,7 @@ final class LoadTaskPlanner {
   private Opened open(Origin origin) {
     LazySource source = lazySource(origin);
     Opened found = source.of(origin);
-    if (found.versions().areCurrent()) {
+    if (found.versions().seemCurrent()) {
       return found;
     }
     // The files may only have been touched. Their new fingerprint will tell.
