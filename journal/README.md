@@ -213,6 +213,8 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [a row with more than 8 MiB of symbols cannot be backed up](bug-backup-row-too-wide.md) | open |
 | [dropping a relation fails a backup that is under way](bug-drop-fails-backup.md) | open |
 | [any analyst can fill the file system of `--backups`](bug-backups-fill-their-disk.md) | open |
+| [each task of a load on the nodes looked at every file](bug-many-files-quadratic.md) | fixed |
+| [lengths inside a Parquet page, or in HDF5's metadata, are trusted](bug-lengths-are-trusted.md) | open |
 | **Files, clients and the rule library** | |
 | [Reading wide HDF5 on a node ended the node](bug-hdf5-heap.md) | fixed |
 | [The smallest floats printed with a digit too many](bug-tiny-floats.md) | fixed |
@@ -223,6 +225,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [`mergers` compared total masses in a run with stars](bug-mergers-without-stellar.md) | fixed |
 | [Two runs in one folder were loaded as one](bug-two-runs-mixed.md) | fixed |
 | [A snapshot that was not in group order was cut into haloes](bug-unordered-snapshot.md) | fixed |
+| [`--types` could not load a snapshot from which other types were left out](bug-order-check-needs-every-type.md) | fixed |
 | [Python dropped a whole data set for an empty relation name](bug-python-empty-name.md) | fixed |
 | [Python loaded masked values, and rounded long doubles](bug-python-masked-values.md) | fixed |
 | [Python gave `z` the values of `Z`](bug-python-wrong-column.md) | fixed |

@@ -6,4 +6,4 @@
 
 **Fix.** None was tried. A quota on the folder, or a file system of its own, confines the harm.
 
-**Test.** None: showing it means filling a file system.
+**Test.** `test_one_analysts_backups_leave_room_for_anothers` in the Python client's `test_backups.py`, which is expected to fail.

@@ -1,5 +1,9 @@
+import contextlib
+import os
+import subprocess
 import time
 
+import numpy as np
 import pytest
 
 import accrete
@@ -57,3 +61,40 @@ def test_a_backup_outlives_a_drop(cluster, allowed):
         task = {"target": target, "task": plan["tasks"][0]}
         cluster._connection.json("POST", "backups/tasks", task)
         time.sleep(1)
+
+
+@pytest.fixture
+def cramped(tmp_path):
+    """A cluster whose nodes see an empty file system of 4 MiB at `tmp_path / "backups"`."""
+    backups = tmp_path / "backups"
+    backups.mkdir()
+    script = 'mount -t tmpfs -o size=4m none "$0" && exec "$@"'
+    mounted = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, backups]
+    if subprocess.run(["env", *mounted, "true"], capture_output=True).returncode != 0:
+        pytest.skip("needs unshare, and leave to make a mount namespace")
+    options = accrete.command.options(
+        dir=tmp_path / "cluster", nodes=1, threads=1, memory="768M", backups=backups
+    )
+    start = [os.environ["ACCRETE_COMMAND"], "cluster", "start", *options]
+    subprocess.run([*mounted, *start], check=True)
+    cluster = accrete.connect(tmp_path / "cluster")
+    yield cluster
+    cluster.stop()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-backups-fill-their-disk.md")
+def test_one_analysts_backups_leave_room_for_anothers(cramped, tmp_path):
+    def backups_made_by(analyst, tries):
+        token = accrete.command.run("token", analyst, "--cluster", tmp_path / "cluster")["token"]
+        cluster = accrete.connect(tmp_path / "cluster", token=token)
+        made = 0
+        with contextlib.suppress(accrete.AccreteError):
+            while made < tries:
+                cluster.backup("noise", tmp_path / "backups" / f"{analyst}-{made}")
+                made += 1
+        return made
+
+    cramped.load("noise", {"value": {"x": np.random.default_rng(1).random(50_000)}})
+    if not 0 < backups_made_by("greedy", 20) < 20:
+        pytest.fail("the first analyst should make some backups, and then run out of room")
+    assert backups_made_by("modest", 1) == 1

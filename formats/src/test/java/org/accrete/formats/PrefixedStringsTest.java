@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.rows.RowSource;
+import org.accrete.core.testing.ExpectedFailure;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PrefixedStringsTest {
   private static final Encoding ENCODING = Encoding.DELTA_BYTE_ARRAY;
   private static final int DELTAS_PER_BLOCK = 128;
+  private static final int MINIBLOCKS = 4;
 
   @TempDir Path folder;
 
@@ -57,7 +59,18 @@ class PrefixedStringsTest {
             }));
   }
 
+  @Test
+  void aDamagedLengthIsNotAllocated() throws IOException {
+    TestInputs damaged = file(1, 3, 0, Integer.MAX_VALUE);
+    ExpectedFailure.of(
+        "bug-lengths-are-trusted.md", "the heap is too small", () -> damaged.fails("damaged"));
+  }
+
   private TestInputs file(int version, int strings, int nulls) throws IOException {
+    return file(version, strings, nulls, MINIBLOCKS);
+  }
+
+  private TestInputs file(int version, int strings, int nulls, int miniblocks) throws IOException {
     ByteArrayOutputStream levels = new ByteArrayOutputStream();
     varints(levels, 2 * strings, 1);
     if (nulls > 0) {
@@ -68,8 +81,8 @@ class PrefixedStringsTest {
       plain.writeBytes(new ByteSink().putInt(levels.size()).put(levels.toByteArray()).take());
       levels.reset();
     }
-    progression(plain, strings, 0, 1);
-    progression(plain, strings, 1, 0);
+    progression(plain, miniblocks, strings, 0, 1);
+    progression(plain, miniblocks, strings, 1, 0);
     for (int row = 0; row < strings; row++) {
       plain.write('a' + row % 26);
     }
@@ -120,8 +133,9 @@ class PrefixedStringsTest {
   }
 
   /** Evenly spaced numbers as {@code DELTA_BINARY_PACKED}, in miniblocks of no bits. */
-  private static void progression(ByteArrayOutputStream out, int count, int first, int step) {
-    varints(out, DELTAS_PER_BLOCK, 4, count, 2 * first);
+  private static void progression(
+      ByteArrayOutputStream out, int miniblocks, int count, int first, int step) {
+    varints(out, DELTAS_PER_BLOCK, miniblocks, count, 2 * first);
     for (int done = 1; done < count; done += DELTAS_PER_BLOCK) {
       varints(out, 2 * step, 0, 0, 0, 0);
     }
