@@ -1,11 +1,12 @@
-# A data set stayed unreadable after two nodes restarted together
+# A restored data set is unreadable after its holders restart
 
-**How it showed.** Once, in [a run on four processes](checks-on-one-machine.md). A restore was acknowledged, and a node was killed a second later. After 25 seconds, that node and
-another restarted together, on sound disks. From then on four partitions lacked a copy, a backup never ended, and pages were refused with "no reachable node holds
-partition 2". All nodes were up, no log had a warning, and every part was on two disks, with equal bytes.
+**How it showed.** In [a run on four processes](checks-on-one-machine.md), two nodes restarted together, on sound disks, 25 seconds after a restore. From then on four
+partitions lacked a copy, a backup never ended, and pages were refused with "no reachable node holds partition 2". Every part was on two disks, with equal bytes.
+A backup, a restore and a restart of all nodes show it too.
 
-**Cause.** Not found.
+**Cause.** A part's file is named after its number, which may be any `int`. `PartFiles` lists only names whose number has at most nine digits, so a new process never
+finds the others. A restore spreads its blocks' numbers over the whole range, and a client of the API may choose any.
 
-**Fix.** None was tried.
+**Fix.** None was tried. The files are intact, and the pattern needs a tenth digit.
 
-**Test.** None: it has not been reproduced.
+**Test.** `RepairTest.aPartWithTheLargestNumberIsFoundAfterARestart` is expected to fail.

@@ -11,4 +11,5 @@ Every node was a process of its own. Each run had three cores, which builds and 
 | history: components with self-loops, beside dropped views and appends | `e9f66cbf` | 7104 | 6 | 19 | 399 | [A data set stayed unreadable](bug-unreadable-after-two-restarts.md) |
 
 Scripts tried the promises that no history reaches, on `2201181f` and `e9f66cbf`. With `--expect-nodes 3`, a cluster that loses a node before its first work waits for that node.
-A node of release 0.1.0 that is refused by newer ones logs no reason. [The list](../docs/promise-list.md) has the rest.
+A node of release 0.1.0 that is refused by newer ones logs no reason. Eleven heavy queries ran at once, since a stage that is already long when it
+proves heavy is not sent back to the queue. [The list](../docs/promise-list.md) has the rest.

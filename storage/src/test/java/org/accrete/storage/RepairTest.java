@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.accrete.core.table.Part;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.storage.download.PartLease;
 import org.accrete.storage.files.PartFiles;
 import org.accrete.storage.manifest.Manifest;
@@ -52,6 +53,23 @@ class RepairTest {
     assertEquals(Set.of(cluster.node(0).id), cluster.addressed);
     cluster.runFor(10);
     assertTrue(cluster.addressed.contains(cluster.node(3).id));
+  }
+
+  @Test
+  void aPartWithTheLargestNumberIsFoundAfterARestart() {
+    Part last = cluster.commit(cluster.invent(new byte[3_000], Integer.MAX_VALUE));
+    cluster.node(0).restart();
+    cluster.node(1).restart();
+    cluster.announce();
+    cluster.runFor(30);
+    ExpectedFailure.of(
+        "bug-unreadable-after-two-restarts.md",
+        "tables that are incomplete",
+        () ->
+            assertEquals(
+                Set.of(),
+                cluster.node(0).storage.report().incompleteTables(),
+                "tables that are incomplete, after a restart with " + last));
   }
 
   @Test

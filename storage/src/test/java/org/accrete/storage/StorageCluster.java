@@ -107,9 +107,18 @@ final class StorageCluster {
   }
 
   Part invent(byte[] content) {
+    return invent(content, 0);
+  }
+
+  Part invent(byte[] content, int ordinal) {
     Part part =
         new Part(
-            nextTable++, 0, 0, 1, content.length, Checksums.of(MemorySegment.ofArray(content)));
+            nextTable++,
+            0,
+            ordinal,
+            1,
+            content.length,
+            Checksums.of(MemorySegment.ofArray(content)));
     contents.put(part, content);
     open.add(part.table());
     announce();

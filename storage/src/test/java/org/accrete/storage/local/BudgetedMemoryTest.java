@@ -110,7 +110,8 @@ class BudgetedMemoryTest {
 
       slots.pageInInsteadOf(rows);
       long checksumBytes = rows.bytes() / 32;
-      assertTrue(Math.abs(BUDGET / 2 + checksumBytes / 2 - memory.usedBytes()) <= checksumBytes / 2);
+      assertTrue(
+          Math.abs(BUDGET / 2 + checksumBytes / 2 - memory.usedBytes()) <= checksumBytes / 2);
       assertEquals(42, rows.get(7, 0));
     }
   }
