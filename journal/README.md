@@ -246,5 +246,5 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | **The checks** | |
 | [Nine doctored records passed every outside checker](bug-checkers-pass-doctored-records.md) | fixed |
 | [The simulator excused too much, and could not see a restart](bug-simulator-excuses.md) | fixed |
-| [A restored data set is unreadable after its holders restart](bug-unreadable-after-two-restarts.md) | open |
+| [A restored data set is unreadable after its holders restart](bug-unreadable-after-two-restarts.md) | fixed |
 | [`FaultRunTest` could fail by chance on a busy machine](bug-fault-run-margin.md) | partly fixed |

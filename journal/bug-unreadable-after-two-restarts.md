@@ -4,9 +4,9 @@
 partitions lacked a copy, a backup never ended, and pages were refused with "no reachable node holds partition 2". Every part was on two disks, with equal bytes.
 A backup, a restore and a restart of all nodes show it too.
 
-**Cause.** A part's file is named after its number, which may be any `int`. `PartFiles` lists only names whose number has at most nine digits, so a new process never
-finds the others. A restore spreads its blocks' numbers over the whole range, and a client of the API may choose any.
+**Cause.** A part's file is named after its number, which may be any `int`. `PartFiles` listed only names whose number had at most nine digits, so a new process never
+found the others. A restore spreads its blocks' numbers over the whole range, and a client of the API may choose any.
 
-**Fix.** None was tried. The files are intact, and the pattern needs a tenth digit.
+**Fix.** The pattern bounds no field, and a name is a part's if its numbers fit their types. The files were intact, and are found at the next start.
 
-**Test.** `RepairTest.aPartWithTheLargestNumberIsFoundAfterARestart` is expected to fail.
+**Test.** `RepairTest.aPartWithTheLargestNumberIsFoundAfterARestart`.

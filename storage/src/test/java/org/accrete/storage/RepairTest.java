@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.accrete.core.table.Part;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.storage.download.PartLease;
 import org.accrete.storage.files.PartFiles;
 import org.accrete.storage.manifest.Manifest;
@@ -62,14 +61,10 @@ class RepairTest {
     cluster.node(1).restart();
     cluster.announce();
     cluster.runFor(30);
-    ExpectedFailure.of(
-        "bug-unreadable-after-two-restarts.md",
-        "tables that are incomplete",
-        () ->
-            assertEquals(
-                Set.of(),
-                cluster.node(0).storage.report().incompleteTables(),
-                "tables that are incomplete, after a restart with " + last));
+    assertEquals(
+        Set.of(),
+        cluster.node(0).storage.report().incompleteTables(),
+        "tables that are incomplete, after a restart with " + last);
   }
 
   @Test

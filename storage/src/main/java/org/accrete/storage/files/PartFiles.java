@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -22,8 +23,7 @@ import org.accrete.storage.message.Chunking;
 public final class PartFiles {
   private static final String FOLDER = "parts";
   private static final Pattern NAME =
-      Pattern.compile(
-          FOLDER + "/(\\d{1,18})-(\\d{1,9})-(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\p{XDigit}{8})");
+      Pattern.compile(FOLDER + "/(\\d+)-(\\d+)-(\\d+)-(\\d+)-(\\d+)-(\\p{XDigit}{8})");
 
   private static final String DRAFT = ".new";
   private static final long UNKNOWN_REVISION = Long.MIN_VALUE;
@@ -49,7 +49,7 @@ public final class PartFiles {
     return disk.list(FOLDER).stream()
         .map(NAME::matcher)
         .filter(Matcher::matches)
-        .map(PartFiles::parse)
+        .flatMap(name -> parse(name).stream())
         .toList();
   }
 
@@ -216,14 +216,19 @@ public final class PartFiles {
         + HexFormat.of().toHexDigits(part.checksum());
   }
 
-  private static Part parse(Matcher name) {
-    return new Part(
-        Long.parseLong(name.group(1)),
-        Integer.parseInt(name.group(2)),
-        Integer.parseInt(name.group(3)),
-        Long.parseLong(name.group(4)),
-        Long.parseLong(name.group(5)),
-        HexFormat.fromHexDigits(name.group(6)));
+  private static Optional<Part> parse(Matcher name) {
+    try {
+      return Optional.of(
+          new Part(
+              Long.parseLong(name.group(1)),
+              Integer.parseInt(name.group(2)),
+              Integer.parseInt(name.group(3)),
+              Long.parseLong(name.group(4)),
+              Long.parseLong(name.group(5)),
+              HexFormat.fromHexDigits(name.group(6))));
+    } catch (NumberFormatException tooLargeToBeOurs) {
+      return Optional.empty();
+    }
   }
 
   /** The file was read, and is not the part. Other failures may pass. */
