@@ -169,6 +169,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [`range(-0.0, 0.0)` was empty](bug-range-between-zeros.md) | fixed |
 | [one pattern stopped every node](bug-pattern-never-compiles.md) | fixed |
 | [a valid pattern was refused](bug-pattern-escape-refused.md) | fixed |
+| [a pattern hid its repeats in what looked like a class](bug-repeats-hidden-in-a-class.md) | fixed |
 | [whether a `match` passed its bound depended on the plan](bug-costly-match-depends-on-the-plan.md) | fixed |
 | [checking a program ignored its time limit](bug-checking-ignores-its-limit.md) | fixed |
 | **Stores, spills and memory** | |

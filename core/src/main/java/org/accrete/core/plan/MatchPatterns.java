@@ -23,9 +23,11 @@ public final class MatchPatterns {
   private static final java.util.regex.Pattern REPEAT =
       java.util.regex.Pattern.compile("\\{(\\d{1,4})(?:,(\\d{1,4})?)?}");
 
+  private static final Pattern ESCAPE =
+      Pattern.compile("(?s)\\\\Q.*?(?:\\\\E|$)|\\\\[pPx]\\{[^}]*\\}|\\\\.");
+
   private static final Pattern ESCAPE_OR_CLASS =
-      Pattern.compile(
-          "(?s)\\\\Q.*?(?:\\\\E|$)|\\\\[pPx]\\{[^}]*\\}|\\\\.|\\[\\^?\\]?(?:\\[:\\^?[a-z]+:\\]|\\\\.|[^\\]])*\\]");
+      Pattern.compile(ESCAPE.pattern() + "|\\[\\^?\\]?(?:\\[:\\^?[a-z]+:\\]|\\\\.|[^\\]])*\\]");
 
   static {
     CaseFolding.mend();
@@ -40,12 +42,14 @@ public final class MatchPatterns {
 
   /** Throws {@link IllegalArgumentException}, saying why, if the text is not a usable pattern. */
   public static Pattern compile(String text) {
+    // Only a parser can tell where a class with `[:` in it ends, so then classes count as text.
+    Pattern blanked = text.contains("[:") ? ESCAPE : ESCAPE_OR_CLASS;
     if (text.length() > MOST_STATES
-        || states(outline(text)) > MOST_STATES
+        || states(outline(text, blanked)) > MOST_STATES
         || UNICODE_CLASS.matcher(text).results().count() > MOST_UNICODE_CLASSES) {
       throw new IllegalArgumentException("it is too long, or repeats too often");
     }
-    requireWellFormedRepeats(outline(text));
+    requireWellFormedRepeats(outline(text, ESCAPE_OR_CLASS));
     try {
       return Pattern.compile(text);
     } catch (PatternSyntaxException e) {
@@ -53,12 +57,10 @@ public final class MatchPatterns {
     }
   }
 
-  /**
-   * The pattern with an x for each escape, class and quoted character, so that no brace misleads.
-   */
-  private static String outline(String text) {
+  /** The pattern with an x for each such part or quoted character, so that no brace misleads. */
+  private static String outline(String text, Pattern blanked) {
     StringBuilder outline = new StringBuilder();
-    Matcher part = ESCAPE_OR_CLASS.matcher(text);
+    Matcher part = blanked.matcher(text);
     while (part.find()) {
       String found = part.group();
       int quoted = found.length() - (found.length() >= 4 && found.endsWith("\\E") ? 4 : 2);

@@ -28,7 +28,12 @@ class MatchPatternsTest {
   @Test
   void bracesInEscapesAndClassesAreNoRepeats() {
     for (String pattern :
-        List.of("a|\\x{2014}", "(a)|[){9999}]", "a|\\Q){9999}\\E", "a|\\p{L}{999}")) {
+        List.of(
+            "a|\\x{2014}",
+            "(a)|[){9999}]",
+            "a|\\Q){9999}\\E",
+            "a|\\p{L}{999}",
+            "[[:alpha:]{]|\\x{2014}")) {
       assertTrue(MatchPatterns.compile(pattern).matches("a"), pattern);
     }
   }
@@ -40,6 +45,8 @@ class MatchPatternsTest {
             "(a{99})\\Q\\E{99}",
             "(\\Q" + "a".repeat(99) + "\\E){99}",
             "([a]{99}){99}",
+            // The class is a range that ends in a bracket, and six more characters.
+            "[%-[:alpha:](a{99}){99}]",
             "\\pL|".repeat(400))) {
       assertThrows(IllegalArgumentException.class, () -> MatchPatterns.compile(pattern), pattern);
     }
