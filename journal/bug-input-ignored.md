@@ -5,6 +5,7 @@
 **Cause.** An input that names a data set takes the place of the plain ones, which is how the linker and a program redirect
 an included file. `relation` was looked at only beside `dataset`.
 
-**Fix.** Both are refused, with the remedy. Redirecting another file's input stays, and is now documented.
+**Fix.** Both are refused, with the remedy. Redirecting the input of another file or of a component stays, and is now
+documented.
 
-**Test.** `refused/composition.dl`.
+**Test.** `refused/composition.dl`, and `LinkerTest.anInstancesInputCanBeRedirectedInItsComponentsFile`.

@@ -10,3 +10,4 @@ cut. That plan dropped the first table, and so brought the first plan back.
 one table five times over with no new table and no loss in between, and says so. Neither costs time.
 
 **Test.** `PlannerTest.aPlanDoesNotComeBackOnceTheTableThatEndedItIsDropped`, `CachedTablesTest` and `RepeatedStagesTest`.
+`CachedTablesTest.aQueryWhoseIndexIsLostAgainAndAgainIsNotTakenToGoInCircles` shows that losses are no circles.

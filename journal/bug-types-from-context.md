@@ -6,7 +6,8 @@ too.
 **Cause.** The parameter became a plain numeral. A real function made floats of all that its argument touched, variables
 included.
 
-**Fix.** A `number` parameter is a `number`, and a real function prefers floats only for an argument of constants. A program
-that used such a parameter as a float now gets a type error, and must declare it `float`.
+**Fix.** A real function prefers floats only for an argument of numerals. A first fix also made `mass > $n` a type error,
+though the language lets a parameter stand wherever a constant may. So the parameter still takes a type that its context
+needs, as its numeral would.
 
-**Test.** `typed` in `CornersTest`.
+**Test.** `typed` and `adapted` in `CornersTest`.

@@ -14,7 +14,6 @@ final class ConstantTyping {
   static Set<Type> candidates(Argument.Constant constant) {
     return switch (constant.kind()) {
       case STRING -> Set.of(Type.SYMBOL);
-      case NUMBER -> Set.of(Type.NUMBER);
       case FLOAT -> Set.of(Type.FLOAT);
       case UNSIGNED -> Set.of(Type.UNSIGNED);
       default -> TypeVariable.NUMERIC;

@@ -29,13 +29,13 @@ final class IoDirectiveChecker {
 
   /**
    * An input that names a data set takes the place of those that do not. That redirects an included
-   * program, but within one file it would leave a directive without effect.
+   * program or a component, but side by side it would leave a directive without effect.
    */
   private static void checkSources(List<Statement.IoStatement> inputs) {
-    Set<String> redirecting =
+    Set<Scope> redirecting =
         inputs.stream()
             .filter(input -> has(input, "dataset"))
-            .map(IoDirectiveChecker::file)
+            .map(Scope::of)
             .collect(Collectors.toSet());
     for (Statement.IoStatement input : inputs) {
       SourceSpan name = input.relation().span();
@@ -44,7 +44,7 @@ final class IoDirectiveChecker {
             "`relation` needs a `dataset` beside it",
             "name the data set: `.input %s(dataset=\"...\", relation=\"...\")`"
                 .formatted(name.text()));
-      } else if (!has(input, "dataset") && redirecting.contains(file(input))) {
+      } else if (!has(input, "dataset") && redirecting.contains(Scope.of(input))) {
         throw name.error(
             "another `.input` of %s names a data set, so this one would not be read"
                 .formatted(name.quoted()),
@@ -57,8 +57,12 @@ final class IoDirectiveChecker {
     return statement.options().stream().anyMatch(option -> option.key().text().equals(key));
   }
 
-  private static String file(Statement.IoStatement statement) {
-    return statement.relation().span().position().file();
+  /** Outside its component, a relation is written with its instance's name. */
+  private record Scope(String file, String writtenName) {
+    static Scope of(Statement.IoStatement statement) {
+      SourceSpan name = statement.relation().span();
+      return new Scope(name.position().file(), name.text());
+    }
   }
 
   private static IoDirective directive(Statement.IoStatement statement, String extension) {

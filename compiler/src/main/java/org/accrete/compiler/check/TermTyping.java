@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.accrete.compiler.program.Term;
 import org.accrete.compiler.syntax.Argument;
 import org.accrete.compiler.syntax.SourceSpan;
+import org.accrete.compiler.syntax.Token;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.ScalarOperator;
 
@@ -68,11 +69,11 @@ final class TermTyping {
 
   /**
    * Numerals by themselves are floats here, so that {@code sqrt(1 / 2)} is not the root of 0. A
-   * variable keeps the type that it has elsewhere.
+   * variable or a parameter keeps the type that it has elsewhere.
    */
   private Supplier<Term> asFloat(Argument argument, String user) {
     TypeVariable type = new TypeVariable(TypeVariable.NUMERIC);
-    if (argument.variables().isEmpty()) {
+    if (hasOnlyNumerals(argument)) {
       type.prefer(Type.FLOAT);
     }
     Supplier<Term> operand = require(argument, type, user);
@@ -82,6 +83,14 @@ final class TermTyping {
             : sourceMap.note(
                 new Term.Apply(ScalarOperator.TO_FLOAT, List.of(operand.get()), Type.FLOAT),
                 argument.span());
+  }
+
+  private static boolean hasOnlyNumerals(Argument argument) {
+    return switch (argument) {
+      case Argument.Variable _ -> false;
+      case Argument.Constant constant -> constant.kind() != Token.Kind.NUMBER;
+      default -> argument.parts().stream().allMatch(TermTyping::hasOnlyNumerals);
+    };
   }
 
   private Typed infer(Argument argument) {

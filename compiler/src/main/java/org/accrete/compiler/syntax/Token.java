@@ -11,7 +11,7 @@ public record Token(Kind kind, String text, SourceSpan span) {
     WORD,
     DIRECTIVE,
     INTEGER,
-    /** The value of a {@code number} parameter. Unlike a numeral, it takes no other type. */
+    /** The value of a {@code number} parameter. It takes another type only where one is needed. */
     NUMBER,
     UNSIGNED,
     FLOAT,

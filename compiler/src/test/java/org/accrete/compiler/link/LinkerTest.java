@@ -154,6 +154,17 @@ final class LinkerTest {
   }
 
   @Test
+  void anInstancesInputCanBeRedirectedInItsComponentsFile() {
+    String text =
+        """
+        .comp Run { .decl halo(id: number) .input halo .output halo }
+        .init old = Run .input old.halo(dataset="run-2", relation="halo")
+        """;
+    assertTrue(
+        compile(text, LinkOptions.NONE).relation("old.halo").inputs().getLast().namesDataset());
+  }
+
+  @Test
   void aProgramThatDeclaresItsInputsIsLeftAloneAndAsksForNothing() {
     String text = ".decl halo(id: number) .input halo .output halo";
     assertEquals(

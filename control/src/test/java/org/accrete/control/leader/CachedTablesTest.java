@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Optional;
+import org.accrete.control.api.QueryReport;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.CachedIndex;
@@ -66,6 +67,21 @@ class CachedTablesTest extends QueryScenario {
         finish(query).stages().stream()
             .filter(stage -> stage.title().startsWith("join of"))
             .count());
+  }
+
+  @Test
+  void aQueryWhoseIndexIsLostAgainAndAgainIsNotTakenToGoInCircles() {
+    long query = submit(LeaderFixture.ADA, request(REACH));
+    for (int loss = 0; loss < 20; loss++) {
+      outputStage(query);
+      cluster.unavailable.add(cluster.state().all(CachedIndex.class).getFirst().table());
+      cluster.pass(100);
+      cluster.unavailable.clear();
+    }
+    QueryReport report = finish(query);
+    assertEquals(QueryState.COMPLETE, report.state());
+    assertEquals(
+        21, report.stages().stream().filter(each -> each.title().startsWith("index of")).count());
   }
 
   @Test
