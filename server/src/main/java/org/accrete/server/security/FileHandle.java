@@ -20,8 +20,11 @@ import java.nio.file.Path;
 public final class FileHandle implements AutoCloseable {
   private static final int O_PATH = 0x200000;
   private static final int O_CLOEXEC = 0x80000;
-  private static final MethodHandle OPEN =
-      function("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+  private static final int O_NOFOLLOW =
+      System.getProperty("os.arch").matches("aarch64|ppc64.*") ? 0x8000 : 0x20000;
+  private static final int AT_FDCWD = -100;
+  private static final MethodHandle OPEN_AT =
+      function("openat", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
   private static final MethodHandle CLOSE = function("close", FunctionDescriptor.ofVoid(JAVA_INT));
 
   private final int descriptor;
@@ -30,16 +33,34 @@ public final class FileHandle implements AutoCloseable {
     this.descriptor = descriptor;
   }
 
-  /** Whatever the path leads to now, with every link followed. */
+  /**
+   * Whatever the path leads to now. Links are resolved as text, and the kernel follows none: one
+   * through {@code /proc} could take it to another mount namespace, where paths mean other files.
+   */
   public static FileHandle of(Path path) throws IOException {
+    Path real = path.toRealPath();
+    FileHandle reached = openAt(AT_FDCWD, Path.of("/"));
+    for (Path step : real) {
+      try (FileHandle folder = reached) {
+        reached = openAt(folder.descriptor, step);
+      }
+    }
+    return reached;
+  }
+
+  /** Given a link, it holds the link itself, which can be neither read nor entered. */
+  private static FileHandle openAt(int folder, Path name) throws IOException {
     int descriptor;
     try (Arena arena = Arena.ofConfined()) {
-      descriptor = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_PATH | O_CLOEXEC);
+      descriptor =
+          (int)
+              OPEN_AT.invokeExact(
+                  folder, arena.allocateFrom(name.toString()), O_PATH | O_NOFOLLOW | O_CLOEXEC);
     } catch (Throwable impossible) {
       throw new IllegalStateException(impossible);
     }
     if (descriptor < 0) {
-      throw new NoSuchFileException(path.toString());
+      throw new NoSuchFileException(name.toString());
     }
     return new FileHandle(descriptor);
   }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -124,6 +125,26 @@ class LoadTaskPlannerTest {
     Files.createSymbolicLink(folder.resolve(swapped), outside.resolve(swapped));
     Refusal refusal = assertThrows(Refusal.class, () -> split.read(_ -> fail("rows were read")));
     assertEquals(Refusal.Kind.FORBIDDEN, refusal.kind());
+  }
+
+  /** There the secret has a path inside the allowed folder. */
+  @Test
+  void aLinkIntoAnotherMountNamespaceIsNotFollowed(@TempDir Path outside) throws Exception {
+    Files.writeString(outside.resolve("secret"), ROW);
+    String script = "exec unshare -rm sh -c 'mount --bind \"$0\" \"$1\" && echo && read _' \"$@\"";
+    Process analyst =
+        new ProcessBuilder("sh", "-c", script, "sh", outside.toString(), folder.toString()).start();
+    try {
+      assumeTrue(
+          analyst.getInputStream().read() >= 0,
+          "needs unshare, and leave to make a mount namespace");
+      Files.createSymbolicLink(
+          folder.resolve("a.facts"),
+          Path.of("/proc/" + analyst.pid() + "/root" + folder.resolve("secret")));
+      assertEquals(Refusal.Kind.FORBIDDEN, assertThrows(Refusal.class, this::cut).kind());
+    } finally {
+      analyst.destroy();
+    }
   }
 
   @Test
