@@ -207,6 +207,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [reading Parquet ended nodes, and called sound backups damaged](bug-parquet-heap.md) | fixed |
 | [a backup of many files could not be committed](bug-backup-of-many-files.md) | fixed |
 | [a load read the cluster's secret through a swapped link](bug-swapped-link.md) | fixed |
+| [a link into another mount namespace passed the check of `--allow`](bug-link-into-another-namespace.md) | fixed |
 | [with `--on-nodes`, a file's name came from a link's target](bug-names-from-link-target.md) | fixed |
 | [a file that changed during its load gave a mixture](bug-file-changed-during-load.md) | fixed |
 | [nodes mixed copies of a file that differed between the samples](bug-copies-differ-between-samples.md) | fixed |
@@ -230,6 +231,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [Python dropped a whole data set for an empty relation name](bug-python-empty-name.md) | fixed |
 | [Python loaded masked values, and rounded long doubles](bug-python-masked-values.md) | fixed |
 | [Python gave `z` the values of `Z`](bug-python-wrong-column.md) | fixed |
+| [Python loaded labels in place of values](bug-python-loads-labels.md) | fixed |
 | [Fetching someone else's query could overwrite any file in or beside the folder](bug-fetch-chooses-files.md) | fixed |
 | [With no locale, arguments were changed](bug-arguments-without-locale.md) | fixed |
 | [Printing to a full disk exited 0](bug-lost-standard-output.md) | fixed |

@@ -24,6 +24,8 @@ class Table:
         names, arrays = _split(name, data, declared and len(declared))
         if declared is None:
             names = names or [f"c{i}" for i in range(len(arrays))]
+            if len(set(names)) < len(names):
+                raise InputError(f"{name} has several columns named {max(names, key=names.count)}")
             declared = [{"name": n, "type": _type_of(a)} for n, a in zip(names, arrays)]
         else:
             arrays = _choose(name, names, arrays, [column["name"] for column in declared])
@@ -70,7 +72,12 @@ def _split(name, data, arity):
 
 def _array(values):
     """Python's values stay objects, since numpy would turn [1, 2**63] into floats."""
-    return np.asanyarray(values) if hasattr(values, "dtype") else np.array(list(values), object)
+    if hasattr(values, "dtype"):
+        return np.asanyarray(values)
+    if isinstance(values, (Mapping, str, bytes)) or hasattr(values, "columns"):
+        # Iterating would give labels or letters. This shape is refused if the column is wanted.
+        return np.empty((0, 0))
+    return np.array(list(values), object)
 
 
 def _choose(relation, names, arrays, wanted):

@@ -252,3 +252,15 @@ def test_a_pattern_names_nothing_outside_the_allowed_folders(cluster, allowed, t
     with pytest.raises(accrete.Forbidden) as refusal:
         cluster.load_on_nodes("probe", program, allowed)
     assert "private-name" not in str(refusal.value)
+
+
+def test_two_columns_of_one_name_are_refused(cluster):
+    pandas = pytest.importorskip("pandas")
+    with pytest.raises(accrete.InputError, match="several columns named mass"):
+        cluster.load("twins", {"r": pandas.DataFrame([[1, 2]], columns=["mass", "mass"])})
+
+
+@pytest.mark.parametrize("column", ["abc", b"abc", {0: 5.5, 1: 6.5}])
+def test_letters_and_keys_are_not_taken_for_a_column(cluster, column):
+    with pytest.raises(accrete.InputError, match="columns of one dimension"):
+        cluster.load("keys", {"r": {"x": column}})
