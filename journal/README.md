@@ -250,4 +250,5 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [Nine doctored records passed every outside checker](bug-checkers-pass-doctored-records.md) | fixed |
 | [The simulator excused too much, and could not see a restart](bug-simulator-excuses.md) | fixed |
 | [A restored data set is unreadable after its holders restart](bug-unreadable-after-two-restarts.md) | fixed |
+| [A small query failed because the leader's heap was full](bug-honest-plan-fails.md) | open |
 | [`FaultRunTest` could fail by chance on a busy machine](bug-fault-run-margin.md) | partly fixed |
