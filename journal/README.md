@@ -101,6 +101,10 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [a former coordinator spliced an abandoned history into the log](bug-abandoned-log-is-spliced-in.md) | fixed |
 | [`drain` said that a coordinator could be stopped](bug-drained-coordinator-still-votes.md) | fixed |
 | [five seconds of silence undid a drain](bug-silence-undoes-a-drain.md) | fixed |
+| [one failed `stat` deleted the newest entries of a log](bug-failed-stat-deletes-a-segment.md) | fixed |
+| [one bad bit in the list of coordinators left no leader](bug-rotten-list-of-coordinators.md) | fixed |
+| [a successor that died blocked every replacement on a busy cluster](bug-dead-successor-blocks-replacements.md) | fixed |
+| [one lost machine stalled a cluster whose coordinator was being drained](bug-loss-during-a-drain.md) | partly fixed |
 | [with one of three coordinators away, a restart of another stalls the cluster](bug-restart-needs-every-coordinator.md) | open |
 | [if every disk that holds a decision is rolled back, it is forgotten](bug-every-copy-of-an-entry-rolled-back.md) | open |
 | [in a cluster on two hosts, a decision could be on one host only](bug-decision-on-one-host.md) | partly fixed |

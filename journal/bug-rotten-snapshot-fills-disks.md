@@ -7,6 +7,6 @@ up, and kept every copy.
 
 **Fix.** `LogScrubber` checks them every minute, and every two seconds while another node may need them. If one is bad it takes a
 new snapshot from memory. A refused snapshot is sent again after 250 ms, and the receiver deletes earlier attempts.
-The check reads through the page cache, as the sender does, so rot under cached pages is found only at the next boot.
+The check of every minute reads the device, past the page cache, and takes a file that it cannot read for damaged.
 
-**Test.** `LogRecoveryTest.aLeaderWhoseSnapshotHasRottedWritesAnother`.
+**Test.** `LogRecoveryTest.aLeaderWhoseSnapshotHasRottedWritesAnother`, and the scrubber's tests in `LogDurabilityTest`.

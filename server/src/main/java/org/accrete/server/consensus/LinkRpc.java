@@ -27,6 +27,8 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
@@ -64,7 +66,7 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
     Duration timeout = request.getEntriesCount() == 0 ? peers.timeout() : writeTimeout();
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
-            call(to, new ConsensusRequest.Append(request.toByteArray()), timeout));
+            replicate(to, new ConsensusRequest.Append(request.toByteArray()), timeout));
     withholdIf(reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER);
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
       awaitSecondHost(to, request);
@@ -94,7 +96,7 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
     try {
       InstallSnapshotReplyProto reply =
           InstallSnapshotReplyProto.parseFrom(
-              call(to, new ConsensusRequest.Install(request.toByteArray()), writeTimeout()));
+              replicate(to, new ConsensusRequest.Install(request.toByteArray()), writeTimeout()));
       withholdIf(reply.getResult() == InstallSnapshotResult.NOT_LEADER);
       return reply;
     } catch (IOException e) {
@@ -165,6 +167,22 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
 
   @Override
   public void close() {}
+
+  /** Ratis is about to begin sending the log to a node. */
+  void noteFollower(LeaderState leader, FollowerInfo follower) {
+    server
+        .staging()
+        .track(
+            RatisIds.node(follower.getId().toByteString()),
+            () -> leader.onFollowerSuccessAppendEntries(follower));
+  }
+
+  private byte[] replicate(NodeId to, ConsensusRequest request, Duration timeout)
+      throws IOException {
+    return server.configuration().contains(to)
+        ? call(to, request, timeout)
+        : server.staging().send(to, () -> call(to, request, timeout));
+  }
 
   private byte[] call(NodeId to, ConsensusRequest request, Duration timeout) throws IOException {
     return RpcChannel.await(peers.ask(to, server.configuration(), request, timeout));

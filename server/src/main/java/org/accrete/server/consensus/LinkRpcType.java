@@ -6,6 +6,9 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
 
 /** Plugs {@link LinkRpc} into Ratis, which makes this class from its name. */
 public final class LinkRpcType implements RpcType {
@@ -28,6 +31,13 @@ public final class LinkRpcType implements RpcType {
       @Override
       public RaftServerRpc newRaftServerRpc(RaftServer server) {
         return parameters.getNonNull(KEY, LinkRpc.class);
+      }
+
+      @Override
+      public LogAppender newLogAppender(
+          RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+        parameters.getNonNull(KEY, LinkRpc.class).noteFollower(leader, follower);
+        return ServerFactory.super.newLogAppender(server, leader, follower);
       }
 
       @Override

@@ -2,12 +2,16 @@ package org.accrete.server.consensus;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.util.FileUtils;
@@ -25,6 +29,8 @@ record LogFolder(Path root) {
 
   /** With less than this, a vote might not be written. */
   private static final int LEAST_BYTES = 64 << 10;
+
+  private static final String KEPT = "kept_";
 
   Path log() {
     return root.resolve("log");
@@ -76,10 +82,49 @@ record LogFolder(Path root) {
   Optional<LogEntryProto> storedConfiguration() throws IOException {
     byte[] stored = LogFiles.read(configurationFile());
     try {
-      return Optional.of(LogEntryProto.parseFrom(stored))
-          .filter(entry -> entry.getConfigurationEntry().getPeersCount() > 0);
+      return Optional.of(LogEntryProto.parseFrom(stored)).filter(LogFolder::isSoundConfiguration);
     } catch (InvalidProtocolBufferException damaged) {
       return Optional.empty();
+    }
+  }
+
+  /** The file has no checksum, but it names each coordinator twice. */
+  private static boolean isSoundConfiguration(LogEntryProto entry) {
+    RaftConfigurationProto members = entry.getConfigurationEntry();
+    return members.getPeersCount() > 0
+        && members.getListenersCount() + members.getOldListenersCount() == 0
+        && Stream.of(entry.getUnknownFields(), members.getUnknownFields())
+            .allMatch(unknown -> unknown.asMap().isEmpty())
+        && Stream.concat(members.getPeersList().stream(), members.getOldPeersList().stream())
+            .allMatch(peer ->
+                peer.getId().equals(peer.getAddressBytes())
+                    && peer.getStartupRole() == RaftPeerRole.FOLLOWER);
+  }
+
+  /** Gives the open segment a second name, since Ratis deletes it if it fails to learn its size. */
+  void keepSegment(Path segment) throws IOException {
+    Path kept = segment.resolveSibling(KEPT + segment.getFileName());
+    try {
+      Files.createLink(kept, segment);
+    } catch (FileSystemException noHardLinks) {
+      LogFiles.replace(kept, LogFiles.read(segment));
+    }
+  }
+
+  /** Removes that second name, or makes it the first if Ratis has deleted the segment. */
+  void releaseKeptSegment() throws IOException {
+    for (Path kept : LogFiles.list(segments())) {
+      String name = kept.toFile().getName();
+      if (name.startsWith(KEPT)) {
+        Path segment = kept.resolveSibling(name.substring(KEPT.length()));
+        long first = SegmentFile.named(segment).orElseThrow().first();
+        if (SegmentFile.in(segments()).stream().anyMatch(file -> file.first() >= first)) {
+          Files.delete(kept);
+        } else {
+          Files.move(kept, segment);
+        }
+        LogFiles.sync(segments());
+      }
     }
   }
 

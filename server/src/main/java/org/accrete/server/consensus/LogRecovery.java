@@ -32,7 +32,7 @@ final class LogRecovery {
   private static final Logger LOG = Logger.getLogger(LogRecovery.class.getName());
 
   /** What Ratis must find when it opens the log. An index is -1 if there is no such thing. */
-  record Outcome(long snapshotIndex, long configurationIndex) {}
+  record Outcome(long snapshotIndex, long configurationIndex, long lastIndex) {}
 
   private record Usable(SegmentFile file, SegmentFile.Prefix prefix) {}
 
@@ -68,6 +68,7 @@ final class LogRecovery {
     Files.createDirectories(folder.segments());
     folder.requireRoom();
     undoUnfinishedInstall(folder);
+    folder.releaseKeptSegment();
     LogRecovery recovery = new LogRecovery(folder);
     recovery.read();
     if (alone) {
@@ -146,10 +147,12 @@ final class LogRecovery {
 
   private void readSegment(SegmentFile file) throws IOException {
     SegmentFile.Prefix prefix =
-        file.read(entry -> {
-          lastTerm = Math.max(lastTerm, entry.getTerm());
-          configuration = entry.hasConfigurationEntry() ? entry : configuration;
-        });
+        file.parse(
+            LogFiles.read(file.path()),
+            entry -> {
+              lastTerm = Math.max(lastTerm, entry.getTerm());
+              configuration = entry.hasConfigurationEntry() ? entry : configuration;
+            });
     if (prefix.condition() == Condition.DAMAGED) {
       loss = Optional.of("entry " + prefix.next() + " in " + file.path() + " is not as written");
     }
@@ -200,6 +203,9 @@ final class LogRecovery {
       if (each.file().isOpen() || each.prefix().condition() != Condition.INTACT) {
         rewrite(each.file(), each.prefix());
       }
+      if (each.file().isOpen()) {
+        folder.keepSegment(each.file().path());
+      }
     }
     folder.keepDigestOf(snapshot);
     LogFiles.syncTree(folder.snapshots());
@@ -207,7 +213,8 @@ final class LogRecovery {
     for (Path each : List.of(folder.segments(), folder.group(), folder.log(), folder.root())) {
       LogFiles.sync(each);
     }
-    return new Outcome(snapshotIndex, configuration == null ? -1 : configuration.getIndex());
+    return new Outcome(
+        snapshotIndex, configuration == null ? -1 : configuration.getIndex(), next - 1);
   }
 
   private void keepCopies() throws IOException {

@@ -46,6 +46,7 @@ final class RatisServer implements AutoCloseable {
   private final CoordinatorPeers peers;
   private final boolean hadLog;
   private final SecondHost secondHost = new SecondHost();
+  private final Staging staging = new Staging();
   private final RaftServer server;
   private final RatisClient client;
   private final RaftServer.Division division;
@@ -86,6 +87,10 @@ final class RatisServer implements AutoCloseable {
       if (division.getRaftConf().getLogEntryIndex() < expected.configurationIndex()) {
         throw new IOException("cannot read " + folder.configurationFile());
       }
+      if (lastEntry().getIndex() < expected.lastIndex()) {
+        throw new IOException("cannot read the last segment in " + folder.segments());
+      }
+      folder.releaseKeptSegment();
       started = true;
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -108,6 +113,10 @@ final class RatisServer implements AutoCloseable {
 
   SecondHost secondHost() {
     return secondHost;
+  }
+
+  Staging staging() {
+    return staging;
   }
 
   RestartGuard restartGuard() {

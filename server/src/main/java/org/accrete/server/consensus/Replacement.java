@@ -77,6 +77,7 @@ final class Replacement {
     if (before.contains(successor) || before.isJoint()) {
       return CompletableFuture.completedFuture(null);
     }
+    server.staging().require(() -> allAnswer(staying, before));
     Duration timeout = peers.timeout().multipliedBy(3);
     return peers
         .ask(successor, before, new ConsensusRequest.GetToken(), timeout)

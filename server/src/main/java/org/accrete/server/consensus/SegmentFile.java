@@ -19,7 +19,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 
 /**
  * One file of Ratis's log. Ratis's own reader cannot tell a file that is damaged from one that it
- * failed to read. This one throws only for the latter.
+ * failed to read. This one is given the bytes.
  *
  * <p>A file is a header, entries and padding of zeros. An entry is its length as a varint, a {@link
  * LogEntryProto}, and the CRC-32C of both.
@@ -69,8 +69,8 @@ record SegmentFile(Path path, long first, long last) {
     return isOpen() ? path : path.resolveSibling("log_" + first + "-" + index);
   }
 
-  Prefix read(Consumer<LogEntryProto> entries) throws IOException {
-    byte[] bytes = LogFiles.read(path);
+  /** Takes the file's bytes, and hands on its good entries. */
+  Prefix parse(byte[] bytes, Consumer<LogEntryProto> entries) {
     int differs = Arrays.mismatch(bytes, HEADER);
     if (differs >= 0 && differs < HEADER.length) {
       boolean unwritten = differs == bytes.length || bytes[differs] == 0;
@@ -124,7 +124,7 @@ record SegmentFile(Path path, long first, long last) {
     }
   }
 
-  private static Optional<SegmentFile> named(Path file) {
+  static Optional<SegmentFile> named(Path file) {
     Matcher name = NAME.matcher(file.toFile().getName());
     if (!name.matches()) {
       return Optional.empty();

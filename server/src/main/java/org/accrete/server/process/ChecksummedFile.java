@@ -59,12 +59,17 @@ public final class ChecksummedFile {
   /** Throws only if the file cannot be read. */
   public static boolean isIntact(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      byte[] expected = in.readNBytes(Integer.BYTES);
-      CRC32C checksum = new CRC32C();
-      in.transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
-      return expected.length == Integer.BYTES
-          && ByteBuffer.wrap(expected).getInt() == (int) checksum.getValue();
+      return isIntact(in);
     }
+  }
+
+  /** The same, for a stream of the whole file. */
+  public static boolean isIntact(InputStream in) throws IOException {
+    byte[] expected = in.readNBytes(Integer.BYTES);
+    CRC32C checksum = new CRC32C();
+    in.transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+    return expected.length == Integer.BYTES
+        && ByteBuffer.wrap(expected).getInt() == (int) checksum.getValue();
   }
 
   /** The contents, all of which have been checked. */

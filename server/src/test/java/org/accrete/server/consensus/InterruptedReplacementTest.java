@@ -1,6 +1,7 @@
 package org.accrete.server.consensus;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,17 +10,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToIntFunction;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
 import org.accrete.control.port.LastSeen;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.server.process.Logs;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -116,6 +121,82 @@ class InterruptedReplacementTest {
       IntStream.rangeClosed(0, SUCCESSOR).forEach(group::start);
       group.commit("after");
       assertEquals(List.of("kept", "after"), group.confirmed(group.leader()));
+    }
+  }
+
+  @Test
+  void aSuccessorThatDiesDuringTheCopyIsGivenUpWhileCommitsGoOn() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      int leaving = (group.leader() + 1) % 3;
+      beginAndWaitAt(Step.COPY_OF_THE_LOG, group, leaving, () -> group.stop(SUCCESSOR));
+      group.start(4);
+      TestCoordinators.await(
+          "another successor",
+          () -> {
+            group.commit("busy");
+            LockSupport.parkNanos(SETTLING.toNanos());
+            RaftConsensus leader = group.consensus(group.leader());
+            leader.replace(group.id(leaving), group.id(4));
+            return leader.voters().voting().contains(group.id(4));
+          });
+    }
+  }
+
+  @Test
+  void aDrainSurvivesTheLossOfAnotherCoordinatorDuringTheCopy() throws InterruptedException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      loseTheStayingFollowerAt(Step.COPY_OF_THE_LOG, group);
+      group.commit("after");
+    }
+  }
+
+  @Test
+  void aDrainSurvivesTheLossOfAnotherCoordinatorDuringTheSwap() {
+    ExpectedFailure.of(
+        "bug-loss-during-a-drain.md",
+        "nothing is committed",
+        () -> {
+          try (TestCoordinators group = new TestCoordinators(root, 3)) {
+            RaftConsensus leader = loseTheStayingFollowerAt(Step.JOINT_CONFIGURATION, group);
+            assertTrue(
+                TestCoordinators.succeeds(leader.propose(new byte[1])), "nothing is committed");
+          }
+        });
+  }
+
+  /** Returns the leader. */
+  private static RaftConsensus loseTheStayingFollowerAt(Step step, TestCoordinators group)
+      throws InterruptedException {
+    int leader = group.leader();
+    beginAndWaitAt(step, group, (leader + 1) % 3, () -> group.stop((leader + 2) % 3));
+    Thread.sleep(SETTLING.multipliedBy(4));
+    return group.consensus(leader);
+  }
+
+  /** Begins a replacement, and holds up one of its steps while a fault happens. */
+  private static void beginAndWaitAt(
+      Step step, TestCoordinators group, int leaving, Runnable fault) {
+    CompletableFuture<Void> reached = new CompletableFuture<>();
+    CompletableFuture<Void> goOn = new CompletableFuture<>();
+    group.passes =
+        (to, request) -> {
+          if (carries(request, step, to) && reached.complete(null)) {
+            goOn.join();
+            return to == SUCCESSOR;
+          }
+          return true;
+        };
+    group.start(SUCCESSOR);
+    TestCoordinators.await(
+        step.toString(),
+        () -> {
+          group.consensus(group.leader()).replace(group.id(leaving), group.id(SUCCESSOR));
+          return reached.isDone();
+        });
+    try {
+      fault.run();
+    } finally {
+      goOn.complete(null);
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.logging.Level;
 import org.accrete.server.process.Logs;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +93,41 @@ class LogRecoveryTest {
         group.start(member);
       }
       assertEquals(List.of("kept"), group.confirmed(group.leader()));
+    }
+  }
+
+  /** The entry that named the coordinators is gone, so the file has the only copy. */
+  @Test
+  void aFlippedBitInTheListOfCoordinatorsIsNoticed() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 1)) {
+      List<String> entries = group.outrunTheLog("x");
+      group.commit(entries.getLast());
+      group.stop(0);
+      Path file = new LogFolder(group.folder(0)).configurationFile();
+      String bytes = Files.readString(file, StandardCharsets.ISO_8859_1);
+      Files.writeString(
+          file, bytes.replaceFirst("coordinator0", "coordinator1"), StandardCharsets.ISO_8859_1);
+      group.start(0);
+      assertEquals(entries, group.confirmed(0));
+    }
+  }
+
+  @Test
+  void noFlippedBitChangesWhoTheCoordinatorsAre() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.close();
+      LogFolder folder = new LogFolder(group.folder(0));
+      byte[] sound = Files.readAllBytes(folder.configurationFile());
+      List<RaftPeerProto> peers =
+          folder.storedConfiguration().orElseThrow().getConfigurationEntry().getPeersList();
+      for (int bit = 0; bit < Byte.SIZE * sound.length; bit++) {
+        byte[] flipped = sound.clone();
+        flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+        Files.write(folder.configurationFile(), flipped);
+        folder
+            .storedConfiguration()
+            .ifPresent(entry -> assertEquals(peers, entry.getConfigurationEntry().getPeersList()));
+      }
     }
   }
 

@@ -10,18 +10,18 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** Reads with {@code O_DIRECT}, which neither uses the page cache nor disturbs it. */
-final class DirectReads {
+public final class DirectReads {
   private static final OpenOption DIRECT = directOption();
 
   private final long alignment;
 
   /** For a file system with blocks of this size. */
-  DirectReads(long blockBytes) {
+  public DirectReads(long blockBytes) {
     alignment = blockBytes;
   }
 
   /** Fills {@code into}, or says false if the file system has no such reads. */
-  boolean read(Path path, long position, MemorySegment into) throws IOException {
+  public boolean read(Path path, long position, MemorySegment into) throws IOException {
     long skipped = position % alignment;
     long wanted = skipped + into.byteSize();
     try (FileChannel file = FileChannel.open(path, StandardOpenOption.READ, DIRECT);
