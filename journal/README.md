@@ -138,6 +138,8 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [late copies of `limits`, `revoke` and `drain` acted again](bug-late-limits-and-drains.md) | fixed |
 | [a drop acted again after a pause of half an hour](bug-request-outlives-its-receipt.md) | fixed |
 | [a refused drop deleted a later load](bug-refused-drop-acts-later.md) | fixed |
+| [an impostor kept a connection, and relayed it to the restarted node](bug-connection-kept-across-a-restart.md) | partly fixed |
+| [a revoked token could still list queries, and read metrics](bug-revoked-token-on-exempt-routes.md) | fixed |
 | **The replicated state and fair shares** | |
 | [the replicated state outgrew its snapshot, and the cluster never started again](bug-state-outgrows-snapshot.md) | fixed |
 | [a decision that was too long for the log, or a state that was too long for a frame, ended each leader](bug-large-log-entries.md) | fixed |
@@ -153,6 +155,10 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [one ordinary load slowed every query](bug-uncountable-relation.md) | fixed |
 | [an endless large query holds up other analysts' large queries](bug-endless-large-query.md) | open |
 | [the leader's planner had no bound on its heap](bug-planner-heap.md) | fixed |
+| [a node with little memory joined, and answers were deleted](bug-small-node-deletes-answers.md) | fixed |
+| [one analyst's large replies broke the leader's links](bug-large-replies-break-links.md) | fixed |
+| [control characters made a listing larger than its reservation](bug-escapes-swell-listings.md) | fixed |
+| [another analyst's snapshot keeps a stage on a poor plan](bug-outsiders-snapshot-pins-a-plan.md) | open |
 | **The compiler and the planner** | |
 | [a second query split the first one's components](bug-components-over-a-rebuilt-view.md) | fixed |
 | [each append started a running components query again](bug-appends-restart-a-query.md) | fixed |

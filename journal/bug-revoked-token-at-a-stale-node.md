@@ -7,7 +7,7 @@ A node that was cut off also went on serving pages of answers.
 
 **Fix.** The leader checks the token of each analyst's request before the node begins on it (`Admission`), and again when a change
 takes effect. That costs a round trip to the leader for every request but a query's status, which goes there anyway. A node that
-reaches no leader now serves analysts nothing but `/metrics`, which must show an outage, and so is still checked against the
+reaches no leader now serves analysts nothing but `/metrics`, which must show an outage, and so is then checked against the
 node's own copy. The operator's token is not a case of this bug: it follows from the cluster's secret, and the guide says how to
 replace both.
 

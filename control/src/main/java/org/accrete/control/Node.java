@@ -220,7 +220,7 @@ public final class Node implements Network.Receiver {
 
   private void dispatch(NodeId from, Network.Traffic traffic, byte[] frame) {
     switch (traffic) {
-      case CONTROL -> mailbox.execute(() -> open(from, frame));
+      case CONTROL, LARGE_REPLIES -> mailbox.execute(() -> open(from, frame));
       case PARTS -> storage.receive(from, frame);
       default -> engine.receive(from, traffic, frame);
     }

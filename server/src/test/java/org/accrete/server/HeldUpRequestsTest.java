@@ -109,6 +109,18 @@ class HeldUpRequestsTest {
     }
   }
 
+  /** The route would be that of the listing, and the checks those of a query's status. */
+  @Test
+  void anAddressWithAFragmentIsRefused() throws Exception {
+    try (Socket client = connect()) {
+      write(
+          client,
+          "GET /api/v1/queries/# HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n"
+              .formatted(nodes.operator()));
+      assertTrue(readUntil(client, "\n").startsWith("HTTP/1.1 400"));
+    }
+  }
+
   private static void load(String dataset) throws Exception {
     Schema edge = Schema.of(RelationSchema.ofNumbers("edge", "x"));
     LoadApi.Begin begin = new LoadApi.Begin(dataset, dataset, false, List.of(edge));

@@ -139,7 +139,7 @@ public final class LeaderClient {
         WindowKey key =
             new WindowKey(
                 origin.map(known -> known.caller().analyst()),
-                request instanceof LeaderRequest.Await);
+                request instanceof LeaderRequest.Await poll && poll.timeoutNanos() > 0);
         Call call =
             new Call(frame, reply, windows.computeIfAbsent(key, Window::new), clock.nanos());
         calls.put(id, call);

@@ -85,6 +85,7 @@ public final class Leader {
             replicaTracker,
             rebalancer,
             queries::recordRecovery,
+            queries::fitIn,
             predecessorSilentNanos);
     decisions = queries.decisions(membership);
     requests = new PendingRequests(workingState, context.sender());

@@ -1,5 +1,6 @@
 package org.accrete.control.membership;
 
+import java.util.function.LongPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,7 @@ public final class MembershipManager {
   private final ReplicaTracker replicaTracker;
   private final Rebalancer rebalancer;
   private final FaultListener faults;
+  private final LongPredicate queriesFitIn;
   private final FailureDetector detector;
 
   private final JoinRequests joinRequests;
@@ -70,13 +72,14 @@ public final class MembershipManager {
 
   private @Nullable BrokenLink brokenLink;
 
-  /** Takes over. */
+  /** Takes over. {@code queriesFitIn} says whether their budget could shrink to so many bytes. */
   public MembershipManager(
       LeaderContext context,
       WorkingState workingState,
       ReplicaTracker replicaTracker,
       Rebalancer rebalancer,
       FaultListener faults,
+      LongPredicate queriesFitIn,
       OptionalLong leaderSilentNanos) {
     this.context = context;
     this.workingState = workingState;
@@ -84,6 +87,7 @@ public final class MembershipManager {
     this.replicaTracker = replicaTracker;
     this.rebalancer = rebalancer;
     this.faults = faults;
+    this.queriesFitIn = queriesFitIn;
     this.detector =
         new FailureDetector(state::view, context.timings(), context.scheduler(), context.sender());
 
@@ -148,7 +152,16 @@ public final class MembershipManager {
   }
 
   public void joinRequested(NodeIdentity identity) {
-    if (!isMember(identity) && !identity.id().equals(context.self().id())) {
+    if (isMember(identity) || identity.id().equals(context.self().id())) {
+      return;
+    }
+    if (isTooSmall(identity)) {
+      refusedNodes.refuse(
+          identity.id(),
+          ("node %s stays out: it has too little --memory for what the coordinators keep of"
+                  + " queries and their answers. Give it as much as the others, or drop some queries")
+              .formatted(identity.id()));
+    } else {
       joinRequests.request(identity);
     }
   }
@@ -322,6 +335,21 @@ public final class MembershipManager {
     rebalancer.membersChanged(restarted, !joiners.isEmpty());
     workingState.logAfterCommit(
         "epoch " + next.number() + " has " + after.live().size() + " nodes");
+  }
+
+  /**
+   * The queries' budget follows the smallest node, so admitting this one would delete answers. A
+   * member that returns with the memory that it had is always let in.
+   */
+  private boolean isTooSmall(NodeIdentity joiner) {
+    long budgetBytes = ClusterView.catalogueBytes(joiner.memoryBytes());
+    return budgetBytes < state.view().catalogueBytes()
+        && joiner.memoryBytes() < context.self().memoryBytes()
+        && state
+            .find(Member.class, joiner.id().address())
+            .filter(earlier -> earlier.identity().memoryBytes() <= joiner.memoryBytes())
+            .isEmpty()
+        && !queriesFitIn.test(budgetBytes);
   }
 
   private void admit(NodeIdentity joiner) {

@@ -19,7 +19,7 @@ import org.accrete.control.state.Member;
 import org.accrete.core.env.NodeId;
 
 /**
- * The nodes that this leader keeps out, because their folders are not of its history.
+ * The nodes that this leader keeps out, mostly because their folders are not of its history.
  *
  * <p>The wrong folders may be the coordinators'. Their answers would then be out of date, and the
  * loads that they acknowledged would vanish when the right folders return. So while there is a
@@ -60,14 +60,18 @@ final class RefusedNodes {
     if (known.isEmpty() && mayBeRight(node, reply)) {
       workingState.put(new HistoryConflict(node, position, false));
     }
-    String reason = workingState.state().history().describeMismatch(node, position);
+    refuse(node, workingState.state().history().describeMismatch(node, position));
+    return true;
+  }
+
+  /** Tells the node and the operator why it stays out. */
+  void refuse(NodeId node, String reason) {
     if (!refused.containsKey(node) || !isRecent(refused.get(node))) {
       workingState.logAfterCommit(reason);
     }
     refused.put(node, new Refused(reason, workingState.millis()));
     workingState.afterCommit(
         () -> context.sender().send(node, new ControlMessage.JoinRefused(reason)));
-    return true;
   }
 
   /** Why no client may be served, if that is so. */
@@ -91,7 +95,7 @@ final class RefusedNodes {
     List<String> warnings = new ArrayList<>();
     reasons.values().stream().limit(MOST_WARNINGS).forEach(warnings::add);
     if (reasons.size() > MOST_WARNINGS) {
-      warnings.add(reasons.size() + " nodes in all stay out because of their folders");
+      warnings.add(reasons.size() + " nodes in all stay out");
     }
     return warnings;
   }

@@ -102,6 +102,12 @@ public final class QueryManager implements ClusteringQueries {
     }
   }
 
+  /** Whether the budget could shrink to this without deleting an answer or failing a query. */
+  public boolean fitIn(long capacityBytes) {
+    budget.recount(queryScheduler.all());
+    return budget.fitsIn(capacityBytes);
+  }
+
   /** Whether a stage is about to be started. */
   public boolean arePlanning() {
     return queryScheduler.arePlanning();

@@ -108,6 +108,11 @@ final class SubmissionBudget {
     });
   }
 
+  /** Whether, as of the last count, this capacity would cost no answer and no running query. */
+  boolean fitsIn(long capacityBytes) {
+    return sum(endedByAnalyst) <= capacityBytes / 2 && total() <= capacityBytes;
+  }
+
   /** Whether the analyst's queries are ending faster than they can be deleted. None may begin. */
   boolean isAwaitingDeletion(String analyst) {
     return endedByAnalyst.getOrDefault(analyst, 0L)

@@ -91,8 +91,12 @@ public final class ClusterView {
    * indexes a quarter. It follows the smallest node, since any may become a coordinator.
    */
   public long catalogueBytes() {
-    long memoryBytes =
-        live.stream().mapToLong(member -> member.identity().memoryBytes()).min().orElse(0);
+    return catalogueBytes(
+        live.stream().mapToLong(member -> member.identity().memoryBytes()).min().orElse(0));
+  }
+
+  /** The same, if the smallest node had this much memory. */
+  public static long catalogueBytes(long memoryBytes) {
     return Math.clamp(memoryBytes / 20, 16L << 20, 512L << 20);
   }
 

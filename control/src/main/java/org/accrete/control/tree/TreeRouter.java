@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.accrete.control.message.ControlMessage;
-import org.accrete.control.message.ControlSender;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
@@ -28,6 +27,8 @@ public final class TreeRouter implements Network {
    * these are settled, which mostly settles them too.
    */
   private static final int MOST_FORWARDED = 4;
+
+  private static final int LARGE_REPLY_BYTES = 16 << 10;
 
   private record ForwardedSuspicion(NodeId accuser, NodeId accused) {}
 
@@ -65,12 +66,12 @@ public final class TreeRouter implements Network {
   @Override
   public void send(NodeId to, Traffic traffic, byte[] frame) {
     List<NodeId> between = to.equals(self) ? List.of() : ancestors.get();
-    sendBy(between.stream().takeWhile(node -> !node.equals(to)).toList(), to, frame);
+    sendBy(between.stream().takeWhile(node -> !node.equals(to)).toList(), to, Traffic.CONTROL, frame);
   }
 
   /** Sends by the way that the node's latest request came. */
   public void reply(NodeId to, byte[] frame) {
-    sendBy(replyRoutes.getOrDefault(to, List.of()), to, frame);
+    sendBy(replyRoutes.getOrDefault(to, List.of()), to, trafficOfReply(frame), frame);
   }
 
   /** Takes any control message, and passes it on or hands it to the receiver. */
@@ -85,7 +86,9 @@ public final class TreeRouter implements Network {
       arrive(route.getFirst(), route.subList(1, here), inner);
     } else if (!(inner instanceof ControlMessage.Suspicion suspicion)
         || hasRoomFor(new ForwardedSuspicion(route.getFirst(), suspicion.peer()))) {
-      new ControlSender(links).send(route.get(here + 1), message);
+      Traffic traffic =
+          inner instanceof ControlMessage.CallReply ? trafficOfReply(frame) : Traffic.CONTROL;
+      links.send(route.get(here + 1), traffic, Codec.encode(ControlMessage.class, message));
     }
   }
 
@@ -96,15 +99,20 @@ public final class TreeRouter implements Network {
     receiver.accept(author, message);
   }
 
-  private void sendBy(List<NodeId> between, NodeId to, byte[] frame) {
+  /** Analysts can ask for any number of these, and a link that overflows costs an epoch. */
+  private static Traffic trafficOfReply(byte[] frame) {
+    return frame.length > LARGE_REPLY_BYTES ? Traffic.LARGE_REPLIES : Traffic.CONTROL;
+  }
+
+  private void sendBy(List<NodeId> between, NodeId to, Traffic traffic, byte[] frame) {
     if (between.isEmpty()) {
-      links.send(to, Traffic.CONTROL, frame);
+      links.send(to, traffic, frame);
       return;
     }
     List<NodeId> route = new ArrayList<>(between);
     route.addFirst(self);
     route.addLast(to);
-    new ControlSender(links).send(between.getFirst(), new ControlMessage.Forwarded(route, frame));
+    links.send(between.getFirst(), traffic, Codec.encode(ControlMessage.class, new ControlMessage.Forwarded(route, frame)));
   }
 
   private boolean hasRoomFor(ForwardedSuspicion open) {

@@ -53,6 +53,13 @@ class LeaderClientTest {
   }
 
   @Test
+  void aStatusDoesNotWaitBehindItsAnalystsLongPolls() {
+    Stream.generate(() -> ask(ADA, POLL)).limit(100).forEach(_ -> {});
+    var _ = ask(ADA, new LeaderRequest.Await(1, 0));
+    assertEquals(65, sent.size());
+  }
+
+  @Test
   void aFullWindowIsRepeatedSeldom() {
     List<CompletableFuture<LeaderReply>> polls =
         Stream.generate(() -> ask(ADA, POLL)).limit(64).toList();

@@ -1,5 +1,6 @@
 package org.accrete.control.leader;
 
+import org.accrete.core.testing.ExpectedFailure;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -300,6 +301,18 @@ class QueryingTest extends QueryScenario {
     snapshot(query, List.of());
     showHub(2_000_000, 2_000_000);
     assertEquals(first.id(), stage(query).id());
+  }
+
+  @Test
+  void anotherAnalystsSnapshotDoesNotKeepAStageOnItsHub() {
+    long query = submit(ADA, request(COUNTING));
+    RunningStage first = outputStage(query);
+    snapshot(LeaderFixture.BOB, query, List.of());
+    showHub(2_000_000, 2_000_000);
+    ExpectedFailure.of(
+        "bug-outsiders-snapshot-pins-a-plan.md",
+        "the stage is kept",
+        () -> assertNotEquals(first.id(), stage(query).id(), "the stage is kept"));
   }
 
   private void showHub(long rows, long allWork) {

@@ -1,5 +1,7 @@
 package org.accrete.control.leader;
 
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.NodeIdentity;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -157,6 +159,31 @@ class StateSizeTest extends QueryScenario {
     cluster.pass(1000);
     assertEquals(QueryState.FAILED, cluster.status(query).state());
     assertEquals(QueryState.RUNNING, cluster.status(bobs).state());
+  }
+
+  @Test
+  void aNodeTooSmallForTheKeptAnswersStaysOutUntilTheyAreDropped() {
+    List<Long> queries = new ArrayList<>();
+    for (int i = 0; i < 16; i++) {
+      queries.add(submit(ADA, request(ONE + "//" + "x".repeat(900_000))));
+      finish(queries.getLast());
+    }
+    NodeIdentity small = new NodeIdentity(Members.id(9), "small", 1, 448 << 20, 9, 9, "data");
+    cluster.start(small);
+    cluster.pass(500);
+    List<String> warnings =
+        cluster
+            .ask(new LeaderRequest.DescribeCluster(), LeaderReply.Cluster.class)
+            .status()
+            .coordination()
+            .warnings();
+    cluster.pass(70_000);
+    assertEquals(queries.size(), cluster.state().count(QueryOutcome.class));
+    assertTrue(warnings.stream().anyMatch(warning -> warning.contains("--memory")));
+
+    queries.forEach(query -> cluster.send(new LeaderRequest.Forget(ADA, query)));
+    cluster.start(small);
+    assertTrue(cluster.state().view().isLive(small.id()));
   }
 
   private void sealAllButTheRecursion(long query) {

@@ -1,5 +1,9 @@
 package org.accrete.control.tree;
 
+import static org.accrete.core.env.Network.Traffic.LARGE_REPLIES;
+import static org.accrete.core.env.Network.Traffic.CONTROL;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.core.env.Network;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
@@ -40,6 +44,29 @@ class TreeRouterTest {
     clock.advance(1_000);
     accuse(20, 30);
     assertEquals(children(20, 21, 22, 23), passed);
+  }
+
+  @Test
+  void onlyALargeReplyMayBeShedAtEitherHop() {
+    List<Network.Traffic> sent = new ArrayList<>();
+    TreeRouter router =
+        new TreeRouter(
+            RELAY,
+            HeartbeatSettings.DEFAULT,
+            clock,
+            (_, traffic, _) -> sent.add(traffic),
+            List::of,
+            (_, _) -> {});
+    NodeId child = new NodeId("child");
+    for (int length : List.of(100, 100_000)) {
+      byte[] frame =
+          Codec.encode(
+              ControlMessage.class,
+              new ControlMessage.CallReply(1, new LeaderReply.Text("x".repeat(length))));
+      router.reply(child, frame);
+      router.receive(LEADER, new ControlMessage.Forwarded(List.of(LEADER, RELAY, child), frame));
+    }
+    assertEquals(List.of(CONTROL, CONTROL, LARGE_REPLIES, LARGE_REPLIES), sent);
   }
 
   private void accuse(int from, int to) {

@@ -18,7 +18,9 @@ public interface Network {
     PARTS(false),
     REQUESTS(false),
     /** Facts on their way through a relay. Only a router sees these. */
-    RELAYED(false);
+    RELAYED(false),
+    /** Control messages that are dropped when their link is busy. Their calls are repeated. */
+    LARGE_REPLIES(true);
 
     private final boolean urgent;
 

@@ -16,6 +16,7 @@ public final class Footprint {
   private static final int OBJECT_BYTES = 16;
   private static final int STRING_BYTES = 40;
   private static final int FIELD_BYTES = 8;
+  private static final int LONGEST_ESCAPE_BYTES = 6;
 
   private static final ClassValue<RecordAccess> RECORDS =
       new ClassValue<>() {
@@ -71,7 +72,10 @@ public final class Footprint {
     }
   }
 
-  /** One character beyond Latin-1 has the whole string held as UTF-16. */
+  /**
+   * One character beyond Latin-1 has the whole string held as UTF-16. A reply holds it as JSON, in
+   * which some characters are escaped.
+   */
   private static long bytesOf(String text) {
     long utf8 = text.length();
     boolean isWide = false;
@@ -80,6 +84,10 @@ public final class Footprint {
       if (next >= 0x80) {
         utf8 += next < 0x800 ? 1 : 2;
         isWide |= next > 0xFF;
+      } else if (next == '"' || next == '\\' || next == '\n' || next == '\t') {
+        utf8++;
+      } else if (next < ' ') {
+        utf8 += LONGEST_ESCAPE_BYTES - 1;
       }
     }
     return isWide ? Math.max(utf8, 2L * text.length()) : utf8;

@@ -23,7 +23,7 @@ record Admission(ClusterService service) {
   /** A client does not give a node up, and get its answer from another, in less time. */
   private static final Duration PROMPT = Duration.ofMillis(250);
 
-  /** The status of a query takes the token to the leader itself. Metrics must not need a leader. */
+  /** These take the token to the leader themselves, and have something to say if there is none. */
   private static final Pattern EXEMPT =
       Pattern.compile("(/api/v1/queries/[^/?]+|/metrics)(\\?.*)?");
 

@@ -82,7 +82,10 @@ public final class HttpApi implements RequestHandler {
   @Override
   public Screening screen(Head head) {
     try {
-      if (head.method().equals("OPTIONS")) {
+      if (head.target().contains("#")) {
+        // Routes would ignore what follows it, and the patterns that set a request's checks not.
+        throw Refusal.badRequest("an address cannot contain #; write %23");
+      } else if (head.method().equals("OPTIONS")) {
         // A console whose own node is gone asks another, and its browser first asks whether it may.
         return new Answered(HttpReply.json(RouteTable.DONE));
       } else if (isPost(head, "/api/v1/invitations/redeem")) {

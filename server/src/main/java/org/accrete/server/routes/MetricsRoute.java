@@ -57,9 +57,12 @@ final class MetricsRoute {
     node().forEach(metrics::metricSnapshot);
     int answers = 1;
     try {
-      cluster(await(service.cluster())).forEach(metrics::metricSnapshot);
+      cluster(await(service.from(request.origin()).cluster())).forEach(metrics::metricSnapshot);
       queries(ListingRoom.await(request, service::queries)).forEach(metrics::metricSnapshot);
-    } catch (Refusal _) {
+    } catch (Refusal refusal) {
+      if (refusal.kind() == Refusal.Kind.UNAUTHENTICATED) {
+        throw refusal;
+      }
       answers = 0;
     }
     metrics.metricSnapshot(

@@ -21,6 +21,9 @@ final class SendQueue {
   /** What a link may hold however much the others do. */
   private static final long LINK_RESERVE_BYTES = 256 << 10;
 
+  /** No large reply is queued behind more, since heartbeats wait behind it in turn. */
+  private static final long REPLY_BACKLOG_BYTES = 4 << 20;
+
   @SuppressWarnings("ArrayRecordComponent")
   private record Queued(FrameHeader header, byte[] frame) {}
 
@@ -36,14 +39,18 @@ final class SendQueue {
   }
 
   /**
-   * Downloads and checkpoint streams mend their own gaps, so losing their frames costs no epoch.
+   * Downloads and checkpoint streams mend their own gaps, and calls are repeated, so losing these
+   * frames costs no epoch.
    */
   static boolean isSheddable(Traffic traffic) {
-    return traffic == Traffic.PARTS || traffic == Traffic.CHECKPOINTS;
+    return traffic == Traffic.PARTS || traffic == Traffic.CHECKPOINTS || traffic == Traffic.LARGE_REPLIES;
   }
 
   boolean offer(Traffic traffic, byte[] frame) {
     long held = bytes.get();
+    if (traffic == Traffic.LARGE_REPLIES && held > REPLY_BACKLOG_BYTES) {
+      return false;
+    }
     // One silent peer must leave room for the frames to the others.
     if (held > LINK_RESERVE_BYTES
         && (held > heap.leasableBytes() / 3 || !heap.mayQueue(isSheddable(traffic)))) {

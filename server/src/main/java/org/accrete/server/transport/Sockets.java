@@ -1,5 +1,6 @@
 package org.accrete.server.transport;
 
+import java.time.Duration;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -121,6 +122,7 @@ final class Sockets implements AutoCloseable {
             .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.AUTO_READ, false)
             .childOption(ChannelOption.ALLOCATOR, BUFFERS)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -135,6 +137,11 @@ final class Sockets implements AutoCloseable {
       failure.initCause(bound.cause());
       throw failure;
     }
+    if (address.getAddress().isLoopbackAddress() && tls.filter(NodeTls::required).isEmpty()) {
+      // By then, peers have given up their handshakes with whoever had the port.
+      ForeignConnections.awaitNone(address, Duration.ofMillis(2 * handshakeTimeoutMillis()));
+    }
+    bound.channel().config().setAutoRead(true);
   }
 
   /** Tells a refusal from a timeout or a missing route, which say nothing about the process. */

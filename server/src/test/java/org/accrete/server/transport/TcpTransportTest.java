@@ -1,5 +1,10 @@
 package org.accrete.server.transport;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.util.concurrent.FutureTask;
+import java.net.SocketTimeoutException;
+import java.net.ConnectException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -235,6 +240,42 @@ class TcpTransportTest {
         assertEquals(0, link.getInputStream().readAllBytes().length);
       }
       assertEquals(dead, sender.broken.take());
+    }
+  }
+
+  /** The impostor has let go of the port, and could pass a peer's or a client's proof on. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aNodeAnswersNobodyWhileAnImpostorHoldsAConnectionToItsPort() throws Exception {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    int port = TestPorts.next();
+    ServerSocket impostor = new ServerSocket(port, 1, loopback);
+    try (Socket victim = new Socket(loopback, port);
+        Socket _ = impostor.accept()) {
+      impostor.close();
+      FutureTask<RecordingEndpoint> node =
+          new FutureTask<>(() -> open(port, SECRET, Optional.empty()));
+      Thread.ofPlatform().start(node);
+      try (Socket relay = connectOnceListening(port)) {
+        PeerHandshake.Hello hello = new PeerHandshake(new NodeId("victim"), "", "usual").hello();
+        relay.getOutputStream().write(bytes(PeerHandshake.Hello.class, hello));
+        relay.setSoTimeout(500);
+        assertThrows(SocketTimeoutException.class, () -> relay.getInputStream().read());
+
+        victim.shutdownOutput();
+        relay.setSoTimeout(0);
+        assertEquals(node.get().id, receive(relay, PeerHandshake.Challenge.class).listener());
+      }
+    }
+  }
+
+  private static Socket connectOnceListening(int port) throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return new Socket(InetAddress.getLoopbackAddress(), port);
+      } catch (ConnectException _) {
+        Thread.sleep(10);
+      }
     }
   }
 
