@@ -43,6 +43,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class TcpTransportTest {
+  /** A read from a socket cannot be interrupted by the test's own limit. */
+  private static final int PATIENCE_MILLIS = 25_000;
+
   private static final String SECRET = "shared";
 
   private final List<RecordingEndpoint> endpoints = new ArrayList<>();
@@ -217,6 +220,7 @@ class TcpTransportTest {
       recorded = shakeHands(first, member, receiver.id);
     }
     try (Socket replay = new Socket(InetAddress.getLoopbackAddress(), receiver.port)) {
+      replay.setSoTimeout(PATIENCE_MILLIS);
       replay.getOutputStream().write(recorded);
       assertFalse(receive(replay, PeerHandshake.Challenge.class).nonce().isEmpty());
       assertEquals(-1, replay.getInputStream().read());
@@ -232,6 +236,7 @@ class TcpTransportTest {
       NodeId dead = new NodeId("127.0.0.1:" + impostor.getLocalPort());
       sender.transport.send(dead, Traffic.FACTS, new byte[] {7});
       try (Socket link = impostor.accept()) {
+        link.setSoTimeout(PATIENCE_MILLIS);
         live.getOutputStream()
             .write(bytes(PeerHandshake.Hello.class, receive(link, PeerHandshake.Hello.class)));
         link.getOutputStream()
@@ -263,7 +268,7 @@ class TcpTransportTest {
         assertThrows(SocketTimeoutException.class, () -> relay.getInputStream().read());
 
         victim.shutdownOutput();
-        relay.setSoTimeout(0);
+        relay.setSoTimeout(PATIENCE_MILLIS);
         assertEquals(node.get().id, receive(relay, PeerHandshake.Challenge.class).listener());
       }
     }
