@@ -1,6 +1,5 @@
 package org.accrete.control.membership;
 
-import java.util.function.LongPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterReport;
@@ -158,8 +158,8 @@ public final class MembershipManager {
     if (isTooSmall(identity)) {
       refusedNodes.refuse(
           identity.id(),
-          ("node %s stays out: it has too little --memory for what the coordinators keep of"
-                  + " queries and their answers. Give it as much as the others, or drop some queries")
+          ("node %s stays out: it has too little --memory for what the coordinators keep of queries"
+                  + " and their answers. Give it as much as the others, or drop some queries")
               .formatted(identity.id()));
     } else {
       joinRequests.request(identity);

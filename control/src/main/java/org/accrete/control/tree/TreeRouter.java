@@ -66,7 +66,8 @@ public final class TreeRouter implements Network {
   @Override
   public void send(NodeId to, Traffic traffic, byte[] frame) {
     List<NodeId> between = to.equals(self) ? List.of() : ancestors.get();
-    sendBy(between.stream().takeWhile(node -> !node.equals(to)).toList(), to, Traffic.CONTROL, frame);
+    sendBy(
+        between.stream().takeWhile(node -> !node.equals(to)).toList(), to, Traffic.CONTROL, frame);
   }
 
   /** Sends by the way that the node's latest request came. */
@@ -112,7 +113,10 @@ public final class TreeRouter implements Network {
     List<NodeId> route = new ArrayList<>(between);
     route.addFirst(self);
     route.addLast(to);
-    links.send(between.getFirst(), traffic, Codec.encode(ControlMessage.class, new ControlMessage.Forwarded(route, frame)));
+    links.send(
+        between.getFirst(),
+        traffic,
+        Codec.encode(ControlMessage.class, new ControlMessage.Forwarded(route, frame)));
   }
 
   private boolean hasRoomFor(ForwardedSuspicion open) {

@@ -1,6 +1,5 @@
 package org.accrete.control.leader;
 
-import org.accrete.core.testing.ExpectedFailure;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -29,6 +28,7 @@ import org.accrete.control.state.TableParts;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageUsage;
 import org.junit.jupiter.api.Test;

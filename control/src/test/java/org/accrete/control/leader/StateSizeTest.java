@@ -1,7 +1,5 @@
 package org.accrete.control.leader;
 
-import org.accrete.control.state.QueryOutcome;
-import org.accrete.control.state.NodeIdentity;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -24,6 +22,8 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.Members;
+import org.accrete.control.state.NodeIdentity;
+import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableDescription;

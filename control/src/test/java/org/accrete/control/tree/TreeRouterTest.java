@@ -1,9 +1,7 @@
 package org.accrete.control.tree;
 
-import static org.accrete.core.env.Network.Traffic.LARGE_REPLIES;
 import static org.accrete.core.env.Network.Traffic.CONTROL;
-import org.accrete.control.message.LeaderReply;
-import org.accrete.core.env.Network;
+import static org.accrete.core.env.Network.Traffic.LARGE_REPLIES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
@@ -11,7 +9,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.accrete.control.leadership.ManualClock;
 import org.accrete.control.message.ControlMessage;
+import org.accrete.control.message.LeaderReply;
 import org.accrete.control.port.HeartbeatSettings;
+import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
 import org.junit.jupiter.api.Test;

@@ -136,7 +136,15 @@ final class BackupRoutes {
   }
 
   private List<QueryResult.Relation> relationsOf(String dataset) {
-    return await(service.schemas(dataset)).stream()
+    List<RelationSchema> schemas;
+    try {
+      schemas = await(service.schemas(dataset));
+    } catch (Refusal refusal) {
+      throw refusal.kind() == Refusal.Kind.NOT_FOUND
+          ? Refusal.notFound("there is no data set " + dataset)
+          : refusal;
+    }
+    return schemas.stream()
         .map(schema -> await(service.storedRelation(dataset, schema.relation())))
         .toList();
   }

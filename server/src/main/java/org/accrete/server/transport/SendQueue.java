@@ -43,7 +43,9 @@ final class SendQueue {
    * frames costs no epoch.
    */
   static boolean isSheddable(Traffic traffic) {
-    return traffic == Traffic.PARTS || traffic == Traffic.CHECKPOINTS || traffic == Traffic.LARGE_REPLIES;
+    return traffic == Traffic.PARTS
+        || traffic == Traffic.CHECKPOINTS
+        || traffic == Traffic.LARGE_REPLIES;
   }
 
   boolean offer(Traffic traffic, byte[] frame) {
