@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * three levels and three threads, at most one task runs in level 2, and at most two above level 0,
  * so a thread is always left for new tasks. A task that cannot rise is stopped, and starts again
  * when its level has room. Within a level, analysts take turns.
+ *
+ * <p>Nothing tells which task has filled the heap. Each that meets a full heap starts again in the
+ * last level, and so without the others, and fails only if that keeps happening.
  */
 public final class PlanningPool {
   /** The time that a task may have used in each level. After the last, it fails. */
@@ -36,6 +39,8 @@ public final class PlanningPool {
 
   /** A longer gap between two checks is taken for a pause of the process, and counts as this. */
   private static final long LONGEST_GAP_NANOS = 250_000_000;
+
+  private static final int MOST_FULL_HEAPS = 3;
 
   private final Scheduler scheduler;
   private final Executor controlThread;
@@ -89,7 +94,9 @@ public final class PlanningPool {
 
   private synchronized Optional<Task<?>> take(PlannerThread thread) {
     thread.task = null;
-    for (int level = 0; level < queues.size() && hasRoom(level); level++) {
+    // A task that starts again must not find the heap still held by those that stop with it.
+    int levels = running().anyMatch(Task::seesFullHeap) ? queues.size() - 1 : queues.size();
+    for (int level = 0; level < levels && hasRoom(level); level++) {
       Map.Entry<String, Deque<Task<?>>> turn = queues.get(level).pollFirstEntry();
       if (turn != null) {
         Task<?> task = turn.getValue().remove();
@@ -119,11 +126,25 @@ public final class PlanningPool {
     return goesOn;
   }
 
+  private synchronized void retryInLastLevel(Task<?> task) {
+    task.level = LEVEL_NANOS.length - 1;
+    enqueue(task);
+  }
+
   /** Unwinds a computation that has been cancelled or queued again. */
   private static final class Stopped extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     Stopped() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** Unwinds a computation once the {@link HeapReserve} has gone. */
+  private static final class HeapFull extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    HeapFull() {
       super(null, null, false, false);
     }
   }
@@ -135,7 +156,8 @@ public final class PlanningPool {
     volatile boolean abandoned;
     int level;
     private LongAdder checks = new LongAdder();
-    private @Nullable BooleanSupplier isHeapFull;
+    private volatile @Nullable BooleanSupplier isHeapFull;
+    private int fullHeaps;
     private long usedNanos;
     private long checkedAtNanos;
 
@@ -155,9 +177,24 @@ public final class PlanningPool {
         controlThread.execute(() -> result.complete(value));
       } catch (Stopped _) {
         // Nobody wants the result, or a later run will give it.
+      } catch (HeapFull | OutOfMemoryError _) {
+        metFullHeap();
       } catch (RuntimeException e) {
         fail(e);
-      } catch (StackOverflowError | OutOfMemoryError _) {
+      } catch (StackOverflowError _) {
+        fail(tooComplex("more memory than the leader has"));
+      }
+    }
+
+    boolean seesFullHeap() {
+      BooleanSupplier watch = isHeapFull;
+      return watch != null && watch.getAsBoolean();
+    }
+
+    private void metFullHeap() {
+      if (++fullHeaps < MOST_FULL_HEAPS) {
+        retryInLastLevel(this);
+      } else {
         fail(tooComplex("more memory than the leader has"));
       }
     }
@@ -172,8 +209,8 @@ public final class PlanningPool {
       }
       if (abandoned || result.isDone()) {
         throw new Stopped();
-      } else if (isHeapFull != null && isHeapFull.getAsBoolean()) {
-        throw tooComplex("more memory than the leader has");
+      } else if (seesFullHeap()) {
+        throw new HeapFull();
       } else if (usedNanos <= LEVEL_NANOS[level]) {
         return;
       } else if (level == LEVEL_NANOS.length - 1) {

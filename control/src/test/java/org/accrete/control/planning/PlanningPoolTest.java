@@ -91,6 +91,31 @@ class PlanningPoolTest implements Scheduler {
   @Test
   void aPlanThatFillsTheHeapIsStoppedBeforeAnyAllocationFails()
       throws IOException, InterruptedException {
+    String output = runWithASmallHeap(GreedyPlan.class);
+    assertTrue(output.contains("more memory than the leader has"), output);
+  }
+
+  @Test
+  void aPlanThatMeetsAHeapThatOthersHaveFilledIsRunAgain() {
+    AtomicInteger runs = new AtomicInteger();
+    Supplier<Integer> unlucky =
+        () -> {
+          if (runs.incrementAndGet() < 3) {
+            throw new OutOfMemoryError();
+          }
+          return spend(1);
+        };
+    assertEquals(1, pool.submit("ada", unlucky).join());
+  }
+
+  @Test
+  void aPlanThatIsStoppedBesideAGreedyOneDoesNotFailWithIt()
+      throws IOException, InterruptedException {
+    String output = runWithASmallHeap(ModestBesideGreedy.class);
+    assertTrue(output.contains("the modest plan gave 1"), output);
+  }
+
+  private static String runWithASmallHeap(Class<?> main) throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -98,12 +123,42 @@ class PlanningPoolTest implements Scheduler {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-cp",
                 System.getProperty("java.class.path"),
-                GreedyPlan.class.getName())
+                main.getName())
             .redirectErrorStream(true)
             .start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertEquals(0, process.waitFor(), output);
-    assertTrue(output.contains("more memory than the leader has"), output);
+    return output;
+  }
+
+  /** The modest plan's first run lasts for as long as the greedy one does. */
+  static final class ModestBesideGreedy {
+    private ModestBesideGreedy() {}
+
+    static void main() throws InterruptedException {
+      PlanningPoolTest test = new PlanningPoolTest();
+      CountDownLatch isSlow = new CountDownLatch(1);
+      Supplier<Integer> modest =
+          () -> {
+            boolean isFirst = isSlow.getCount() > 0;
+            test.spend(1);
+            isSlow.countDown();
+            return isFirst ? stall() : 1;
+          };
+      CompletableFuture<Integer> plan = test.pool.submit("ada", modest);
+      isSlow.await();
+      var _ = test.pool.submit("eve", test::fillTheHeap);
+      System.out.println("the modest plan gave " + plan.exceptionally(_ -> -1).join());
+    }
+  }
+
+  private int fillTheHeap() {
+    spend(1);
+    List<byte[]> kept = new ArrayList<>();
+    while (kept.add(new byte[4096])) {
+      Cancellation.check();
+    }
+    return kept.size();
   }
 
   /** Runs in a process of its own. */
@@ -112,16 +167,8 @@ class PlanningPoolTest implements Scheduler {
 
     static void main() {
       PlanningPoolTest test = new PlanningPoolTest();
-      Supplier<Integer> greedy =
-          () -> {
-            test.spend(1);
-            List<byte[]> kept = new ArrayList<>();
-            while (kept.add(new byte[4096])) {
-              Cancellation.check();
-            }
-            return kept.size();
-          };
-      System.out.println(test.pool.submit("eve", greedy).handle((_, failure) -> failure).join());
+      System.out.println(
+          test.pool.submit("eve", test::fillTheHeap).handle((_, failure) -> failure).join());
     }
   }
 
