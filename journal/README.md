@@ -163,6 +163,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | **The compiler and the planner** | |
 | [a second query split the first one's components](bug-components-over-a-rebuilt-view.md) | fixed |
 | [each append started a running components query again](bug-appends-restart-a-query.md) | fixed |
+| [a table that had left the cache was neither evicted nor waited for](bug-held-tables-outside-the-cache.md) | fixed |
 | [a recursion that needed over 1,000 indexes built them for ever](bug-thousand-indexes.md) | fixed |
 | [a plain join was planned again for ever](bug-join-planned-for-ever.md) | fixed |
 | [a relation called `after` made a query run for ever](bug-relation-named-after.md) | fixed |

@@ -73,12 +73,21 @@ final class IndexCache {
   }
 
   /**
-   * Evicts until so many bytes are freed or nothing more can go, and says how many are.
+   * Evicts until so many bytes are freed or nothing more can go, and says how many are. Tables that
+   * have left the cache, and that queries still hold, go too.
    *
    * @param urgent whether running queries lose what they have read before
    */
   long evict(long wantedBytes, boolean urgent, Collection<ActiveQuery> runs) {
+    List<CachedIndex> candidates = new ArrayList<>(state.all(CachedIndex.class));
+    runs.stream()
+        .flatMap(run -> state.get(SealedWork.class, run.id()).cached().entrySet().stream())
+        .filter(held -> !isCached(state, held.getKey(), held.getValue()))
+        .map(held -> new CachedIndex(held.getKey(), held.getValue(), List.of(), false))
+        .distinct()
+        .forEach(candidates::add);
     return evict(
+        candidates,
         wantedBytes,
         table -> ClusterSpace.bytesOf(state, List.of(table)),
         "on the disks",
@@ -94,11 +103,18 @@ final class IndexCache {
             .sum();
     long excessBytes = heldBytes - state.view().catalogueBytes() / 4;
     if (excessBytes > 0) {
-      evict(excessBytes, state::tableBytes, "in the catalogue", false, runs);
+      evict(
+          state.all(CachedIndex.class),
+          excessBytes,
+          state::tableBytes,
+          "in the catalogue",
+          false,
+          runs);
     }
   }
 
   private long evict(
+      List<CachedIndex> tables,
       long wantedBytes,
       LongUnaryOperator bytesOfTable,
       String where,
@@ -106,7 +122,7 @@ final class IndexCache {
       Collection<ActiveQuery> runs) {
     Set<Long> inUse = new HashSet<>();
     state.all(RunningStage.class).forEach(stage -> inUse.addAll(stage.inputs()));
-    List<CachedIndex> candidates = new ArrayList<>(state.all(CachedIndex.class));
+    List<CachedIndex> candidates = new ArrayList<>(tables);
     candidates.sort(
         Comparator.comparing((CachedIndex index) -> usedAtMillis.getOrDefault(index.name(), 0L))
             .thenComparingLong(CachedIndex::table));
@@ -127,7 +143,9 @@ final class IndexCache {
   }
 
   private void remove(CachedIndex index) {
-    workingState.remove(index);
+    if (isCached(state, index.name(), index.table())) {
+      workingState.remove(index);
+    }
     for (SealedWork work : state.all(SealedWork.class)) {
       if (work.cached().containsValue(index.table())) {
         workingState.put(work.without((_, table) -> table == index.table()));
@@ -136,11 +154,13 @@ final class IndexCache {
   }
 
   /** The query's own tables, and those that it still holds though they have left the cache. */
-  List<Long> tablesOutside(ActiveQuery run) {
+  static List<Long> tablesOutside(Catalogue state, ActiveQuery run) {
     SealedWork work = state.get(SealedWork.class, run.id());
-    return work.without((name, table) ->
-            state.find(CachedIndex.class, name).filter(index -> index.table() == table).isPresent())
-        .heldTables();
+    return work.without((name, table) -> isCached(state, name, table)).heldTables();
+  }
+
+  private static boolean isCached(Catalogue state, String name, long table) {
+    return state.find(CachedIndex.class, name).filter(index -> index.table() == table).isPresent();
   }
 
   /** Between its stages, a query may be about to read any of them. */

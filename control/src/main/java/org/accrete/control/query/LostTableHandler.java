@@ -107,7 +107,7 @@ final class LostTableHandler {
       }
     }
     for (ActiveQuery run : runs) {
-      Collection<Long> derived = state.get(SealedWork.class, run.id()).tables().values();
+      Collection<Long> derived = IndexCache.tablesOutside(state, run);
       if (!Collections.disjoint(derived, lost) && isAnyAway(run.submission.storedTables())) {
         lost.removeAll(derived);
       }

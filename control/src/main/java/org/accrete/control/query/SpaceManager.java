@@ -210,7 +210,8 @@ final class SpaceManager {
             .flatMap(running -> context.progress().apply(running.id()))
             .map(progress -> progress.usage().peakBytes())
             .orElse(0L);
-    query.heldBytes = query.stateBytes + ClusterSpace.bytesOf(state, cache.tablesOutside(run));
+    query.heldBytes =
+        query.stateBytes + ClusterSpace.bytesOf(state, IndexCache.tablesOutside(state, run));
     query.diskClaim = Math.max(query.diskClaim, query.heldBytes);
     query.memoryClaim = Math.max(query.memoryClaim, query.stateBytes);
   }

@@ -12,6 +12,7 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.SealedWork;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.storage.DiskUsage;
 import org.junit.jupiter.api.Test;
 
 /** A running query keeps the cached tables that it uses, whatever becomes of the cache. */
@@ -24,6 +25,9 @@ class CachedTablesTest extends QueryScenario {
           further(x + 1) :- reach(x), x < 9.
           further(y) :- further(x), edge(x, y), !reach(y).
           """;
+
+  private static final String THEN_WITHOUT_THE_INDEX =
+      REACH + ".decl next(x: number) .output next next(x + 1) :- reach(x).";
 
   @Test
   void anIndexThatIsDroppedIsNotBuiltAgainEvenUnderANewLeader() {
@@ -67,6 +71,37 @@ class CachedTablesTest extends QueryScenario {
         finish(query).stages().stream()
             .filter(stage -> stage.title().startsWith("join of"))
             .count());
+  }
+
+  @Test
+  void anIndexThatHasLeftTheCacheStillGivesWayToItsQuery() {
+    long query = submit(LeaderFixture.ADA, request(THEN_WITHOUT_THE_INDEX));
+    long index = passAndDropIndex(query);
+    cluster.disk = new DiskUsage(1 << 30, 0, Optional.of("the disk is full"));
+    cluster.pass(3_000);
+    assertFalse(cluster.state().get(SealedWork.class, query).heldTables().contains(index));
+    cluster.disk = DiskUsage.UNLIMITED;
+    assertEquals(QueryState.COMPLETE, finish(query).state());
+  }
+
+  @Test
+  void anIndexThatHasLeftTheCacheIsWaitedForWhileItsInputIsAway() {
+    long query = submit(LeaderFixture.ADA, request(THEN_WITHOUT_THE_INDEX));
+    long index = passAndDropIndex(query);
+    cluster.unavailable.addAll(List.of(index, edges));
+    cluster.pass(1_000);
+    cluster.unavailable.clear();
+    cluster.pass(1_000);
+    assertTrue(cluster.state().get(SealedWork.class, query).heldTables().contains(index));
+  }
+
+  /** Finishes the stage that reads the index, and returns the index's table. */
+  private long passAndDropIndex(long query) {
+    seal(outputStage(query));
+    long index = cluster.state().all(CachedIndex.class).getFirst().table();
+    cluster.send(new LeaderRequest.DropViews(LeaderFixture.ADA, "drop", "sky", Optional.empty()));
+    assertFalse(stage(query).inputs().contains(index));
+    return index;
   }
 
   @Test
