@@ -167,6 +167,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [a recursion that needed over 1,000 indexes built them for ever](bug-thousand-indexes.md) | fixed |
 | [a plain join was planned again for ever](bug-join-planned-for-ever.md) | fixed |
 | [a relation called `after` made a query run for ever](bug-relation-named-after.md) | fixed |
+| [a rule with two equations such as `x = x + 1` could not be planned](bug-equations-that-cancel.md) | fixed |
 | [a test on a path's length was dropped](bug-false-bound-on-path-lengths.md) | fixed |
 | [a witness inside a `sum` or `count` counted rows twice](bug-witness-doubles-a-sum.md) | fixed |
 | [a variable that `=` binds was taken for a witness](bug-group-taken-for-a-witness.md) | fixed |

@@ -88,6 +88,31 @@ class PlansAgreeTest {
     IntStream.range(0, 20).forEach(seed -> check(example, seed));
   }
 
+  /** Both come to 0 = 1, so the first was taken to settle the second, whose atom came later. */
+  @Test
+  void whenTwoEquationsHaveVariablesThatCancel() {
+    Example example =
+        Example.of(
+            """
+            .decl e, f, never, out(x: number, y: number) .input e, f .output out
+            never(x, 4) :- x = x + 1, f(x, x).
+            out(3, y) :- _sum = a + 9223372036854775803, never(b, _), e(b, y), never(a, y).
+            """,
+            Map.of("e", pairs(0, 0, 2, 3, 1, 4, 3, 4), "f", pairs(1, 1, 5, 5, 3, 4, 3, 2, 3, 0)));
+    InterpretedQuery query =
+        new InterpretedQuery(3, new PlannerThresholds(0, 3, 0, 0, 0, 0), new Random(1));
+    example
+        .inputs()
+        .forEach((name, rows) -> query.load(name, List.of(Type.NUMBER, Type.NUMBER), rows));
+    compare(example.expected(), query.run(example.program(), 0), query);
+  }
+
+  private static List<List<Value>> pairs(long... values) {
+    return IntStream.range(0, values.length / 2)
+        .mapToObj(row -> List.of(Value.of(values[2 * row]), Value.of(values[2 * row + 1])))
+        .toList();
+  }
+
   @Test
   void whenACountHasNeitherRulesNorRows() {
     check(Example.of(".decl n(x: number, count y: number) .output n", Map.of()), 1);

@@ -177,11 +177,12 @@ public sealed interface Goal {
 
   /**
    * Whether it is certain to hold, without an error, once the other goal does: {@code s = t + 1}
-   * restates {@code t = s - 1}.
+   * restates {@code t = s - 1}. The other goal binds all its variables, even those that cancel.
    */
   default boolean restates(Goal other) {
     return isSingleSum()
         && other instanceof Define
+        && other.variables().containsAll(variables())
         && LinearForm.ofEquation(this)
             .flatMap(own -> LinearForm.ofEquation(other).filter(own::isSameEquation))
             .isPresent();
