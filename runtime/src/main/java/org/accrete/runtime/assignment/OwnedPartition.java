@@ -170,9 +170,9 @@ public final class OwnedPartition implements AutoCloseable {
     if (latest.epoch() != assignment.epoch()) {
       snapshot = null;
       sealer.job().ifPresent(SealJob::markUnconfirmed);
-      if (!assignment.fragmentedPlan.isOnePass()) {
-        // Only one pass is redone for the lost partitions alone. Any other would start over at each
-        // crash.
+      if (!assignment.fragmentedPlan.isOnePass() || !partition.isFinished()) {
+        // Only one pass is redone for the lost partitions alone, if the others are known to be
+        // finished. Any other stage would start over at each crash.
         checkpointSender.resume(context.scheduler().nanos());
       }
     }

@@ -15,14 +15,19 @@ public final class SavedHistory {
   private static final int PERIODS = 5;
 
   private final Deque<Integer> samples = new ArrayDeque<>();
+  private int mostSaved = Rewind.NOTHING;
   private int longSaved = Rewind.NOTHING;
   private long sampledNanos;
 
-  /** Every partition's backups hold a checkpoint that covers this generation. */
+  /**
+   * Every partition's backups hold a checkpoint that covers this generation. Waves say less for a
+   * while in each new epoch, which takes nothing back.
+   */
   public void observe(int checkpointed, long nowNanos) {
+    mostSaved = Math.max(mostSaved, checkpointed);
     if (samples.isEmpty() || nowNanos - sampledNanos >= PERIOD_NANOS) {
       sampledNanos = nowNanos;
-      samples.addLast(checkpointed);
+      samples.addLast(mostSaved);
       if (samples.size() > PERIODS) {
         longSaved = samples.removeFirst();
       }

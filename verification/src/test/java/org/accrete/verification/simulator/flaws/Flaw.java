@@ -359,6 +359,11 @@ enum Flaw {
       transcript("checkpoint-refused"),
       edit("CheckpointSender", "postpone(nowNanos, RETRY_NANOS);", "disable();")),
 
+  /** This one was made. */
+  SEALED_LINKS_GET_NO_NEW_BACKUP(
+      transcript("seal-crash-and-then-checkpoints"),
+      edit("OwnedPartition", "isOnePass() || !partition.isFinished()", "isOnePass()")),
+
   FAILED_PARTS_ARE_NOT_WRITTEN_AGAIN(
       transcript("seal-on-a-full-disk"),
       edit("OwnedPartition", "sealer.job().ifPresent(SealJob::markUnconfirmed);", "")),
