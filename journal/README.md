@@ -211,6 +211,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [a single pass went without checkpoints on a hopeful forecast](bug-checkpoint-forecast.md) | fixed |
 | [half a minute after any epoch, no lost checkpoint was looked for](bug-epoch-forgets-what-was-saved.md) | fixed |
 | [after a crash as links sealed, some partitions were never saved again](bug-sealed-links-lose-their-backup.md) | fixed |
+| [a long firing's marks grew with the number of rules](bug-marks-repeat-the-fact.md) | fixed |
 | [work goes on unsaved while a backup refuses checkpoints](bug-refusing-backup.md) | open |
 | [a crash can fail a query that holds many symbols](bug-inherited-symbols.md) | open |
 | [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | open |

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
@@ -102,18 +104,23 @@ public final class OperatorChain {
     stack.open(where);
   }
 
-  /** All that the fragment reads of the one fact that was last taken, unless that is too long. */
-  public Optional<FiringMarks.Values> describe(long[][] fact, PendingFacts source) {
+  /** All that a source's chains read of the one fact last taken, unless that is too long. */
+  public static Optional<FiringMarks.Values> describe(
+      List<OperatorChain> chains, long[][] fact, PendingFacts source) {
     Cursor values = new Cursor();
-    for (Binding binding : fragment.entry()) {
-      if (deferred.has(binding)) {
-        source.readDeferred(binding.column(), fact[binding.column()]);
+    Set<Integer> columns = new HashSet<>();
+    for (OperatorChain chain : chains) {
+      List<Type> types = chain.fragment.pipeline().registers();
+      for (Binding binding : chain.fragment.entry()) {
+        if (columns.add(binding.column())) {
+          if (chain.deferred.has(binding)) {
+            source.readDeferred(binding.column(), fact[binding.column()]);
+          }
+          values.put(fact[binding.column()][0], types.get(binding.register()) == Type.SYMBOL);
+        }
       }
-      values.put(
-          fact[binding.column()][0],
-          fragment.pipeline().registers().get(binding.register()) == Type.SYMBOL);
     }
-    return values.export(symbols);
+    return values.export(chains.getFirst().symbols);
   }
 
   /** How far the batch has got, if it could be resumed from there. */

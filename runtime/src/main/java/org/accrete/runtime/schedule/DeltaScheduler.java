@@ -92,13 +92,8 @@ public final class DeltaScheduler {
 
     /** Only for a firing of one fact. */
     Optional<FiringMarks.Firing> name() {
-      List<FiringMarks.Values> fact =
-          source.chains.stream()
-              .flatMap(chain -> chain.describe(source.facts, pending()).stream())
-              .toList();
-      return fact.size() < source.chains.size()
-          ? Optional.empty()
-          : Optional.of(new FiringMarks.Firing(source.number, fact));
+      return OperatorChain.describe(source.chains, source.facts, pending())
+          .map(fact -> new FiringMarks.Firing(source.number, fact));
     }
 
     PendingFacts pending() {

@@ -26,8 +26,8 @@ public final class FiringMarks {
   /** Values that mean the same on any node: by place, the symbols replace some of the numbers. */
   public record Values(List<Long> numbers, Map<Integer, String> symbols) {}
 
-  /** A fact of a firing source, as each of that source's fragments sees it. */
-  public record Firing(int source, List<Values> fact) {}
+  /** A fact of a firing source, by the columns that the source's fragments read. */
+  public record Firing(int source, Values fact) {}
 
   /** The firing is through the earlier fragments, and in this one at the cursor or the start. */
   public record Mark(Firing firing, int generation, int fragment, Optional<Values> cursor) {}

@@ -3,6 +3,7 @@ package org.accrete.verification.simulator.drills;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -153,6 +154,28 @@ final class FiringDrills {
         """
             .formatted(lastColumn, tests);
     crashOfTheBusiest(cluster, withAnswer(text, Map.of(), "found", 1));
+  }
+
+  /** Every rule reads the same long symbol, which a mark must not repeat for each of them. */
+  static void ofManyRules(DrillCluster cluster) {
+    String rules =
+        IntStream.range(0, 40)
+            .mapToObj("found(1) :- seed(s, n), x = range(%d, n), x * x = strlen(s).\n"::formatted)
+            .collect(Collectors.joining());
+    String text =
+        """
+        .decl seed(text: symbol, limit: number)
+        .decl found(id: number) .output found
+        seed("%s", 400).
+        seed(to_string(n), n) :- found(n), n < 0.
+        """
+            .formatted("s".repeat(3_600));
+    LongSummaryStatistics bytes = new LongSummaryStatistics();
+    cluster
+        .network()
+        .watch(frame -> CheckpointFrames.in(frame).ifPresent(_ -> bytes.accept(frame.bytes().length)));
+    cluster.finish(cluster.submit(withAnswer(text + rules, Map.of(), "found", 1)));
+    cluster.assertAtMost("KiB in a checkpoint's frame", bytes.getMax() >> 10, 256);
   }
 
   private static void crashUntilTheEnd(DrillCluster cluster, Example job) {
