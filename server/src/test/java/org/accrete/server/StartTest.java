@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.accrete.client.api.ClusterStatus;
 import org.accrete.server.ServerSettings.Encryption;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,6 +67,26 @@ class StartTest {
             InProcessCluster.settings(root, address, own, 1, Encryption.OFF_LOOPBACK))) {
       assertSays("another node is using it", refusal(address, own));
     }
+  }
+
+  @Test
+  @Timeout(180)
+  void anExpectedNodeThatHasJoinedIsNotWaitedForAgain() throws Exception {
+    try (InProcessCluster nodes = new InProcessCluster(root, 3, Encryption.OFF_LOOPBACK)) {
+      nodes.stop(2);
+      ClusterStatus status;
+      do {
+        Thread.sleep(20);
+        status = nodes.get(0, "/api/v1/cluster", ClusterStatus.class);
+      } while (count(status, ClusterStatus.State.DOWN) != 1
+          || count(status, ClusterStatus.State.UP) != 2);
+      assertEquals(0, status.partitions());
+      assertTrue(status.ready());
+    }
+  }
+
+  private static long count(ClusterStatus status, ClusterStatus.State state) {
+    return status.nodes().stream().filter(node -> node.state() == state).count();
   }
 
   @ParameterizedTest

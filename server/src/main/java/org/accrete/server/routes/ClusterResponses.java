@@ -18,11 +18,10 @@ final class ClusterResponses {
   static ClusterStatus cluster(org.accrete.control.api.ClusterReport status, LocalNode localNode) {
     List<ClusterStatus.Member> nodes =
         status.nodes().stream().map(ClusterResponses::member).toList();
-    long up = nodes.stream().filter(node -> node.state() == ClusterStatus.State.UP).count();
     return new ClusterStatus(
         localNode.url(),
         status.epoch(),
-        up >= (status.partitions() > 0 ? 1 : Math.max(1, localNode.expectedNodes())),
+        isReady(nodes, status.partitions() > 0 ? 1 : Math.max(1, localNode.expectedNodes())),
         status.partitions(),
         status.underReplicated(),
         status.moving(),
@@ -33,6 +32,13 @@ final class ClusterResponses {
         status.coordination().coordinators(),
         status.coordination().voting(),
         status.coordination().warnings());
+  }
+
+  /** A node that joined and was then lost counts, unless most of the expected ones are away. */
+  private static boolean isReady(List<ClusterStatus.Member> nodes, int expected) {
+    long up = nodes.stream().filter(node -> node.state() == ClusterStatus.State.UP).count();
+    long lost = nodes.stream().filter(node -> node.state() == ClusterStatus.State.DOWN).count();
+    return up + lost >= expected && 2 * up > expected;
   }
 
   static DatasetInfo dataset(DatasetStatus status) {

@@ -12,7 +12,7 @@ import org.accrete.storage.local.BudgetedMemory;
  * What the routes need to know about the node that serves them.
  *
  * @param url where this node's console is
- * @param expectedNodes how many must be up before the first table is made
+ * @param expectedNodes how many must have joined before the first table is made
  * @param obstacle why no leader can be elected or reached, if this node knows
  */
 public record LocalNode(
