@@ -28,11 +28,15 @@ final class BuildMismatches {
       refused.remove(peer.sender());
       return true;
     }
-    if (!peer.build().equals(refused.put(peer.sender(), peer.build()))) {
-      LOG.warning(describe(peer.sender(), peer.build()));
-      greet.accept(peer.sender());
-    }
+    refuse(peer.sender(), peer.build());
     return false;
+  }
+
+  void refuse(NodeId peer, String build) {
+    if (!build.equals(refused.put(peer, build))) {
+      LOG.warning(describe(peer, build));
+      greet.accept(peer);
+    }
   }
 
   Optional<String> complaint() {

@@ -30,6 +30,9 @@ final class PeerHandshake {
   /** Cannot begin an HTTP request. The last byte is the protocol's version. */
   static final int MAGIC = 0xACC2E703;
 
+  /** Release 0.1.0 sends this and a {@link PlainHello}, and reads no answer. */
+  static final int PLAIN_MAGIC = 0xACC2E702;
+
   private static final int PREFIX_BYTES = Integer.BYTES + Short.BYTES;
   private static final int MAX_BYTES = 1024;
   private static final int NONCE_BYTES = 16;
@@ -42,6 +45,8 @@ final class PeerHandshake {
   record Challenge(NodeId listener, String socket, String nonce, String proof) {}
 
   record Response(String proof) {}
+
+  record PlainHello(NodeId sender, String secret, String build) {}
 
   private final NodeId self;
   private final byte[] secret;
@@ -85,6 +90,11 @@ final class PeerHandshake {
     check(proof("dialler", hello, challenge), response.proof());
   }
 
+  /** Throws unless the dialler has the secret. */
+  void verify(PlainHello hello) {
+    check(new String(secret, UTF_8), hello.secret());
+  }
+
   static <T> ByteBuf encode(Class<T> type, T message) {
     byte[] body = Codec.encode(type, message);
     return Unpooled.buffer().writeInt(MAGIC).writeShort(body.length).writeBytes(body);
@@ -92,11 +102,15 @@ final class PeerHandshake {
 
   /** Takes the next message, if all of it has arrived. */
   static <T> Optional<T> decode(Class<T> type, ByteBuf in) {
+    return decode(MAGIC, type, in);
+  }
+
+  static <T> Optional<T> decode(int magic, Class<T> type, ByteBuf in) {
     if (in.readableBytes() < PREFIX_BYTES) {
       return Optional.empty();
     }
     int length = in.getUnsignedShort(in.readerIndex() + Integer.BYTES);
-    if (in.getInt(in.readerIndex()) != MAGIC || length > MAX_BYTES) {
+    if (in.getInt(in.readerIndex()) != magic || length > MAX_BYTES) {
       throw new MalformedMessage("it is not a node of this version");
     }
     return in.readableBytes() < PREFIX_BYTES + length

@@ -72,6 +72,10 @@ final class ProtocolDetector extends ByteToMessageDecoder {
       context.channel().attr(TcpTransport.ACCEPTED_NANOS).set(acceptedNanos);
       clients.accept(context.pipeline());
       context.pipeline().remove(this);
+    } else if (in.readableBytes() >= Integer.BYTES
+        && in.getInt(in.readerIndex()) == PeerHandshake.PLAIN_MAGIC) {
+      PeerHandshake.decode(PeerHandshake.PLAIN_MAGIC, PeerHandshake.PlainHello.class, in)
+          .ifPresent(hello -> refuse(context, hello));
     } else {
       PeerHandshake.decode(PeerHandshake.Hello.class, in)
           .ifPresent(hello -> challenge(context, hello));
@@ -81,6 +85,12 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     FrameReader.closeOnError(context, cause);
+  }
+
+  private void refuse(ChannelHandlerContext context, PeerHandshake.PlainHello hello) {
+    own.verify(hello);
+    buildMismatches.refuse(hello.sender(), hello.build());
+    context.close();
   }
 
   private void challenge(ChannelHandlerContext context, PeerHandshake.Hello hello) {

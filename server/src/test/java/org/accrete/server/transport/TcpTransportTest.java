@@ -144,6 +144,35 @@ class TcpTransportTest {
     }
   }
 
+  /** Such a node reads no answers, but logs the reason when it refuses a greeting. */
+  @Test
+  void aNodeOfTheFirstReleaseIsNamedAndGreetedIfItHasTheSecret() throws Exception {
+    RecordingEndpoint member = open();
+    try (ServerSocket old = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      NodeId id = new NodeId("127.0.0.1:" + old.getLocalPort());
+      dialAsTheFirstRelease(member, id, "guess");
+      assertEquals(Optional.empty(), member.transport.obstacle());
+
+      dialAsTheFirstRelease(member, id, SECRET);
+      assertTrue(member.transport.obstacle().orElse("").contains(id + " runs build first"));
+      try (Socket greeting = old.accept()) {
+        assertEquals(member.id, receive(greeting, PeerHandshake.Hello.class).sender());
+      }
+    }
+  }
+
+  record FirstHello(NodeId sender, String secret, String build) {}
+
+  private static void dialAsTheFirstRelease(RecordingEndpoint member, NodeId self, String secret)
+      throws IOException {
+    byte[] hello = bytes(FirstHello.class, new FirstHello(self, secret, "first"));
+    hello[3] = 2;
+    try (Socket link = new Socket(InetAddress.getLoopbackAddress(), member.port)) {
+      link.getOutputStream().write(hello);
+      assertEquals(-1, link.getInputStream().read());
+    }
+  }
+
   @Test
   void aPeerThatNeverReadsCostsBoundedMemoryAndIsReported() throws Exception {
     RecordingEndpoint sender = open();
