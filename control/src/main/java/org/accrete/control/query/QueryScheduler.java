@@ -201,14 +201,14 @@ final class QueryScheduler {
 
   /** A stage that has been shown in a snapshot, or has met a fault, is never given up. */
   private boolean requeueIfHeavy(ActiveQuery run, RunningStage stage) {
-    if (run.heavy
-        || context.progress().apply(stage.id()).filter(ServiceClass::hasProvedHeavy).isEmpty()) {
+    Optional<StageProgress> progress = context.progress().apply(stage.id());
+    if (run.heavy || progress.filter(ServiceClass::hasProvedHeavy).isEmpty()) {
       return false;
     }
     boolean cheapToRepeat =
         !stages.isShown(stage)
             && stage.rewinds().size() == 1
-            && !stage.isLong(workingState.millis());
+            && (!stage.isLong(workingState.millis()) || ServiceClass.isBarelyHeavy(progress.get()));
     boolean requeues = QueryAdmission.mustRequeue(run, cheapToRepeat, runs.values());
     if (requeues) {
       stages.abandon(run, "it has proved heavy, and must wait for a place");

@@ -31,9 +31,18 @@ final class ServiceClass {
         >= SMALL_ROWS;
   }
 
-  /** Rows that a stage only makes up, computes and drops weigh less, but they weigh. */
   static boolean hasProvedHeavy(StageProgress progress) {
-    return Math.max(progress.usage().work(), progress.effort() / EFFORT_PER_ROW) >= SMALL_ROWS;
+    return rows(progress) >= SMALL_ROWS;
+  }
+
+  /** Such a stage has done little, even if a busy cluster made that take long. */
+  static boolean isBarelyHeavy(StageProgress progress) {
+    return rows(progress) < 2 * SMALL_ROWS;
+  }
+
+  /** Rows that a stage only makes up, computes and drops weigh less, but they weigh. */
+  private static long rows(StageProgress progress) {
+    return Math.max(progress.usage().work(), progress.effort() / EFFORT_PER_ROW);
   }
 
   private static boolean isScanned(Table table, StagePlan stage) {

@@ -278,6 +278,34 @@ class QueryingTest extends QueryScenario {
   }
 
   @Test
+  void recursionsThatProveHeavySlowlyWaitTheirTurnToo() {
+    startTenRecursions();
+    cluster.pass(2 * RunningStage.LONG_MILLIS);
+    assertEquals(8, stagesAfterWork(5_000_000));
+  }
+
+  @Test
+  void recursionsThatWereShownWhileSmallWaitTheirTurnToo() {
+    startTenRecursions().forEach(query -> snapshot(query, List.of()));
+    ExpectedFailure.of(
+        "bug-more-than-eight-heavy-queries.md",
+        "expected: <8> but was: <10>",
+        () -> assertEquals(8, stagesAfterWork(5_000_000)));
+  }
+
+  private List<Long> startTenRecursions() {
+    finish(submit(ADA, request(REACH)));
+    List<Long> queries = IntStream.range(0, 10).mapToObj(_ -> submit(ADA, request(REACH))).toList();
+    assertEquals(10, cluster.state().count(RunningStage.class));
+    return queries;
+  }
+
+  private long stagesAfterWork(long rows) {
+    show(StageProgress.Phase.RUNNING, new StageUsage(rows, 0, 0), 0, List.of());
+    return cluster.state().count(RunningStage.class);
+  }
+
+  @Test
   void aStageIsPlannedAgainOnceForAKeyWithMoreThanAWorkersShare() {
     long query = submit(ADA, request(COUNTING));
     RunningStage first = outputStage(query);
