@@ -10,4 +10,5 @@ that the rule tries, but the checkers did not expect it.
 **Fix.** `bin/test` runs it last and alone, which adds its few minutes to the whole. Slow queries are repeated whether or not they list a recovery, and that refusal is accepted for that program alone. Its seed, workload
 and limits are unchanged. It can still fail on a machine that something else keeps busy, or that has very few cores: promise 4 is then really broken.
 
-**Test.** `CheckersTest.aSubmissionMayBeRefusedOnlyForWhatMustFailTheQuery`. None shows a margin. The verdict prints the worst of each measure, and every excuse.
+**Test.** `CheckersTest.aSubmissionMayBeRefusedOnlyForWhatMustFailTheQuery`. A review found that the excuse at first covered any refusal that matched any expected failure, and
+planning that took too long. It now covers only the leader's memory. None shows a margin. The verdict prints the worst of each measure, and every excuse.

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.accrete.core.env.Agent;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +23,22 @@ class StuckThreadWatchdogTest implements StuckThreadWatchdog.Watched {
     assertEquals(54, watchdog.longestStep().toSeconds());
     look(40, 1);
     assertEquals(List.of("told", "ended"), events.stream().distinct().toList());
+  }
+
+  @Test
+  void aStepIsLoggedOnceAfterTenSeconds() {
+    Logger log = Logger.getLogger(StuckThreadWatchdog.class.getName());
+    log.setLevel(Level.WARNING);
+    log.setFilter(record -> !events.add(record.getThrown().getMessage()));
+    try {
+      look(10, 0);
+      assertEquals(List.of(), events);
+      look(100, 0);
+      assertEquals(List.of("one step has taken 10 s so far"), events);
+    } finally {
+      log.setFilter(null);
+      log.setLevel(null);
+    }
   }
 
   @Test

@@ -61,7 +61,7 @@ record HostileAnalyst(AnalystSession session) {
         endless.kind(),
         text,
         null,
-        Expectation.toFail("time limit|planning takes more|" + TOO_MUCH));
+        Expectation.toFail("time limit|planning takes more memory|" + TOO_MUCH));
   }
 
   /** Its rows are sent with back-references, and searched a slice of a vector at a time. */

@@ -65,6 +65,7 @@ final class RefusesOnlyWithCause implements Promise {
   private static boolean failedAsItMust(History history, Refused refused) {
     return history
         .query(refused.subject())
+        .filter(_ -> refused.message().contains("planning takes more memory"))
         .filter(query -> FailsOnlyWithCause.isExpected(query, refused.message()))
         .isPresent();
   }
