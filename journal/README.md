@@ -266,5 +266,8 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [Nine doctored records passed every outside checker](bug-checkers-pass-doctored-records.md) | fixed |
 | [The simulator excused too much, and could not see a restart](bug-simulator-excuses.md) | fixed |
 | [A restored data set is unreadable after its holders restart](bug-unreadable-after-two-restarts.md) | fixed |
-| [A small query failed because the leader's heap was full](bug-honest-plan-fails.md) | open |
+| [A small query failed because the leader's heap was full](bug-honest-plan-fails.md) | fixed |
+| [A new cluster waited for a node that had joined and died](bug-expected-node-lost.md) | fixed |
+| [More than eight heavy queries ran at once](bug-more-than-eight-heavy-queries.md) | partly fixed |
+| [A node of 0.1.0 was refused, and logged no reason](bug-old-node-refused-silently.md) | fixed |
 | [`FaultRunTest` could fail by chance on a busy machine](bug-fault-run-margin.md) | partly fixed |

@@ -8,7 +8,7 @@ an `OutOfMemoryError`.
 
 **Fix.** Such a plan starts again in the pool's last level, which runs one plan at a time, and fails only at its third full heap. A
 greedy plan thus takes three times as long to fail, and a modest one may wait behind it. A plan can still fail if others fill the
-heap during each of its three runs.
+heap during each of its three runs, so this was replaced by [measuring what the plan kept](bug-honest-plan-fails.md).
 
 **Test.** `PlanningPoolTest`: `aPlanThatIsStoppedBesideAGreedyOneDoesNotFailWithIt` and
 `aPlanThatMeetsAHeapThatOthersHaveFilledIsRunAgain`.

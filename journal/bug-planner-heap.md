@@ -4,6 +4,6 @@
 
 **Cause.** The planner caught its own `OutOfMemoryError`, which protects no other thread.
 
-**Fix.** A plan that has taken 0.1 s watches a softly held reserve of a twelfth of the heap (`HeapReserve`). The collector gives that up before any allocation fails, and the plan then stops. [The third time](bug-plan-fails-beside-a-greedy-one.md), it fails its query.
+**Fix.** A plan that has taken 0.1 s watches a softly held reserve of a twelfth of the heap (`HeapReserve`). The collector gives that up before any allocation fails, and the plan then stops. [If it kept much of the heap](bug-honest-plan-fails.md), it fails its query.
 
 **Test.** `PlanningPoolTest.aPlanThatFillsTheHeapIsStoppedBeforeAnyAllocationFails`.

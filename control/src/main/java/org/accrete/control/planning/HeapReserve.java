@@ -2,6 +2,8 @@ package org.accrete.control.planning;
 
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -10,18 +12,58 @@ import java.util.function.BooleanSupplier;
  * <p>What a plan keeps cannot be counted. But the collector clears every soft reference before it
  * throws an {@link OutOfMemoryError}, and keeps one that is in use until about then. So the loss of
  * the reserve is the warning, and its bytes let the node go on until the plan has stopped.
+ *
+ * <p>Anybody may have filled the heap. What the plan kept is the difference between the live bytes
+ * before and after its stack unwinds.
  */
 final class HeapReserve {
   private static final int BYTES = (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 12);
 
+  private final Lock measuring = new ReentrantLock();
   private Reference<byte[]> reserve = new SoftReference<>(null);
 
   /** Returns a test of whether the heap has been full since this call. */
   synchronized BooleanSupplier watch() {
     if (reserve.get() == null) {
-      reserve = new SoftReference<>(new byte[BYTES]);
+      try {
+        reserve = new SoftReference<>(new byte[BYTES]);
+      } catch (OutOfMemoryError _) {
+        return () -> true;
+      }
     }
     Reference<byte[]> watched = reserve;
     return () -> watched.get() == null;
+  }
+
+  /**
+   * Measures what one run of a plan keeps. Plans take turns, so that none is blamed for another.
+   */
+  final class Measurement {
+    private boolean begun;
+    private long bytesWithPlan;
+
+    @SuppressWarnings("LockNotBeforeTry") // Held while the stack unwinds, until close().
+    void beforeUnwinding() {
+      if (!begun) {
+        measuring.lock();
+        begun = true;
+        bytesWithPlan = liveBytes();
+      }
+    }
+
+    boolean planKeptMoreThanTheReserve() {
+      return bytesWithPlan - liveBytes() > BYTES;
+    }
+
+    void close() {
+      if (begun) {
+        measuring.unlock();
+      }
+    }
+  }
+
+  private static long liveBytes() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 }

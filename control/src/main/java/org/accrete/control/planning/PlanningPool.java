@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * so a thread is always left for new tasks. A task that cannot rise is stopped, and starts again
  * when its level has room. Within a level, analysts take turns.
  *
- * <p>Nothing tells which task has filled the heap. Each that meets a full heap starts again in the
- * last level, and so without the others, and fails only if that keeps happening.
+ * <p>A full heap stops every slow task, but fails only one that kept much of it. The others start
+ * again. If it stays full, they go twice as far each time before they look at it, and so they end.
  */
 public final class PlanningPool {
   /** The time that a task may have used in each level. After the last, it fails. */
@@ -40,7 +40,10 @@ public final class PlanningPool {
   /** A longer gap between two checks is taken for a pause of the process, and counts as this. */
   private static final long LONGEST_GAP_NANOS = 250_000_000;
 
-  private static final int MOST_FULL_HEAPS = 3;
+  /** One failed allocation may be the fault of whatever else was in the heap at that moment. */
+  private static final int MOST_FAILED_ALLOCATIONS = 3;
+
+  private static final int FULL_HEAPS_IN_A_LASTING_SHORTAGE = 3;
 
   private final Scheduler scheduler;
   private final Executor controlThread;
@@ -94,9 +97,7 @@ public final class PlanningPool {
 
   private synchronized Optional<Task<?>> take(PlannerThread thread) {
     thread.task = null;
-    // A task that starts again must not find the heap still held by those that stop with it.
-    int levels = running().anyMatch(Task::seesFullHeap) ? queues.size() - 1 : queues.size();
-    for (int level = 0; level < levels && hasRoom(level); level++) {
+    for (int level = 0; level < queues.size() && hasRoom(level); level++) {
       Map.Entry<String, Deque<Task<?>>> turn = queues.get(level).pollFirstEntry();
       if (turn != null) {
         Task<?> task = turn.getValue().remove();
@@ -126,9 +127,20 @@ public final class PlanningPool {
     return goesOn;
   }
 
-  private synchronized void retryInLastLevel(Task<?> task) {
-    task.level = LEVEL_NANOS.length - 1;
-    enqueue(task);
+  private synchronized void startAgain(Task<?> task) {
+    threads.stream().filter(each -> task.equals(each.task)).forEach(each -> each.task = null);
+    if (!task.abandoned) {
+      enqueue(task);
+    }
+  }
+
+  /** Unwinds a computation that has found the heap full. */
+  private static final class HeapFull extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    HeapFull() {
+      super(null, null, false, false);
+    }
   }
 
   /** Unwinds a computation that has been cancelled or queued again. */
@@ -140,15 +152,6 @@ public final class PlanningPool {
     }
   }
 
-  /** Unwinds a computation once the {@link HeapReserve} has gone. */
-  private static final class HeapFull extends RuntimeException {
-    private static final long serialVersionUID = 1L;
-
-    HeapFull() {
-      super(null, null, false, false);
-    }
-  }
-
   private final class Task<T> {
     final String analyst;
     final Supplier<T> computation;
@@ -156,8 +159,11 @@ public final class PlanningPool {
     volatile boolean abandoned;
     int level;
     private LongAdder checks = new LongAdder();
-    private volatile @Nullable BooleanSupplier isHeapFull;
+    private @Nullable BooleanSupplier isHeapFull;
+    private long checksInRun;
+    private long unwatchedChecks;
     private int fullHeaps;
+    private int failedAllocations;
     private long usedNanos;
     private long checkedAtNanos;
 
@@ -168,48 +174,52 @@ public final class PlanningPool {
 
     void run(LongAdder threadChecks) {
       checks = threadChecks;
+      checksInRun = 0;
       isHeapFull = null;
       usedNanos = 0;
       checkedAtNanos = scheduler.nanos();
+      HeapReserve.Measurement kept = reserve.new Measurement();
       try {
-        check();
-        T value = Cancellation.run(this::check, computation);
+        check(kept);
+        T value = Cancellation.run(() -> check(kept), computation);
         controlThread.execute(() -> result.complete(value));
       } catch (Stopped _) {
         // Nobody wants the result, or a later run will give it.
-      } catch (HeapFull | OutOfMemoryError _) {
-        metFullHeap();
+      } catch (HeapFull _) {
+        unwatchedChecks = ++fullHeaps < FULL_HEAPS_IN_A_LASTING_SHORTAGE ? 0 : 2 * checksInRun;
+        onLackOfMemory(kept.planKeptMoreThanTheReserve());
       } catch (RuntimeException e) {
         fail(e);
+      } catch (OutOfMemoryError _) {
+        onLackOfMemory(++failedAllocations == MOST_FAILED_ALLOCATIONS);
       } catch (StackOverflowError _) {
-        fail(tooComplex("more memory than the leader has"));
+        onLackOfMemory(true);
+      } finally {
+        kept.close();
       }
     }
 
-    boolean seesFullHeap() {
-      BooleanSupplier watch = isHeapFull;
-      return watch != null && watch.getAsBoolean();
-    }
-
-    private void metFullHeap() {
-      if (++fullHeaps < MOST_FULL_HEAPS) {
-        retryInLastLevel(this);
+    private void onLackOfMemory(boolean isToBlame) {
+      if (isToBlame) {
+        fail(tooComplex("more memory than the leader has"));
       } else {
-        fail(tooComplex("more memory than the leader has"));
+        startAgain(this);
       }
     }
 
-    private void check() {
+    private void check(HeapReserve.Measurement kept) {
       checks.increment();
+      checksInRun++;
       long now = scheduler.nanos();
       usedNanos += Math.min(now - checkedAtNanos, LONGEST_GAP_NANOS);
       checkedAtNanos = now;
-      if (isHeapFull == null && usedNanos > LEVEL_NANOS[0]) {
+      if (isHeapFull == null && usedNanos > LEVEL_NANOS[0] && checksInRun > unwatchedChecks) {
         isHeapFull = reserve.watch();
       }
       if (abandoned || result.isDone()) {
         throw new Stopped();
-      } else if (seesFullHeap()) {
+      } else if (isHeapFull != null && isHeapFull.getAsBoolean()) {
+        kept.beforeUnwinding();
         throw new HeapFull();
       } else if (usedNanos <= LEVEL_NANOS[level]) {
         return;

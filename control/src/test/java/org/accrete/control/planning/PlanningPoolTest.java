@@ -15,6 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.env.Agent;
@@ -115,12 +116,30 @@ class PlanningPoolTest implements Scheduler {
     assertTrue(output.contains("the modest plan gave 1"), output);
   }
 
+  @Test
+  void aSmallPlanEndsInAHeapThatOthersKeepNearlyFull() throws IOException, InterruptedException {
+    String output = runWithASmallHeap(PlanInAFullHeap.class, "-XX:-ExitOnOutOfMemoryError");
+    assertTrue(output.contains("the plan gave 5"), output);
+  }
+
+  @Test
+  void aPlanWhoseAllocationAlwaysFailsIsBlamed() {
+    CompletableFuture<long[]> huge = pool.submit("eve", () -> new long[Integer.MAX_VALUE]);
+    CompletionException failure = assertThrows(CompletionException.class, huge::join);
+    assertTrue(Refusal.of(failure).getMessage().contains("more memory than the leader has"));
+  }
+
   private static String runWithASmallHeap(Class<?> main) throws IOException, InterruptedException {
+    return runWithASmallHeap(main, "-XX:+ExitOnOutOfMemoryError");
+  }
+
+  private static String runWithASmallHeap(Class<?> main, String flag)
+      throws IOException, InterruptedException {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx96m",
-                "-XX:+ExitOnOutOfMemoryError",
+                flag,
                 "-cp",
                 System.getProperty("java.class.path"),
                 main.getName())
@@ -149,6 +168,26 @@ class PlanningPoolTest implements Scheduler {
       isSlow.await();
       var _ = test.pool.submit("eve", test::fillTheHeap);
       System.out.println("the modest plan gave " + plan.exceptionally(_ -> -1).join());
+    }
+  }
+
+  static final class PlanInAFullHeap {
+    private static final List<byte[]> OTHERS = new ArrayList<>(100_000);
+
+    private PlanInAFullHeap() {}
+
+    static void main() {
+      PlanningPoolTest test = new PlanningPoolTest();
+      BooleanSupplier isFull = new HeapReserve().watch();
+      while (!isFull.getAsBoolean()) {
+        OTHERS.add(new byte[4096]);
+      }
+      for (int i = 0; i < 256; i++) {
+        OTHERS.add(new byte[4096]); // Now the reserve cannot come back.
+      }
+      System.out.println(
+          "the plan gave "
+              + test.pool.submit("ada", () -> test.spend(5)).exceptionally(_ -> -1).join());
     }
   }
 
