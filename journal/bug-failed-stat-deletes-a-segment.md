@@ -1,6 +1,6 @@
 # One failed `stat` deleted the newest entries of a log
 
-**How it showed.** An I/O error was injected while Ratis opened the log. A lone coordinator came up without its latest decisions.
+**How it showed.** An I/O error was injected while Ratis opened the log. A lone coordinator lost its whole log, and never led again.
 
 **Cause.** Ratis asks `File.length()`, which gives 0 for any error, and deletes an open segment of that size.
 
