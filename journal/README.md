@@ -102,6 +102,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [`drain` said that a coordinator could be stopped](bug-drained-coordinator-still-votes.md) | fixed |
 | [five seconds of silence undid a drain](bug-silence-undoes-a-drain.md) | fixed |
 | [one failed `stat` deleted the newest entries of a log](bug-failed-stat-deletes-a-segment.md) | fixed |
+| [a coordinator on an old disk never caught up](bug-old-disk-never-catches-up.md) | fixed |
 | [one bad bit in the list of coordinators left no leader](bug-rotten-list-of-coordinators.md) | fixed |
 | [a successor that died blocked every replacement on a busy cluster](bug-dead-successor-blocks-replacements.md) | fixed |
 | [one lost machine stalled a cluster whose coordinator was being drained](bug-loss-during-a-drain.md) | partly fixed |

@@ -7,7 +7,9 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.rpc.RpcChannel;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -31,6 +33,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /** What Ratis sends, carried over the node's links. {@link RatisServer} takes what arrives. */
@@ -41,6 +44,7 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
 
   private static final Duration POLL = Duration.ofMillis(1);
 
+  private final Map<NodeId, FollowerInfo> followers = new ConcurrentHashMap<>();
   private final CoordinatorPeers peers;
   private final VoteCollector voteCollector;
   private final RatisServer server;
@@ -70,8 +74,22 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
     withholdIf(reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER);
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
       awaitSecondHost(to, request);
+    } else {
+      forgetIfRolledBack(to, reply.getNextIndex());
     }
     return reply;
+  }
+
+  /**
+   * Ratis keeps returning to the last entry that a follower has acknowledged, and so never searches
+   * an older log for the entry at which they part.
+   */
+  private void forgetIfRolledBack(NodeId node, long nextIndex) {
+    FollowerInfo follower = followers.get(node);
+    if (follower != null && nextIndex <= follower.getMatchIndex()) {
+      // The only call that can lower the match index.
+      follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    }
   }
 
   /** A heartbeat's answer counts too: it tells Ratis that the follower has the entry before. */
@@ -170,11 +188,9 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
 
   /** Ratis is about to begin sending the log to a node. */
   void noteFollower(LeaderState leader, FollowerInfo follower) {
-    server
-        .staging()
-        .track(
-            RatisIds.node(follower.getId().toByteString()),
-            () -> leader.onFollowerSuccessAppendEntries(follower));
+    NodeId node = RatisIds.node(follower.getId().toByteString());
+    followers.put(node, follower);
+    server.staging().track(node, () -> leader.onFollowerSuccessAppendEntries(follower));
   }
 
   private byte[] replicate(NodeId to, ConsensusRequest request, Duration timeout)

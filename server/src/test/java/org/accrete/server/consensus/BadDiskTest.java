@@ -110,6 +110,30 @@ class BadDiskTest {
     }
   }
 
+  /** The leader remembers how far it had got since, and Ratis keeps going back to that entry. */
+  @Test
+  void itCatchesUpFromAnOldDiskWithEntriesThatWereNeverCommitted() throws Exception {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      int victim = group.leader();
+      group.cutOff(victim);
+      TestCoordinators.succeeds(group.consensus(victim).propose("lost".getBytes(UTF_8)));
+      group.commit("a");
+      group.stop(victim);
+      group.heal();
+      Path old = root.resolve("old");
+      TestCoordinators.copy(group.folder(victim), old);
+      group.start(victim);
+      group.awaitCaughtUp();
+      group.commit("b");
+      group.confirmed(victim);
+
+      group.stop(victim);
+      group.start(victim, old);
+      group.awaitCaughtUp();
+      assertEquals(List.of("a", "b"), group.confirmed(victim));
+    }
+  }
+
   /** Found by a fault run: the leader moved on while the first was being sent. */
   @Test
   void itCatchesUpWhenASecondSnapshotComesWhileItLoadsTheFirst() throws Exception {
