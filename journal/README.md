@@ -157,6 +157,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [an endless large query holds up other analysts' large queries](bug-endless-large-query.md) | open |
 | [the leader's planner had no bound on its heap](bug-planner-heap.md) | fixed |
 | [a small query failed because another's plan filled the heap](bug-plan-fails-beside-a-greedy-one.md) | fixed |
+| [small queries of a relation with 900 appends failed for want of heap](bug-many-appends-fill-the-heap.md) | fixed |
 | [a node with little memory joined, and answers were deleted](bug-small-node-deletes-answers.md) | fixed |
 | [one analyst's large replies broke the leader's links](bug-large-replies-break-links.md) | fixed |
 | [control characters made a listing larger than its reservation](bug-escapes-swell-listings.md) | fixed |

@@ -37,6 +37,7 @@ public final class OperatorChain {
   private final SymbolDictionary symbols;
   private final PipelineCounters counters;
   private final LongConsumer beforeGrowth;
+  private long chargedBytes;
   private final RowVector entry;
   private final OperatorStack stack;
   private final boolean[] joins;
@@ -64,7 +65,11 @@ public final class OperatorChain {
     this.outbox = outbox;
     this.symbols = symbols;
     this.counters = counters;
-    this.beforeGrowth = beforeGrowth;
+    this.beforeGrowth =
+        bytes -> {
+          chargedBytes += bytes;
+          beforeGrowth.accept(bytes);
+        };
     int length = fragment.steps().size();
     deferred = new DeferredColumns(fragment, vectorRows);
     entry = new RowVector(fragment.pipeline().registers().size(), vectorRows);
@@ -79,7 +84,7 @@ public final class OperatorChain {
       boolean expands = expands(step);
       boolean copies = expands || at == 0 || at == length - 1;
       int arrays = 2 + (copies ? fragment.liveAfter().get(at).size() : 0);
-      beforeGrowth.accept((long) arrays * vectorRows * Long.BYTES);
+      this.beforeGrowth.accept((long) arrays * vectorRows * Long.BYTES);
       outputs.add(expands ? input.sibling() : input);
       operators.add(operator(step, input, outputs.getLast(), fragment.liveAfter().get(at)));
     }
@@ -145,6 +150,11 @@ public final class OperatorChain {
   /** Counts rows that the source joined to make its own. */
   public void countJoined(int rows) {
     counters.joined[fragment.number()] += rows;
+  }
+
+  /** Gives back the heap that it was charged. It must not be used again. */
+  public void release() {
+    beforeGrowth.accept(-chargedBytes);
   }
 
   /** Gives up the rest of the batch. */

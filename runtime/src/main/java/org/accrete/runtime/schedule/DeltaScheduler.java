@@ -43,6 +43,9 @@ public final class DeltaScheduler {
 
   private static final int MARK_AFTER = 2;
 
+  /** Each append to a relation is an input. Beyond this many, idle ones keep no vectors. */
+  private static final int MOST_INPUTS_KEPT = 64;
+
   private static final class SourceState {
     final int number;
     final List<PlanFragment> fragments;
@@ -231,7 +234,12 @@ public final class DeltaScheduler {
       if (begin(inputs.getFirst(), among)) {
         return true;
       }
-      inputs.addLast(inputs.removeFirst());
+      SourceState idle = inputs.removeFirst();
+      inputs.addLast(idle);
+      if (inputs.size() > MOST_INPUTS_KEPT) {
+        idle.chains.forEach(OperatorChain::release);
+        idle.chains.clear();
+      }
     }
     for (int tried = 0; tried < stores.size(); tried++) {
       turn = (turn + 1) % stores.size();

@@ -37,6 +37,9 @@ final class EngineCluster {
   final FakeTables tables = new FakeTables();
   final FakeCoordinators coordinators;
 
+  /** Of each node that is started from now on. */
+  long heapBytes = FakeNode.LIMITS.heapBytes();
+
   private final Map<NodeId, FakeNode> nodes = new TreeMap<>();
   private final int workers;
   private final Observer observer;

@@ -47,7 +47,7 @@ final class FakeNode implements Scheduler, Network, PartStorage {
             id,
             workers,
             LIMITS,
-            new HeapBudget(LIMITS.heapBytes()),
+            new HeapBudget(cluster.heapBytes),
             this,
             this,
             memory,

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.NextAction;
@@ -28,6 +29,7 @@ import org.accrete.core.plan.Table;
 import org.accrete.runtime.harness.FakeCoordinators.Event;
 import org.accrete.runtime.harness.FakeCoordinators.Rewound;
 import org.accrete.runtime.harness.FakeCoordinators.Sealed;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -77,6 +79,24 @@ final class PlannedQueriesTest {
 
     TestFiles.expect("queries/" + name + ".expected", answer);
     cluster.requireNoMemoryInUse();
+  }
+
+  /** As in a relation of many appends, each of which is an input with operators of its own. */
+  @Test
+  void aStageOfManyInputsKeepsNoVectorsForThoseThatItHasRead() {
+    cluster.heapBytes = 1 << 20;
+    IntStream.range(0, NODES).forEach(node -> cluster.restart(Names.node(node)));
+    String tests =
+        IntStream.rangeClosed(1, 100)
+            .mapToObj(", x != -%d"::formatted)
+            .collect(Collectors.joining());
+    String rules =
+        IntStream.range(0, 200)
+            .mapToObj(
+                rule -> "a(x) :- x = range(%d, %d)%s.\n".formatted(2 * rule, 2 * rule + 2, tests))
+            .collect(Collectors.joining("", ".decl a(x: number) .output a\n", ""));
+
+    assertEquals(400, run(Compiler.compile("many.dl", rules), Trouble.NONE).lines().count());
   }
 
   private String run(Program program, Trouble trouble) {
