@@ -85,6 +85,8 @@ started from. They are not in this repository, and figures from them are marked 
 
 ## Bugs
 
+[What the fixes cost](cost-of-the-fixes.md) the main job is measured for all of them together.
+
 One entry for each bug: how it showed, its cause, the fix and its cost, and the test that shows it.
 
 | bug | state |
