@@ -16,7 +16,7 @@ set -euo pipefail
 
 accrete=${ACCRETE:-accrete}
 credentials=${CREDENTIALS:-$HOME/.accrete/credentials}
-data=${LOCAL_DISK:-/tmp}/accrete-$SLURM_JOB_ID
+data=${LOCAL_DISK:-/tmp}/accrete-$SLURM_JOB_ID${SLURM_RESTART_COUNT:+.$SLURM_RESTART_COUNT}
 port=${PORT:-7400}
 
 mapfile -t machines < <(scontrol show hostnames "$SLURM_JOB_NODELIST")

@@ -118,6 +118,8 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | partly fixed |
 | [Coordinators on old folders answered, and acknowledged loads](bug-old-coordinators.md) | partly fixed |
 | [Founders on empty folders acknowledged loads into a second cluster](bug-second-cluster.md) | partly fixed |
+| [Coordinators on wrong folders served clients before a slow node could object](bug-slow-objection.md) | fixed |
+| [Coordinators on wrong folders told a revoked token the status](bug-revoked-token-on-wrong-folders.md) | fixed |
 | [A damaged `last-seen` let old coordinators delete newer tables](bug-damaged-last-seen.md) | fixed |
 | [After a restore, a query took another query's checkpoints](bug-stale-checkpoints.md) | fixed |
 | [Repartitioning deleted the table of an empty clustered relation](bug-empty-clustered-relation.md) | fixed |

@@ -23,6 +23,7 @@ import org.accrete.server.http.HttpServer;
 import org.accrete.server.process.BuildId;
 import org.accrete.server.process.DataFolder;
 import org.accrete.server.process.FatalExit;
+import org.accrete.server.process.FounderRecord;
 import org.accrete.server.process.Logs;
 import org.accrete.server.routes.HttpApi;
 import org.accrete.server.routes.LocalNode;
@@ -95,6 +96,8 @@ public final class NodeProcess implements AutoCloseable {
     AllowedFolders allowed = allowedFolders();
     DataFolder folder = own(new DataFolder(settings.data()));
     NodeId self = new NodeId(settings.advertise());
+    FounderRecord identity =
+        own(new FounderRecord(folder, settings.credentials(), self, settings.coordinatorIds()));
     TcpTransport transport =
         new TcpTransport(
             self,
@@ -109,13 +112,18 @@ public final class NodeProcess implements AutoCloseable {
                 self,
                 settings.hostId(),
                 settings.coordinatorIds(),
-                folder.identity(),
+                identity,
                 transport,
                 settings.tuning().timings()));
     NodeRuntime nodeRuntime =
-        own(NodeRuntime.assemble(settings, folder, transport, folder.identity(), consensus));
+        own(NodeRuntime.assemble(settings, folder, transport, identity, consensus));
     Supplier<Optional<String>> obstacle =
-        () -> transport.obstacle().or(nodeRuntime.node()::obstacle).or(consensus::obstacle);
+        () ->
+            transport
+                .obstacle()
+                .or(nodeRuntime.node()::obstacle)
+                .or(identity::obstacle)
+                .or(consensus::obstacle);
     publish(nodeRuntime, port.tokens(), port.url(self), allowed, obstacle);
     HttpServer http = own(new HttpServer(api.join()));
     FrameDispatcher dispatcher =

@@ -153,7 +153,7 @@ public final class Leader {
         .ifPresent(origin ->
             workingState.state().policy().checkToken(origin.caller(), origin.tokenSerial()));
     LeaderRequest request = call.request();
-    requireRightFolders(request);
+    requireRightFolders(call);
     DeferredReply reply =
         Change.of(request, call.origin())
             .map(change ->
@@ -161,17 +161,24 @@ public final class Leader {
             .orElseGet(() -> begin(from, request));
     return () -> {
       Optional<LeaderReply> ready = reply.poll();
-      ready.ifPresent(_ -> requireRightFolders(request));
+      ready.ifPresent(_ -> requireRightFolders(call));
       return ready;
     };
   }
 
-  /** The operator must still be able to see a conflict, and to waive it. */
-  private void requireRightFolders(LeaderRequest request) {
-    if (!(request instanceof LeaderRequest.DescribeCluster
-        || request instanceof LeaderRequest.Admit
-        || (request instanceof LeaderRequest.Drain drain
-            && membership.isInConflict(drain.node())))) {
+  /**
+   * The operator must still be able to see a conflict, and to waive it. No analyst is let in, since
+   * the history that this log lacks may have revoked the token.
+   */
+  private void requireRightFolders(ControlMessage.Call call) {
+    boolean analyst = call.origin().filter(origin -> !origin.caller().operator()).isPresent();
+    boolean neededToResolve =
+        switch (call.request()) {
+          case LeaderRequest.DescribeCluster _, LeaderRequest.Admit _ -> true;
+          case LeaderRequest.Drain drain -> membership.isInConflict(drain.node());
+          default -> false;
+        };
+    if (analyst || !neededToResolve) {
       membership.requireNoConflict();
     }
   }

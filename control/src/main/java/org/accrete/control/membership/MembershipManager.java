@@ -17,7 +17,6 @@ import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.port.Consensus;
-import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
@@ -40,9 +39,6 @@ public final class MembershipManager {
   /** After a restart of everything, how long the slowest node is waited for, in usual silences. */
   private static final int TIMEOUTS_TO_AWAIT_MEMBERS = 4;
 
-  /** Time for a node that asks to join to be referred to this leader, and to be probed. */
-  private static final int HEARTBEATS_TO_HEAR_OF_CONFLICTS = 7;
-
   /** Is told of each fault that may have cost work. */
   public interface FaultListener {
     void occurred(String cause, long atMillis);
@@ -61,13 +57,13 @@ public final class MembershipManager {
 
   private final JoinRequests joinRequests;
   private final RefusedNodes refusedNodes;
+  private final ListeningPeriod listening;
   private final CoordinatorReplacer coordinatorReplacer;
   private final EpochBackoff backoff = new EpochBackoff();
   private final NodeId predecessor;
   private final long takeoverFaultMillis;
   private final long awaitMembersUntilMillis;
   private boolean awaitingMembers = true;
-  private long serveAtMillis;
   private long admitAtMillis;
 
   private @Nullable BrokenLink brokenLink;
@@ -93,6 +89,7 @@ public final class MembershipManager {
 
     this.joinRequests = new JoinRequests(context.sender(), context.timings());
     this.refusedNodes = new RefusedNodes(context, workingState);
+    this.listening = new ListeningPeriod(context.timings(), this::isMember);
     this.coordinatorReplacer = new CoordinatorReplacer(context, workingState);
     Epoch last = state.epoch();
     predecessor = last.leader();
@@ -122,12 +119,9 @@ public final class MembershipManager {
     return !awaitingMembers;
   }
 
-  /**
-   * Whether clients' requests may begin. A leader that has itself just started may be on the wrong
-   * folder, and the only nodes that can tell it so may be some that its log does not name.
-   */
+  /** Whether clients' requests may begin. */
   public boolean isReadyForClients() {
-    return hasStartedEpoch() && workingState.millis() >= serveAtMillis;
+    return hasStartedEpoch() && listening.isOver(workingState.millis());
   }
 
   /** Refuses if a node has shown that the coordinators may be on the wrong folders. */
@@ -163,11 +157,13 @@ public final class MembershipManager {
               .formatted(identity.id()));
     } else {
       joinRequests.request(identity);
+      listening.asked(identity);
     }
   }
 
   public void probeAnswered(NodeId from, ControlMessage.ProbeReply reply) {
     long incarnation = reply.incarnation();
+    listening.answered(from);
     if (refusedNodes.refuses(from, reply)) {
       detector.refused(from);
     } else if (state.view().isLive(from, incarnation)) {
@@ -307,10 +303,11 @@ public final class MembershipManager {
     }
     change(losses, joiners);
     workingState.skipOutage();
-    HeartbeatSettings timings = context.timings();
-    long listeningNanos =
-        timings.joinRequestNanos() + HEARTBEATS_TO_HEAR_OF_CONFLICTS * timings.heartbeatNanos();
-    serveAtMillis = restarted ? workingState.millis() + listeningNanos / 1_000_000 : 0;
+    if (restarted) {
+      listening.begin(workingState.millis());
+    } else {
+      listening.skip();
+    }
     awaitingMembers = false;
   }
 

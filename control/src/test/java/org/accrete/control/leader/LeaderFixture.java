@@ -129,7 +129,13 @@ final class LeaderFixture implements Consensus {
   private long copiedVersion;
 
   LeaderFixture() {
+    this(List.of());
+  }
+
+  /** These nodes ask to join too, but answer no probe until they are started. */
+  LeaderFixture(List<NodeIdentity> slow) {
     leader = nextLeader();
+    slow.forEach(leader.membership()::joinRequested);
     NODES.forEach(this::start);
     pass(LISTENING_MILLIS);
   }

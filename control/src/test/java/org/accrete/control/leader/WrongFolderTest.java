@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
@@ -94,7 +95,36 @@ class WrongFolderTest extends QueryScenario {
     assertUnavailable(founders.refusal(new LeaderRequest.FindPolicy()));
   }
 
-  /** These four nodes cannot know that they held a cluster's folders yesterday. */
+  @Test
+  void noAnalystIsLetInByALogThatMayLackARevocation() {
+    cluster.remembered = cluster.coordinators;
+    strangerAsksToJoin();
+    var analyst = cluster.deliver(new LeaderRequest.Admit(), Optional.of(Origin.of(ADA, 1)));
+    var operator =
+        cluster.deliver(new LeaderRequest.Admit(), Optional.of(Origin.of(Caller.OPERATOR, 0)));
+    cluster.pass(50);
+    assertUnavailable(analyst.get().orElseThrow());
+    assertInstanceOf(LeaderReply.Admitted.class, operator.get().orElseThrow());
+  }
+
+  @Test
+  void foundersWaitForANodeThatHasAskedToJoinAndIsSlowToAnswer() {
+    LeaderFixture founders = new LeaderFixture(List.of(STRANGER));
+    founders.pass(3_000);
+    founders.ask(new LeaderRequest.FindPolicy(), LeaderReply.Working.class);
+    founders.folders.put(STRANGER.id(), new HistoryPosition(42, 42, 1));
+    founders.start(STRANGER);
+    assertUnavailable(founders.refusal(new LeaderRequest.FindPolicy()));
+  }
+
+  @Test
+  void butNotForEver() {
+    LeaderFixture founders = new LeaderFixture(List.of(STRANGER));
+    founders.pass(6_000);
+    founders.ask(new LeaderRequest.FindPolicy(), LeaderReply.Policy.class);
+  }
+
+  /** Without their founders' records, these nodes cannot know that they had folders yesterday. */
   @Test
   void foundersThatNobodyContradicts() {
     LeaderFixture founders = new LeaderFixture();

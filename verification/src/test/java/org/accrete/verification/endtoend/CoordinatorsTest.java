@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.cli.files.Folders;
+import org.accrete.cli.terminal.CommandFailure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +84,37 @@ class CoordinatorsTest {
   }
 
   @Test
+  void foundersOnEmptyFoldersFoundNothingThoughNoOtherNodeRuns() throws Exception {
+    JsonNode answer = startWithData(3);
+    JsonNode status = shell.json("cluster status");
+    List<JsonNode> founders = coordinators(status);
+    String seeds =
+        founders.stream().map(node -> node.get("id").asText()).collect(Collectors.joining(","));
+    shell.json("cluster stop");
+    for (JsonNode node : founders) {
+      Files.move(folder(node), sibling(node, "right"));
+      startNode(node.get("id").asText(), folder(node), seeds);
+    }
+    for (JsonNode node : founders) {
+      awaitListening(node);
+    }
+    shell
+        .with("ACCRETE_PATIENCE", "30s")
+        .run("generate graph --rows 1k --dataset lost")
+        .expect(CommandFailure.UNAVAILABLE, "founds no other");
+
+    // One of the disks never returns.
+    killStarted();
+    for (JsonNode node : founders.subList(0, 2)) {
+      Folders.delete(folder(node));
+      Files.move(sibling(node, "right"), folder(node));
+    }
+    assertEquals(
+        status.get("cluster_id"), shell.json("cluster start --dir cluster").get("cluster_id"));
+    assertEquals(answer, shell.json(QUERY).get("outputs"));
+  }
+
+  @Test
   void startingANodeOnAnotherClustersFolderFailsWithTheReason() throws Exception {
     JsonNode node =
         coordinators(shell.json("cluster start --dir cluster --nodes 3" + SMALL)).getFirst();
@@ -113,6 +147,9 @@ class CoordinatorsTest {
         Files.move(sibling(node, "old"), folder(node));
       }
     }
+
+    // With these records, founders on empty folders would not get as far as leading.
+    Folders.delete(shell.path("cluster/credentials/founded"));
 
     String founders =
         coordinators.stream().map(node -> node.get("id").asText()).collect(Collectors.joining(","));
@@ -160,6 +197,17 @@ class CoordinatorsTest {
             "node --listen %s --host-id %<s --data %s --coordinators %s --credentials cluster/credentials"
                     .formatted(address, data, seeds)
                 + SMALL));
+  }
+
+  private void awaitListening(JsonNode node) throws InterruptedException {
+    URI address = URI.create("tcp://" + node.get("id").asText());
+    while (started.stream().allMatch(Process::isAlive)) {
+      try (Socket _ = new Socket(address.getHost(), address.getPort())) {
+        return;
+      } catch (IOException notYet) {
+        Thread.sleep(100);
+      }
+    }
   }
 
   private void killStarted() throws InterruptedException {

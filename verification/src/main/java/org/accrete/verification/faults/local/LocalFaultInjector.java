@@ -91,10 +91,6 @@ public final class LocalFaultInjector {
     List<ClusterStatus.Member> nodes =
         await(planned.size() % 2 == 0 ? ClientPool::isWhole : ClientPool::isSafe);
     List<ClusterStatus.Member> victims = victims(localFault, nodes);
-    if (localFault == LocalFault.WRONG_START && victims.size() == nodes.size()) {
-      // With every folder empty, it would simply be a new cluster.
-      localFault = LocalFault.KILL_ALL;
-    }
     if (localFault == LocalFault.OLD_DISK) {
       backUp(victims);
       await(ClientPool::isSafe);

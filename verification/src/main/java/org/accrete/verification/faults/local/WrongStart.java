@@ -1,6 +1,8 @@
 package org.accrete.verification.faults.local;
 
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,16 +12,18 @@ import java.util.stream.Stream;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.LocalCluster;
 import org.accrete.client.Client;
+import org.accrete.client.ClusterError;
 import org.accrete.client.api.ClusterStatus;
 
 /**
- * The coordinators are started on empty folders, as when a volume is not mounted, and the cluster
- * that they found is left running for a while. The other nodes and the clients carry on: the nodes
- * must delete nothing, and the clients must be told nothing that is final.
+ * The coordinators are started on empty folders, as when a volume is not mounted, and are left
+ * running for long enough to found a cluster, which they must not do. The other nodes and the
+ * clients carry on: the nodes must delete nothing, and the clients must be told nothing that is
+ * final.
  */
 final class WrongStart {
-  private static final Duration TIME_TO_NOTICE = Duration.ofMinutes(2);
-  private static final Duration TIME_LEFT_RUNNING = Duration.ofSeconds(3);
+  private static final Duration TIME_TO_START = Duration.ofMinutes(2);
+  private static final Duration TIME_LEFT_RUNNING = Duration.ofSeconds(15);
 
   private WrongStart() {}
 
@@ -39,8 +43,10 @@ final class WrongStart {
       for (ProcessBuilder launcher : launchers) {
         wrong.add(launcher.start());
       }
-      awaitWarning(cluster.folder().connect(TIME_TO_NOTICE));
-      Thread.sleep(TIME_LEFT_RUNNING);
+      for (ClusterStatus.Member victim : victims) {
+        awaitListening(victim);
+      }
+      requireNoCluster(cluster.folder().connect(TIME_LEFT_RUNNING));
     } finally {
       wrong.forEach(process -> process.destroyForcibly().onExit().join());
     }
@@ -61,14 +67,26 @@ final class WrongStart {
         .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
   }
 
-  private static void awaitWarning(Client client) throws InterruptedException {
-    long deadline = System.nanoTime() + TIME_TO_NOTICE.toNanos();
-    while (client.cluster().warnings().stream().noneMatch(each -> each.contains("stays out"))) {
-      if (System.nanoTime() - deadline > 0) {
-        throw new IllegalStateException(
-            "the founders never heard of the cluster that they replaced");
+  private static void awaitListening(ClusterStatus.Member node) throws InterruptedException {
+    URI address = URI.create("tcp://" + node.id());
+    long deadline = System.nanoTime() + TIME_TO_START.toNanos();
+    while (true) {
+      try (Socket _ = new Socket(address.getHost(), address.getPort())) {
+        return;
+      } catch (IOException notYet) {
+        if (System.nanoTime() - deadline > 0) {
+          throw new IllegalStateException(node.id() + " did not start on an empty folder", notYet);
+        }
+        Thread.sleep(100);
       }
-      Thread.sleep(100);
+    }
+  }
+
+  private static void requireNoCluster(Client operator) {
+    try {
+      throw new IllegalStateException("cluster " + operator.cluster().clusterId() + " answered");
+    } catch (ClusterError noLeader) {
+      // The client has asked for all of its time.
     }
   }
 

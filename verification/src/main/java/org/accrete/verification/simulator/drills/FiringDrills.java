@@ -173,7 +173,8 @@ final class FiringDrills {
     LongSummaryStatistics bytes = new LongSummaryStatistics();
     cluster
         .network()
-        .watch(frame -> CheckpointFrames.in(frame).ifPresent(_ -> bytes.accept(frame.bytes().length)));
+        .watch(
+            frame -> CheckpointFrames.in(frame).ifPresent(_ -> bytes.accept(frame.bytes().length)));
     cluster.finish(cluster.submit(withAnswer(text + rules, Map.of(), "found", 1)));
     cluster.assertAtMost("KiB in a checkpoint's frame", bytes.getMax() >> 10, 256);
   }
