@@ -46,7 +46,7 @@ public record WideScenario(long seed) implements Scenario {
     int slices = isLong() ? random.oneOf(1, 1, 2) : random.between(1, 4);
     DrillSettings settings =
         DrillSettings.slow(nodes)
-            .withPartitionBytes((long) vertices * BYTES_PER_VERTEX / (2 * nodes) / slices + 1);
+            .withPartitionBytes((long) vertices * BYTES_PER_VERTEX / (2L * nodes) / slices + 1);
     AwkwardGraph graph = new AwkwardGraph(random.fork(), vertices);
     List<Integer> small =
         random
