@@ -87,7 +87,8 @@ started from. They are not in this repository, and figures from them are marked 
 
 [What the fixes cost](cost-of-the-fixes.md) the main job is measured for all of them together.
 
-One entry for each bug: how it showed, its cause, the fix and its cost, and the test that shows it.
+One entry for each bug: how it showed, its cause, the fix and its cost, and the test that shows it. A bug that is open or partly fixed has a test that is
+expected to fail, unless its row says otherwise. [Other findings](#findings-with-no-entry-of-their-own) follow.
 
 | bug | state |
 | --- | --- |
@@ -96,7 +97,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [a few failed opens destroyed the log](bug-failed-opens-destroy-the-log.md) | fixed |
 | [crashes during a replacement left no leader for good](bug-no-leader-after-a-replacement.md) | fixed |
 | [an election on a full disk ended a coordinator, and cost its log](bug-election-on-a-full-disk.md) | fixed |
-| [a replaced coordinator exited when it returned](bug-replaced-coordinator-exits.md) | fixed |
+| [a replaced coordinator exited when it returned](bug-replaced-coordinator-exits.md) | fixed; the race itself has no test |
 | [a torn entry stopped the only coordinator for good](bug-torn-entry-stops-a-lone-coordinator.md) | fixed |
 | [a rotten snapshot stopped replacements, and filled disks](bug-rotten-snapshot-fills-disks.md) | fixed |
 | [a power cut emptied the snapshots that coordinators were sent](bug-received-snapshot-is-not-synced.md) | fixed |
@@ -116,7 +117,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [One bad bit in each copy deleted both](bug-both-copies-damaged.md) | fixed |
 | [A file whose fsync had failed counted as a copy](bug-failed-fsync.md) | fixed |
 | [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | partly fixed |
-| [Coordinators on old folders answered, and acknowledged loads](bug-old-coordinators.md) | partly fixed |
+| [Coordinators on old folders answered, and acknowledged loads](bug-old-coordinators.md) | partly fixed; the next bug is what is left |
 | [Founders on empty folders acknowledged loads into a second cluster](bug-second-cluster.md) | partly fixed |
 | [Coordinators on wrong folders served clients before a slow node could object](bug-slow-objection.md) | fixed |
 | [Coordinators on wrong folders told a revoked token the status](bug-revoked-token-on-wrong-folders.md) | fixed |
@@ -143,7 +144,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [late copies of `limits`, `revoke` and `drain` acted again](bug-late-limits-and-drains.md) | fixed |
 | [a drop acted again after a pause of half an hour](bug-request-outlives-its-receipt.md) | fixed |
 | [a refused drop deleted a later load](bug-refused-drop-acts-later.md) | fixed |
-| [an impostor kept a connection, and relayed it to the restarted node](bug-connection-kept-across-a-restart.md) | partly fixed |
+| [an impostor kept a connection, and relayed it to the restarted node](bug-connection-kept-across-a-restart.md) | fixed on Linux; elsewhere open, with no test |
 | [a revoked token could still list queries, and read metrics](bug-revoked-token-on-exempt-routes.md) | fixed |
 | **The replicated state and fair shares** | |
 | [the replicated state outgrew its snapshot, and the cluster never started again](bug-state-outgrows-snapshot.md) | fixed |
@@ -160,7 +161,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [one ordinary load slowed every query](bug-uncountable-relation.md) | fixed |
 | [an endless large query holds up other analysts' large queries](bug-endless-large-query.md) | open |
 | [the leader's planner had no bound on its heap](bug-planner-heap.md) | fixed |
-| [a small query failed because another's plan filled the heap](bug-plan-fails-beside-a-greedy-one.md) | fixed |
+| [a small query failed because another's plan filled the heap](bug-plan-fails-beside-a-greedy-one.md) | fixed; [a second fix](bug-honest-plan-fails.md) replaced the first |
 | [small queries of a relation with 900 appends failed for want of heap](bug-many-appends-fill-the-heap.md) | fixed |
 | [a node with little memory joined, and answers were deleted](bug-small-node-deletes-answers.md) | fixed |
 | [one analyst's large replies broke the leader's links](bug-large-replies-break-links.md) | fixed |
@@ -224,7 +225,7 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | **Backups and the nodes' files** | |
 | [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |
 | [a link with the name of a backup's marker emptied any file](bug-backup-marker-link.md) | fixed |
-| [a backup's entry in its parent folder was not synced](bug-backup-not-synced.md) | fixed |
+| [a backup's entry in its parent folder was not synced](bug-backup-not-synced.md) | fixed; no test sees the syncs |
 | [a backup could not be restored because of a column's name](bug-restore-column-names.md) | fixed |
 | [reading Parquet ended nodes, and called sound backups damaged](bug-parquet-heap.md) | fixed |
 | [a backup of many files could not be committed](bug-backup-of-many-files.md) | fixed |
@@ -272,8 +273,90 @@ One entry for each bug: how it showed, its cause, the fix and its cost, and the 
 | [Nine doctored records passed every outside checker](bug-checkers-pass-doctored-records.md) | fixed |
 | [The simulator excused too much, and could not see a restart](bug-simulator-excuses.md) | fixed |
 | [A restored data set is unreadable after its holders restart](bug-unreadable-after-two-restarts.md) | fixed |
-| [A small query failed because the leader's heap was full](bug-honest-plan-fails.md) | fixed |
+| [A small query failed because the leader's heap was full](bug-honest-plan-fails.md) | partly fixed; what is left has no test |
 | [A new cluster waited for a node that had joined and died](bug-expected-node-lost.md) | fixed |
 | [More than eight heavy queries ran at once](bug-more-than-eight-heavy-queries.md) | partly fixed |
 | [A node of 0.1.0 was refused, and logged no reason](bug-old-node-refused-silently.md) | fixed |
-| [`FaultRunTest` could fail by chance on a busy machine](bug-fault-run-margin.md) | partly fixed |
+| [`FaultRunTest` could fail by chance on a busy machine](bug-fault-run-margin.md) | partly fixed; what is left has no test |
+
+### Findings with no entry of their own
+
+None of these has a test that is expected to fail. Each links the page that records it, if there is one. *Not tried* means that no fix was tried.
+
+| finding | state |
+| --- | --- |
+| **Lost data** | |
+| [a node's record of what it has seen is a tenth of a second late](bug-damaged-last-seen.md), so it may follow coordinators that are only that much too old | open, not tried, no test |
+| [a node that was away for 256 terms is checked by the cluster's id alone](cluster-identity.md), unless it has objected before | open, not tried, no test |
+| [a block that has several bad bits in both copies is lost](bug-both-copies-damaged.md) | by design: there are two copies |
+| [a second loss, before the first is repaired, can cost data](scale-runs.md) | by design |
+| [an analyst who keeps very many results loses some early](bug-others-queries-delete-answers.md) | by design |
+| if most coordinators share a host, the text of `cluster status` says so, and its JSON does not | open, not tried, no test |
+| a cluster waits for ever if all its coordinators get new addresses at once, and the guide has no procedure | open, not tried, no test; nothing is deleted |
+| **Wrong answers and figures** | |
+| [some passes are exempt from the check for hidden errors](optimiser.md) | a risk: [one such bug](bug-error-hidden-by-an-unused-column.md) is fixed, and the exemptions remain |
+| [the reference evaluator shares the parser, checker and digest with the engine](reference-evaluator.md), and [Soufflé was never run](front-end.md) | a blind spot; only [aggregates](bug-witness-doubles-a-sum.md) have gained an independent check |
+| [a checksum of a table in format 4 can miss a few flipped bits](bug-block-checksum.md) | open for files that exist already; load them again |
+| [`views` counts every copy of a row, and `load` says "at most" of a count that is exact](newcomer.md) | open, not tried, no test |
+| [a lost node's joins and bytes drop out of a query's totals](control-plane.md), and [the time left is too low](deep-graph.md) | open, not tried, no test |
+| **Files** | |
+| [a snapshot's order cannot be checked if its catalogue has no `SubhaloIDMostbound`](bug-unordered-snapshot.md) | open, not tried, no test |
+| [a network file system that caches attributes can hide a change during a load](bug-file-changed-during-load.md) | open, not tried, no test |
+| [a relation that has no file on the planning node is left out of a load](bug-missing-input-files.md) | by design; the load now names it |
+| [a symbol that holds the delimiter or a line end is written raw](bug-text-read-back.md) | by design, as in Soufflé |
+| the blocks of [a load of 900 snapshots](bug-many-snapshots-fill-the-heap.md) may pass the coordinators' share for an open load | suspected, never run |
+| **Security** | |
+| analysts can read each other's data, and [the operator's token changes only with the credentials](bug-revoked-token-at-a-stale-node.md) | by design |
+| [a node that is cut off gives its own metrics to a revoked token](bug-revoked-token-on-exempt-routes.md) | by design |
+| [coordinators on empty folders give their status to a revoked token](checks-on-one-machine.md) | open, not tried, no test |
+| [two analysts together can take all of a node's places for loads](bug-one-analyst-takes-every-load-slot.md) | open, not tried, no test |
+| **Crashes, hangs and slow queries** | |
+| [send buffers and inboxes are outside the heap's budget](limits.md) | open, not tried, no test |
+| [a stage that derives a hundred relations may not fit a small node's heap](../docs/limits.md#the-heap) | by design: the query fails alone |
+| [a query that needs up to three times the space that admission is sure of fails only when the disks are full](deep-graph.md) | open, not tried, no test |
+| [one partition must fit in memory](sharing-runs.md), and their number does not follow the data | open, not tried, no test |
+| other inputs of the cost model may also [bring an earlier plan back](bug-join-planned-for-ever.md) | suspected, never seen; such a query fails, and says why |
+| [a cluster that is never idle never repartitions](repartitioning.md) | open, not tried, no test |
+| [repartitioning and restoring lose a relation's clustering](../docs/cli.md#clustering) | only slow |
+| [a deep recursion whose index exceeds the page cache all but stops](deep-graph.md#still-open) | only slow, by a factor of 40 |
+| [some spellings of a closure, a band join or a maximum](optimiser.md), and [one-way labels on a long path](sharing-runs.md), may not end in any useful time | only slow |
+| [one very slow machine sets everyone's pace](overload.md) | only slow |
+| [keys that are chosen to collide can fill one partition](bug-colliding-keys.md) | only slow |
+| [snapshots of components show little until the last stage](components.md) | by design |
+| [the clients of a refused node of 0.1.0 are given no reason](bug-old-node-refused-silently.md) | no fix is possible |
+| **Promise 4** | |
+| [with memory short, a run of crashes costs up to 95 s each, and the query hardly advances](deep-graph.md#still-open) | open; an earlier fix was taken out; no test |
+| [on starved processors, a crash can cost over a minute](overload.md#runs): [132 s](checks-on-one-machine.md) in the last check | open; nothing new was tried; no test |
+| [restoring takes longer the more state was lost](spilling.md), with no bound | open; nothing new was tried; no test |
+| [heavy queries that meet many faults lose minutes](outside-checks.md), as did [small ones after a kill of all nodes with one disk emptied](checks-on-one-machine.md) | open; nothing new was tried; no test |
+| [a firing whose fact has over 4 KiB of symbols is repeated in full](bug-long-firing-redone.md) | open, not tried, no test |
+| [a rewind that needs discarded backlog rows goes to the start of the stage](strict-checks.md) | open, not tried; the drill `DISCARDED_ROWS` checks only the answer |
+| [if neither holder of a partition returns with its disk, the stage starts again](recovery.md#when-both-holders-go) | by design: that is the loss of two machines |
+| a new leader that is short of disk may evict an index that a running query has built, since `IndexCache.Pins` are only in memory | suspected, not tried, no test |
+| [`lost_seconds` is only an estimate](runs-of-crashes.md); [`seconds` counts at most 30 s of an outage](control-plane.md) | open; only [two causes](bug-lost-seconds-understated.md) are fixed |
+| [an upgrade starts unfinished queries again](cluster-identity.md), and [a query that yields memory or disk repeats its work](disk-space.md) | by design |
+| **Changed, but not shown to be the cure** | |
+| [false "a message was lost" recoveries under 21 heavy queries](limits.md), and [24 of them with no fault](outside-checks.md) | [a further cause](bug-turns-on-a-slow-disk.md) is fixed; neither run was repeated |
+| [a leader evicted all 23 healthy nodes](failure-detection.md) | the detector has a test; the sequence was never played again |
+| [a leading node of 448M held 480 MiB, and a snapshot vanished](outside-checks.md) | the cause of each is a guess |
+| [`lost_seconds` reached 96 on 1,000 nodes with a starved host](scale-runs.md) | rests on one later run |
+| [a healthy leader was replaced during an index build](replacing-coordinators.md) | seen once, never reproduced |
+| [a query was recovering for 64 s after a power cut](runs-of-crashes.md) | seen once; the change was timed only in the simulator |
+| [one seed of a run of crashes on 24 nodes cost 66 s](bug-another-even-placement.md) | the seed passes now; its cause was not traced |
+| **Never explained** | |
+| [a leader exited without a word under 99,000 facts](limits.md) | seen once, never reproduced |
+| [two nodes exited after an eviction, and a leader committed nothing for 13 s](outside-checks.md) | each seen once, never reproduced |
+| with one coordinator emptied and another restarted, the third called no election for 37 s | seen once, never reproduced |
+| no node answered after one restart from a power cut, on a very busy machine | seen once, never reproduced |
+| [an index was built again after two nodes restarted at once](checks-on-one-machine.md) | seen once, not traced |
+| [a whole host's nodes were evicted at once, and links broke between them as they returned](scale.md) | not traced, no test |
+| [the outside check's throughput fell by a third](outside-checks.md); [second runs on 1,000 nodes were three times as slow](../docs/scale.md#1000-nodes) | only slow |
+| [a first run of components sent twice the bytes, and a leader had 1,205 files open](scale-runs.md); [one search for a giant in ten takes twice its time](scale.md) | only slow |
+| **Gaps in the checks** | |
+| [the drill `NARROWED_JOIN` stopped catching its planted flaw](strict-checks.md) | never explained |
+| a restart beside a paused leader, and a second kill during a recovery, count as several machines at once | [each still excuses a minute](../docs/promises.md#how-promise-4-is-judged) |
+| [the simulator has no real log, paging or processors](../docs/simulator.md#what-it-cannot-see) | by design |
+| the systemd unit, the Slurm script and ARM64; [files that AREPO itself wrote](raw-output.md); [backups on a network file system](release.md) | no test |
+| [the watchdog for stuck threads](deep-graph.md) | tested only with a fake clock |
+| repartitioning at size, billions of rows from files, and eight analysts at full size | never run to the end |
+| the outside check on separate machines, with these fixes, or for a whole hour | never run |
