@@ -221,6 +221,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a long firing's marks grew with the number of rules](bug-marks-repeat-the-fact.md) | fixed |
 | [work goes on unsaved while a backup refuses checkpoints](bug-refusing-backup.md) | open |
 | [a crash can fail a query that holds many symbols](bug-inherited-symbols.md) | open |
+| [a node that stayed away for two minutes delayed a query by 96 seconds](bug-node-away-for-minutes.md) | open |
 | [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | open |
 | **Backups and the nodes' files** | |
 | [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |
