@@ -12,6 +12,10 @@
  * as a later fault.) The claim is the assertion in Conductor: when the stage is declared finished,
  * every fact is there.
  *
+ * Fact 1's firing is long: it leaves a mark between its two messages, and is resumed from there.
+ * The search for a checkpoint needs no steps of its own. It is a run of epochs without a rewind, in
+ * each of which a partition has a checkpoint of any age, or nothing.
+ *
  * Left out: consensus (commits are atomic), credit, hubs, merged columns and snapshots. The
  * simulator covers those.
  *
@@ -22,6 +26,7 @@
  *     -DNO_HISTORY       an old state ignores the rewinds that it missed
  *     -DNO_REFIRE        survivors do not fire again
  *     -DNO_DRAIN         a generation is covered as soon as the next is announced
+ *     -DMARKS_STAY       a rewind leaves a firing's mark alone
  *     -DNEVER_FINISHES   claims that the stage cannot finish after the last fault, to show that it can
  */
 
@@ -45,6 +50,9 @@
 
 byte fact[FACTS], covers[PARTITIONS], attempt[PARTITIONS];
 byte savedFact[FACTS], savedCovers[PARTITIONS], savedAttempt[PARTITIONS];
+
+/* The generation in which the first half of fact 1's firing ended, or ABSENT. */
+byte mark, savedMark;
 
 /* Committed. An epoch in which the stage gets as far as a rewind is an attempt. */
 byte epoch, attempts = 1, rewoundEpoch;
@@ -94,8 +102,10 @@ inline missedPoint(p) {
 inline enterEpoch(p) {
   if
   :: skip
-  :: forFactsOf(p, fact, savedFact[i]); covers[p] = savedCovers[p]; attempt[p] = savedAttempt[p]
-  :: forFactsOf(p, fact, (i == 0 -> PENDING : ABSENT)); covers[p] = NOTHING; attempt[p] = 0
+  :: forFactsOf(p, fact, savedFact[i]); covers[p] = savedCovers[p]; attempt[p] = savedAttempt[p];
+     mark = (HOME(1) == p -> savedMark : mark)
+  :: forFactsOf(p, fact, (i == 0 -> PENDING : ABSENT)); covers[p] = NOTHING; attempt[p] = 0;
+     mark = (HOME(1) == p -> ABSENT : mark)
   fi;
   generation[p] = 0;
   balance[p] = 0; olderBalance[p] = 0; traffic[p] = 0; olderTraffic[p] = 0
@@ -115,9 +125,9 @@ proctype Worker(byte p) {
 end:
   do
   :: d_step { MAY_FIRE(p, 0) -> send(p, 1, generation[p]); fact[0] = generation[p] }
+  :: d_step { MAY_FIRE(p, 1) && mark == ABSENT -> send(p, 2, generation[p]); mark = generation[p] }
   :: d_step {
-       MAY_FIRE(p, 1) ->
-       send(p, 2, generation[p]); send(p, PASSING, generation[p]); fact[1] = generation[p]
+       MAY_FIRE(p, 1) && mark != ABSENT -> send(p, PASSING, generation[p]); fact[1] = generation[p]
      }
   :: d_step { ARRIVED(p, 1) -> merge(p, 1) }
   :: d_step { ARRIVED(p, 2) -> merge(p, 2); fact[2] = FIRST(0) }
@@ -133,7 +143,8 @@ end:
        /* Cut a checkpoint, even before the rewind, if a fault can still come to use it. */
        covers[p] > savedCovers[p] && epoch < FAULTS ->
        forFactsOf(p, savedFact, fact[i]);
-       savedCovers[p] = covers[p]; savedAttempt[p] = attempt[p]
+       savedCovers[p] = covers[p]; savedAttempt[p] = attempt[p];
+       savedMark = (HOME(1) == p -> mark : savedMark)
      }
   :: d_step {
        /* Undergo the rewind. Facts 2 and 3 have no consequences, so they need no firing. */
@@ -141,6 +152,9 @@ end:
        missedPoint(p);
 #ifndef NO_REFIRE
        forFactsOf(p, fact, (i < 2 && fact[i] > point -> PENDING : fact[i]));
+#endif
+#ifndef MARKS_STAY
+       mark = (HOME(1) == p && mark > point -> ABSENT : mark);
 #endif
        covers[p] = MIN(covers[p], point);
        attempt[p] = attempts - 1;
