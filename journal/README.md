@@ -220,6 +220,11 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [after a crash as links sealed, some partitions were never saved again](bug-sealed-links-lose-their-backup.md) | fixed |
 | [a long firing's marks grew with the number of rules](bug-marks-repeat-the-fact.md) | fixed |
 | [work goes on unsaved while a backup refuses checkpoints](bug-refusing-backup.md) | open |
+| [work went on unsaved while a backup refused checkpoints](bug-refusing-backup.md) | fixed |
+| [a new leader evicted an index that a running query needed](bug-new-leader-evicts.md) | fixed |
+| [a sealed table was dropped while its holders restarted](bug-sealed-table-not-awaited.md) | fixed |
+| [two disks that are lost at once cost the whole stage](bug-two-disks-lost-at-once.md) | open |
+| [crashes cost over a minute when memory or processors are short](bug-crashes-under-overload.md) | open |
 | [a crash can fail a query that holds many symbols](bug-inherited-symbols.md) | open |
 | [a node that stayed away for two minutes delayed a query by 96 seconds](bug-node-away-for-minutes.md) | open |
 | [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | open |

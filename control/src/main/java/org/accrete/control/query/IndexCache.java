@@ -38,6 +38,11 @@ final class IndexCache {
     private final Set<String> read = new HashSet<>();
     private final Set<String> evicted = new HashSet<>();
 
+    /** A new leader does not know which of them it has yet to read. */
+    void inherit(SealedWork work) {
+      read.addAll(work.cached().keySet());
+    }
+
     void clear() {
       built.clear();
       read.clear();

@@ -3,6 +3,7 @@ package org.accrete.control.query;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,14 +28,14 @@ import org.accrete.control.state.SealedWork;
  *
  * <p>The nodes that held a derived part usually held some of its sources too. While those are away
  * nothing can be derived again, and whoever brings them back will probably bring the part. So the
- * table is kept until then, and the stage that reads it. While any node is away, the inputs of a
- * running stage are also kept for a time in proportion to the work that giving it up would lose.
+ * table is kept until then, and the stage that reads it. While any node is away, the tables of an
+ * unfinished query are also kept for a time in proportion to its age.
  */
 final class LostTableHandler {
   private static final int AGE_PER_WAIT = 4;
   private static final long LONGEST_WAIT_MILLIS = 30_000;
 
-  /** By stage, until when it waits for its inputs. */
+  /** By query, until when it waits for its tables. */
   private final Map<Long, Long> waitUntilMillis = new HashMap<>();
 
   private final WorkingState workingState;
@@ -61,7 +62,7 @@ final class LostTableHandler {
     if (state.members().stream().allMatch(Member::live)) {
       waitUntilMillis.clear();
     } else if (!lost.isEmpty()) {
-      keepWhileWorthWaiting(lost);
+      keepWhileWorthWaiting(runs, lost);
     }
     if (lost.isEmpty()) {
       return;
@@ -83,21 +84,20 @@ final class LostTableHandler {
     lost.forEach(workingState::removeTable);
   }
 
-  private void keepWhileWorthWaiting(Set<Long> lost) {
+  private void keepWhileWorthWaiting(Collection<ActiveQuery> runs, Set<Long> lost) {
     long now = workingState.millis();
-    List<RunningStage> waiting =
-        state.all(RunningStage.class).stream()
-            .filter(stage -> !Collections.disjoint(stage.inputs(), lost))
-            .toList();
-    waitUntilMillis
-        .keySet()
-        .retainAll(state.all(RunningStage.class).stream().map(RunningStage::id).toList());
-    for (RunningStage stage : waiting) {
-      long wait = Math.min(LONGEST_WAIT_MILLIS, (now - stage.startedAtMillis()) / AGE_PER_WAIT);
-      if (now < waitUntilMillis.computeIfAbsent(stage.id(), _ -> now + wait)) {
-        stage.inputs().forEach(lost::remove);
+    waitUntilMillis.keySet().retainAll(runs.stream().map(ActiveQuery::id).toList());
+    Set<Long> awaited = new HashSet<>();
+    for (ActiveQuery run : runs) {
+      List<Long> held = state.get(SealedWork.class, run.id()).heldTables();
+      if (!Collections.disjoint(held, lost)) {
+        long wait = Math.min(LONGEST_WAIT_MILLIS, (now - run.submission.atMillis()) / AGE_PER_WAIT);
+        if (now < waitUntilMillis.computeIfAbsent(run.id(), _ -> now + wait)) {
+          awaited.addAll(held);
+        }
       }
     }
+    lost.removeAll(awaited);
   }
 
   private void keepIfNotDerivable(Collection<ActiveQuery> runs, Set<Long> lost) {

@@ -90,6 +90,7 @@ final class QueryScheduler {
       Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
       run.admitted = stage.isPresent();
       stage.ifPresent(run.review::inherit);
+      run.space.pins.inherit(work);
       run.stageBytes = stage.map(state::bytesOf).orElse(0L);
       runs.put(run.id(), run);
     }

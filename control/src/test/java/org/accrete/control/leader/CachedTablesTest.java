@@ -130,4 +130,57 @@ class CachedTablesTest extends QueryScenario {
     seal(stage(query));
     assertEquals(10_000_000, cluster.state().get(SealedWork.class, query).mostDerivedRows());
   }
+
+  @Test
+  void aNewLeaderEvictsNoIndexThatAQueryHasYetToRead() {
+    String program =
+        REACH
+            + """
+            .decl back(x: number) .output back
+            back(x + 1) :- reach(x), x < 9.
+            back(x) :- back(y), edge(x, y), !reach(x).
+            .decl again(x: number) .output again
+            again(x + 1) :- back(x), x < 9.
+            again(y) :- again(x), edge(x, y), !back(y).
+            """;
+    long query = submit(LeaderFixture.ADA, request(program));
+    while (!stage(query).plan().title().equals("back")) {
+      seal(stage(query));
+    }
+    List<CachedIndex> indexes = cluster.state().all(CachedIndex.class);
+
+    cluster.replaceLeader();
+    cluster.disk = new DiskUsage(85L << 30, 15L << 30, Optional.empty());
+    cluster.pass(5_000);
+
+    assertEquals(indexes, cluster.state().all(CachedIndex.class));
+  }
+
+  @Test
+  void aSealedTableThatIsReadLaterWaitsForHoldersThatAreBrieflyAway() {
+    String program =
+        REACH
+            + """
+            .decl other, both(x: number) .output both
+            other(x + 1) :- reach(x), x < 9.
+            other(x + 2) :- other(x), x < 99.
+            both(x) :- other(x).
+            both(y) :- both(x), edge(x, y), !other(y).
+            """;
+    long query = submit(LeaderFixture.ADA, request(program));
+    while (!stage(query).plan().title().equals("other")) {
+      seal(stage(query));
+    }
+    long index = cluster.state().all(CachedIndex.class).getFirst().table();
+    assertFalse(stage(query).inputs().contains(index));
+    cluster.pass(60_000);
+
+    cluster.kill(3);
+    cluster.unavailable.add(index);
+    cluster.pass(10_000);
+    assertTrue(cluster.state().hasTable(index));
+
+    cluster.pass(25_000);
+    assertFalse(cluster.state().hasTable(index));
+  }
 }

@@ -332,7 +332,7 @@ public final class FragmentedPlan {
                 .filter(step -> OperatorChain.expands(steps.get(step)))
                 .findFirst()
                 .orElse(steps.size());
-    if (at == steps.size()) {
+    if (!whole.expandsFrom(at)) {
       return whole;
     }
     int channel = channels.size();

@@ -3,6 +3,7 @@ package org.accrete.runtime.operator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
@@ -33,6 +34,10 @@ public record PlanFragment(
     int exitLevel,
     Optional<MaterializationPoint> materializationPoint) {
 
+  /** The stores of improving values whose keys are restored in the order in which they came. */
+  private static final Set<Store.Merge> KEEP_THEIR_ORDER =
+      Set.of(Store.Merge.MIN, Store.Merge.MAX, Store.Merge.COUNT);
+
   /** The rows about to enter {@code step} may be parked under {@code channel}. */
   public record MaterializationPoint(int step, int channel) {}
 
@@ -43,7 +48,22 @@ public record PlanFragment(
 
   /** The first step that no cursor covers, or the number of steps if there is none. */
   int firstUnresumable(List<Store> stores) {
-    return (int) steps.stream().takeWhile(step -> isResumable(step, stores)).count();
+    int first = (int) steps.stream().takeWhile(step -> isResumable(step, stores)).count();
+    return first < steps.size() && canEndACursor(first, stores) ? first + 1 : first;
+  }
+
+  /**
+   * A join with improving values comes to the same keys again, though not to the same rows. That is
+   * enough if no later step needs a cursor, since a value that has improved fires by itself.
+   */
+  private boolean canEndACursor(int step, List<Store> stores) {
+    return steps.get(step) instanceof Step.ProbeStore probe
+        && KEEP_THEIR_ORDER.contains(stores.get(probe.store()).merge())
+        && !expandsFrom(step + 1);
+  }
+
+  boolean expandsFrom(int step) {
+    return steps.stream().skip(step).anyMatch(OperatorChain::expands);
   }
 
   /** How many of the first steps a cursor covers; 0 if it would say nothing. */

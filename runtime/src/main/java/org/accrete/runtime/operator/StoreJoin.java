@@ -9,8 +9,8 @@ import org.accrete.runtime.state.StoreIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins with the facts that a store holds now. Those that come later fire and find their own. A set
- * only appends facts, and a checkpoint keeps their order, so a join with one can be restored.
+ * Joins with the facts that a store holds now. Those that come later fire and find their own. A
+ * store only appends keys, and a checkpoint keeps their order, so the join can be restored.
  */
 final class StoreJoin extends ExpandingOperator {
   private final Step.ProbeStore step;

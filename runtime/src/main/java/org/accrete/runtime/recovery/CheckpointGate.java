@@ -22,6 +22,10 @@ final class CheckpointGate {
     return !disabled && !(isFull && onlyChanges) && nowNanos - notBeforeNanos >= 0;
   }
 
+  boolean allowsFullLater() {
+    return !disabled && !onlyChanges;
+  }
+
   boolean isDisabled() {
     return disabled;
   }

@@ -1,6 +1,7 @@
 package org.accrete.runtime.recovery;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.NodeId;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Streams one partition's changes to its backups: a checkpoint whenever the partition covers more.
  *
  * <p>Nothing depends on this for safety. It bounds how much a crash makes the cluster do again, so
- * when it falls behind it asks for firing to pause; but when a backup refuses, work goes on without
- * it. A stream survives a change of epoch.
+ * when it falls behind, or a backup keeps refusing, it asks for firing to pause. A stream survives
+ * a change of epoch.
  *
  * <pre>
  * NO_STREAM -> WRITING_ALL -> AWAITING_CONFIRMATION -> CONFIRMED -> WRITING_CHANGES
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class CheckpointSender {
   private static final long RETRY_NANOS = 2_000_000_000L;
   private static final long MAX_LAG_NANOS = 10_000_000_000L;
+
+  /** By then the leader would have made room on a disk that it knew to be full. */
+  private static final long MAX_REFUSAL_NANOS = 180_000_000_000L;
 
   /** A full checkpoint that took no longer than this is recent enough for a handover. */
   private static final long QUICK_FULL_CHECKPOINT_NANOS = 2_000_000_000L;
@@ -80,6 +84,14 @@ public final class CheckpointSender {
   /** A fault took every backup, and their replacements have had only full checkpoints since. */
   private boolean replacesBackup;
 
+  /** The first refusal since the last checkpoint that was confirmed. */
+  private OptionalLong refusedNanos = OptionalLong.empty();
+
+  /** The same, within this epoch. */
+  private OptionalLong refusedInEpochNanos = OptionalLong.empty();
+
+  private long lastRefusedNanos;
+
   public CheckpointSender(
       long stage,
       Partition partition,
@@ -95,6 +107,11 @@ public final class CheckpointSender {
   }
 
   public void setBackups(long currentEpoch, List<NodeId> placed, boolean afterFault) {
+    if (!placed.containsAll(backups)) {
+      forgetRefusals();
+    } else if (currentEpoch != epoch) {
+      refusedInEpochNanos = OptionalLong.empty();
+    }
     epoch = currentEpoch;
     backups = placed;
     window.retainBackups(backups);
@@ -119,6 +136,9 @@ public final class CheckpointSender {
       default -> {
         abandonStream();
         postpone(nowNanos, RETRY_NANOS);
+        lastRefusedNanos = nowNanos;
+        refusedNanos = OptionalLong.of(refusedNanos.orElse(nowNanos));
+        refusedInEpochNanos = OptionalLong.of(refusedInEpochNanos.orElse(nowNanos));
       }
     }
     noteConfirmation();
@@ -161,11 +181,30 @@ public final class CheckpointSender {
   }
 
   /**
-   * Whether a checkpoint has been under way for so long that firing should wait for it. It does not
-   * wait for a lost backup to be replaced, or a crash would cost more the more there is to copy.
+   * Whether a checkpoint has been under way or refused for so long that firing should wait for it.
+   * It does not wait for a lost backup to be replaced, or a crash would cost more the more there is
+   * to copy.
    */
   public boolean lags(long nowNanos) {
-    return !replacesBackup && isUnderWay() && nowNanos - checkpointStartNanos > MAX_LAG_NANOS;
+    return (!replacesBackup && isUnderWay() && nowNanos - checkpointStartNanos > MAX_LAG_NANOS)
+        || keepsBeingRefused(refusedNanos, MAX_LAG_NANOS);
+  }
+
+  /** Whether it has been refused for so long that the leader must make room, or end the query. */
+  public boolean lacksRoom() {
+    return keepsBeingRefused(refusedInEpochNanos, MAX_REFUSAL_NANOS);
+  }
+
+  /** A sender that will not try again has nothing to wait for. */
+  private boolean keepsBeingRefused(OptionalLong sinceNanos, long forNanos) {
+    return lastRefusedNanos - sinceNanos.orElse(lastRefusedNanos) > forNanos
+        && partition.covers() > Rewind.NOTHING
+        && gate.allowsFullLater();
+  }
+
+  private void forgetRefusals() {
+    refusedNanos = OptionalLong.empty();
+    refusedInEpochNanos = OptionalLong.empty();
   }
 
   /** Whether the next step would save the whole partition, for a backup that has none of it. */
@@ -260,6 +299,7 @@ public final class CheckpointSender {
     if (state == State.AWAITING_CONFIRMATION && window.isEmpty()) {
       state = State.CONFIRMED;
       confirmedCovers = checkpointCovers;
+      forgetRefusals();
     }
   }
 

@@ -45,6 +45,13 @@ final class FailureDiagnoser {
     return new StageFailure(kind, context.self(), explain(error, assignment));
   }
 
+  StageFailure refusedCheckpoints() {
+    return new StageFailure(
+        StageFailure.Kind.DISK_FULL,
+        context.self(),
+        "node " + context.self() + " could not save its work: a backup refuses its checkpoints");
+  }
+
   private String explain(Throwable error, StageAssignment assignment) {
     if (error instanceof CorruptBlock || error instanceof CorruptSpill) {
       return "on node " + context.self() + ", " + error.getMessage();

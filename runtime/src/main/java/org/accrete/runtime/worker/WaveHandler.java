@@ -36,8 +36,8 @@ final class WaveHandler {
   }
 
   /**
-   * Only for a wave that is running or sealing. Returns what could not be done: a failed seal or a
-   * refused snapshot.
+   * Only for a wave that is running or sealing. Returns what could not be done: a failed seal, or
+   * refused checkpoints or a refused snapshot.
    */
   WaveReport apply(Wave wave, StageAssignment assignment, EpochEvaluation evaluation) {
     evaluation.apply(wave, context.scheduler().nanos());
@@ -50,6 +50,9 @@ final class WaveHandler {
       advanceCheckpoints(owned, wave);
       if (sealing) {
         problems = problems.plus(seal(owned, inTurn, assignment));
+      }
+      if (!sealing && owned.checkpointSender.lacksRoom()) {
+        problems = problems.plus(WaveReport.failed(diagnoser.refusedCheckpoints()));
       }
       if (snapshot.isPresent()) {
         problems = problems.plus(takeSnapshot(owned, snapshot.get(), assignment));

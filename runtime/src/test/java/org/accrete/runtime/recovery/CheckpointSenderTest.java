@@ -16,7 +16,6 @@ import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Store;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.recovery.CheckpointMessage.Chunk;
@@ -140,16 +139,48 @@ class CheckpointSenderTest {
 
   @Test
   void firingPausesOnceABackupHasRefusedForAMinute() {
-    for (int second = 0; second < 60; second++) {
+    refuseFor(60);
+    assertTrue(checkpointSender.lags(nowNanos), "firing goes on");
+
+    pass(3);
+    confirm(BACKUP);
+    assertFalse(checkpointSender.lags(nowNanos));
+  }
+
+  @Test
+  void firingDoesNotWaitForACheckpointThatWillNotBeTriedAgain() {
+    refuseFor(60);
+    checkpointSender.skipFullCheckpoints();
+
+    assertFalse(checkpointSender.lags(nowNanos));
+  }
+
+  @Test
+  void aPauseForRefusalsIsReportedAfterThreeMinutesInOneEpoch() {
+    refuseFor(170);
+    assertFalse(checkpointSender.lacksRoom());
+    refuseFor(20);
+    assertTrue(checkpointSender.lacksRoom());
+
+    checkpointSender.setBackups(2, List.of(BACKUP), true);
+    assertFalse(checkpointSender.lacksRoom());
+    assertTrue(checkpointSender.lags(nowNanos));
+  }
+
+  @Test
+  void oneRefusalBeforeAVerySlowCheckpointIsNoLackOfRoom() {
+    refuseFor(1);
+    pass(600);
+
+    assertFalse(checkpointSender.lacksRoom());
+  }
+
+  private void refuseFor(int seconds) {
+    for (int second = 0; second < seconds; second++) {
       checkpointSender.receive(
           BACKUP, new CheckpointMessage.Refused(lastChunk().stream()), nowNanos);
       pass(1);
     }
-
-    ExpectedFailure.of(
-        "bug-refusing-backup.md",
-        "firing goes on",
-        () -> assertTrue(checkpointSender.lags(nowNanos), "firing goes on"));
   }
 
   private Chunk lastChunk() {

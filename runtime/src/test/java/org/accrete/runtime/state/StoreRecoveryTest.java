@@ -154,8 +154,13 @@ class StoreRecoveryTest {
 
     /** The successor then saves all that it has for a new backup. */
     private void crash() {
+      List<Long> before = keysInOrder();
       store = emptyStore();
       sections.forEach(section -> store.restore(ColumnCodec.reader(section)));
+      if (Set.of(Merge.SET, Merge.MIN, Merge.MAX, Merge.COUNT).contains(merge)) {
+        // The cursor of a join counts on this.
+        assertEquals(before.subList(0, store.facts().size()), keysInOrder());
+      }
       if (store.pending() instanceof SequentialPending cursor) {
         cursor.restore(covered.marks());
       }
@@ -172,6 +177,14 @@ class StoreRecoveryTest {
       do {
         save();
       } while (begun.generation() != covered.generation());
+    }
+
+    private List<Long> keysInOrder() {
+      List<Long> keys = new ArrayList<>();
+      store
+          .facts()
+          .forEachBlock(0, (rows, count) -> rows(rows, count).forEach(row -> keys.add(row.get(0))));
+      return keys;
     }
 
     private StoreState emptyStore() {

@@ -255,10 +255,7 @@ final class CrashDrills {
     return DrillPrograms.withRepeatedWork(text, Map.of(), 200);
   }
 
-  /**
-   * With the edges inlined by hand no table is lost, only partitions and their checkpoints. The
-   * survivors keep their facts, so redoing may take a little less than the time that was undone.
-   */
+  /** With the edges inlined by hand no table is lost, only partitions and their checkpoints. */
   static void ofAnOwnerAndItsBackup(DrillCluster cluster) {
     String text =
         """
@@ -273,8 +270,7 @@ final class CrashDrills {
     QueryReport ended = cluster.finish(query);
     cluster.assertAtMost("stages besides the recursion", ended.stages().size() - 1, 0);
     cluster.assertAtMost("seconds that both disks cost", ended.seconds() - undisturbed, MINUTE);
-    cluster.assertAtMost(
-        "fraction of the loss that is not reported", 1 - mostLost(ended) / undone, 0.3);
+    cluster.assertAtMost("seconds lost and not reported", undone - mostLost(ended), 0);
   }
 
   /** Returns the age of the query's stage, in seconds. */

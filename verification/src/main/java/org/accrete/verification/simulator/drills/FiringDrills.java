@@ -35,6 +35,20 @@ final class FiringDrills {
     crashOfTheBusiest(cluster, withAnswer(text, Map.of(), "found", 1));
   }
 
+  /** The fact is too long to be named in a mark. */
+  static void inTheRangeOfALongSymbol(DrillCluster cluster) {
+    String text =
+        """
+        .decl seed(text: symbol, limit: number)
+        .decl found(id: number) .output found
+        seed("%s", 50000).
+        seed(to_string(n), n) :- found(n), n < 0.
+        found(1) :- seed(s, n), x = range(0, n), x = strlen(s) - x.
+        """
+            .formatted("x".repeat(5_000));
+    crashOfTheBusiest(cluster, withAnswer(text, Map.of(), "found", 1));
+  }
+
   /** One fact meets all the rows of one key, which is large enough to be sliced. */
   static void inAJoinWithAHub(DrillCluster cluster) {
     crashHalfWay(cluster, DrillPrograms.paths(DrillPrograms.star(3_000), 80));
@@ -137,10 +151,6 @@ final class FiringDrills {
   }
 
   private static void inOneFactsJoinWithAStore(DrillCluster cluster, String lastColumn) {
-    String tests =
-        IntStream.rangeClosed(1, 16)
-            .mapToObj(test -> "y + t != -" + test)
-            .collect(Collectors.joining(", "));
     String text =
         """
         .pragma "disable-passes" "remove-constant-columns"
@@ -152,7 +162,7 @@ final class FiringDrills {
         found(1) :- start(x, t), link(x, y, w), w < t, %s.
         link(x, x, 0), start(x, x) :- found(x), x < 0.
         """
-            .formatted(lastColumn, tests);
+            .formatted(lastColumn, slowTests());
     crashOfTheBusiest(cluster, withAnswer(text, Map.of(), "found", 1));
   }
 
@@ -177,6 +187,42 @@ final class FiringDrills {
             frame -> CheckpointFrames.in(frame).ifPresent(_ -> bytes.accept(frame.bytes().length)));
     cluster.finish(cluster.submit(withAnswer(text + rules, Map.of(), "found", 1)));
     cluster.assertAtMost("KiB in a checkpoint's frame", bytes.getMax() >> 10, 256);
+  }
+
+  /** Every link is in the answer, and only the start's firing joins those that do not improve. */
+  static void resumedInAJoinWithImprovingValues(DrillCluster cluster) {
+    String merge = cluster.random().oneOf("min", "max", "count");
+    boolean falls = merge.equals("min");
+    String text =
+        """
+        .pragma "disable-passes" "remove-constant-columns"
+        .decl link(from: number, to: number, %s length: number)
+        .decl start(id: number, limit: number)
+        .decl found(id: number, %s length: number) .output found
+        link(0, y * 7 %% 800, y) :- y = range(0, 800).
+        start(0, y + 7) :- link(0, y, _), y = 799 * 7 %% 800.
+        found(y, w) :- start(x, t), link(x, y, w), %s, %s.
+        link(0, y + 1, %d) :- found(y, _), y %% 50 = 0.
+        start(y, y) :- found(y, _), y < 0.
+        """
+            .formatted(
+                merge,
+                falls ? "min" : "max",
+                falls ? "w < t" : "w > -t",
+                slowTests(),
+                falls ? 0 : 999);
+    long query = cluster.submit(Example.of(text, Map.of(), ExampleSize.COMPONENTS));
+    for (int crash = 0; crash < 5; crash++) {
+      cluster.advance(cluster.random().between(12, 20) * SECOND);
+      cluster.inject(FaultType.KILL, cluster.random().pick(cluster.nodes()), 3 * SECOND);
+    }
+    cluster.finish(query);
+  }
+
+  private static String slowTests() {
+    return IntStream.rangeClosed(1, 16)
+        .mapToObj(test -> "y + t != -" + test)
+        .collect(Collectors.joining(", "));
   }
 
   private static void crashUntilTheEnd(DrillCluster cluster, Example job) {

@@ -2,6 +2,8 @@ package org.accrete.verification.simulator.drills;
 
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
@@ -51,6 +53,14 @@ final class LostHolderDrills {
         "seconds lost and not reported", undone - CrashDrills.mostLost(cluster.finish(query)), 0);
   }
 
+  /** No copy of the partition is left, and the stage is minutes old. */
+  static void bothEmptiedLate(DrillCluster cluster) {
+    long query = cluster.submit(DrillPrograms.withRepeatedWork(DEPTHS_INLINED, Map.of(), 200));
+    cluster.advance(110 * SECOND);
+    cluster.twoHolders().forEach(holder -> cluster.inject(FaultType.EMPTY_DISK, holder, SECOND));
+    cluster.assertAtMost("seconds lost", CrashDrills.mostLost(cluster.finish(query)), MINUTE);
+  }
+
   /** Both come back after a second, with their disks as they were. */
   static void bothHoldersRestarted(DrillCluster cluster) {
     Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 200);
@@ -61,6 +71,25 @@ final class LostHolderDrills {
     cluster.twoHolders().forEach(holder -> cluster.inject(FaultType.KILL, holder, SECOND));
     double cost = (cluster.awaitEnd(query) - startNanos) / 1e9 - undisturbed;
     cluster.assertAtMost("seconds that two crashes cost", cost, 2 * MINUTE);
+  }
+
+  /** The searches of three stages of different ages must not pull a partition to and fro. */
+  static void bothHoldersRestartedAmongQueries(DrillCluster cluster) {
+    List<Long> queries = new ArrayList<>();
+    for (int seconds : List.of(100, 40, cluster.random().between(1, 40))) {
+      queries.add(
+          cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 180)));
+      cluster.advance(seconds * SECOND);
+    }
+    for (NodeId holder : cluster.twoHolders()) {
+      cluster.inject(
+          cluster.random().oneOf(FaultType.KILL, FaultType.POWER_CUT),
+          holder,
+          cluster.random().between(1, 10) * SECOND);
+    }
+    for (long query : queries) {
+      cluster.assertAtMost("seconds lost", CrashDrills.mostLost(cluster.finish(query)), MINUTE);
+    }
   }
 
   /** The second dies before it has passed the first one's partitions on. */

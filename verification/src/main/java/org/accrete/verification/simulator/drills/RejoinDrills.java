@@ -124,6 +124,27 @@ final class RejoinDrills {
         "seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, 60);
   }
 
+  /** On two hosts, the old owner has no checkpoint yet when it has just become the backup. */
+  static void crashAfterASwap(DrillCluster cluster) {
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 120));
+    NodeId victim = cluster.workers().getFirst();
+    cluster.advance(cluster.random().between(120, 180) * SECOND);
+    cluster.inject(FaultType.KILL, victim, SECOND);
+    cluster.advance(2 * SECOND);
+    for (int look = 0; !ownsAnything(cluster, victim); look++) {
+      cluster.assertAtMost("seconds that a node is back and idle", look / 10, 100);
+      cluster.advance(SECOND / 10);
+    }
+    cluster.advance(cluster.random().logUniform(SECOND / 100, 5 * SECOND));
+    cluster.inject(
+        cluster.random().oneOf(FaultType.KILL, FaultType.POWER_CUT),
+        cluster.random().pick(cluster.nodes()),
+        5 * SECOND);
+    cluster.assertAtMost(
+        "seconds lost to one crash", CrashDrills.mostLost(cluster.finish(query)), 60);
+  }
+
   /** The limit is that of {@code PARTITIONS_RETURN_UNDER_LOAD}, and the queries are longer. */
   static void returnBesideTwoAnalysts(DrillCluster cluster) {
     String text =

@@ -41,6 +41,10 @@ public record LatencyModel(
   public static final LatencyModel SLOW_ROWS =
       FAST.with(2 * MILLISECOND, 20 * MILLISECOND, MILLISECOND, 0);
 
+  /** The same on processors that others leave a tenth of. */
+  public static final LatencyModel STARVED =
+      FAST.with(20 * MILLISECOND, 200 * MILLISECOND, 10 * MILLISECOND, 0);
+
   /** Machines that are too busy to pass a wave on promptly. */
   public static final LatencyModel SLOW_WAVES =
       FAST.with(50 * MICROSECOND, 100 * MILLISECOND, MILLISECOND, 0);

@@ -223,6 +223,9 @@ enum Flaw {
           "int resumeAt = in.nextInt();",
           "int resumeAt = in.nextInt(); resumeAt = resumeAt < 0 ? resumeAt :"
               + " chains.next(resumeAt);")),
+  A_RESUMED_JOIN_SKIPS_THE_REST(
+      drill(Drill.RESUMED_JOIN_WITH_IMPROVING_VALUES),
+      edit("StoreJoin", "resumeAt = in.nextInt();", "resumeAt = Math.min(in.nextInt(), -1);")),
   OWNERS_CHANGE_WITHIN_AN_EPOCH(
       drill(Drill.DRAIN_UNDONE), edit("Rebalancer", "!owners().equals(before)", "false")),
   A_LOST_BATCH_GOES_UNNOTICED(
@@ -354,6 +357,10 @@ enum Flaw {
   MISSING_CHUNKS_ARE_NOT_SENT_AGAIN(
       transcript("checkpoint-lost-on-the-way"),
       edit("ChunkWindow", "resend(from, missing.request(), nowNanos);", "")),
+
+  WORK_GOES_ON_UNSAVED(
+      transcript("checkpoints-refused-for-long"),
+      edit("CheckpointSender", "keepsBeingRefused(refusedNanos, MAX_LAG_NANOS)", "false")),
 
   A_REFUSED_STREAM_IS_NOT_REPLACED(
       transcript("checkpoint-refused"),

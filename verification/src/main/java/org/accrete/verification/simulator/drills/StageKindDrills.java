@@ -1,0 +1,91 @@
+package org.accrete.verification.simulator.drills;
+
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.accrete.control.api.QueryReport;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.SeededRandom;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.FaultType;
+
+/** The leader or a whole host is lost late in a long stage of each kind. */
+final class StageKindDrills {
+  private static final double MINUTE = 60;
+
+  private StageKindDrills() {}
+
+  static void inARecursion(DrillCluster cluster) {
+    crashLate(cluster, DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 200));
+  }
+
+  static void inAnExchange(DrillCluster cluster) {
+    crashLate(cluster, DrillPrograms.leaps(DrillPrograms.tree(cluster.random(), 4_000, 2_000), 40));
+  }
+
+  static void inASinglePass(DrillCluster cluster) {
+    String rules =
+        """
+        .decl least(vertex: number, min weight: number) .output least
+        least(y, w + k) :- edge(_, y, w), k = range(0, TRIES).
+        """;
+    crashLate(cluster, overATree(cluster.random(), rules, 200));
+  }
+
+  static void inAnAggregate(DrillCluster cluster) {
+    String rules =
+        """
+        .decl least(vertex: number, weight: number) .output least
+        least(x, m) :- edge(x, _, _), m = min w + k : { edge(x, _, w), k = range(0, TRIES) }.
+        """;
+    crashLate(cluster, overATree(cluster.random(), rules, 200));
+  }
+
+  static void inARecursiveCount(DrillCluster cluster) {
+    String rules =
+        """
+        .decl reached(vertex: number) .output reached
+        .decl parents(vertex: number, count parent: number)
+        reached(0).
+        parents(y, x + k / 1000) :- reached(x), edge(x, y, _), k = range(0, TRIES).
+        reached(y) :- parents(y, n), n >= 1.
+        """;
+    crashLate(cluster, overATree(cluster.random(), rules, 200));
+  }
+
+  static void inComponents(DrillCluster cluster) {
+    crashLate(cluster, DrillPrograms.component(cluster.random(), 70_000));
+  }
+
+  private static Example overATree(SeededRandom random, String rules, int tries) {
+    return DrillPrograms.withRepeatedWork(
+        DrillPrograms.EDGES + rules, Map.of("edge", DrillPrograms.tree(random, 1_200, 400)), tries);
+  }
+
+  /** Both runs load their own input, so they have the same stages. */
+  private static void crashLate(DrillCluster cluster, Example job) {
+    QueryReport undisturbed = cluster.finish(cluster.submit(job));
+    List<QueryReport.Stage> stages = undisturbed.stages();
+    QueryReport.Stage longest =
+        stages.stream().max(Comparator.comparingDouble(QueryReport.Stage::seconds)).orElseThrow();
+    cluster.assertAtMost("seconds that the stage is too short", MINUTE - longest.seconds(), 0);
+    double crashSeconds =
+        stages.stream().limit(stages.indexOf(longest)).mapToDouble(QueryReport.Stage::seconds).sum()
+            + longest.seconds() * cluster.random().between(60, 99) / 100;
+
+    long query = cluster.submit(job);
+    long startNanos = cluster.timeline().now();
+    cluster.advance((long) (crashSeconds * SECOND));
+    NodeId victim =
+        cluster.random().oneOf(cluster.state().epoch().leader(), cluster.workers().getFirst());
+    cluster.inject(FaultType.POWER_CUT, victim, 5 * SECOND);
+    double waited = (double) (cluster.awaitEnd(query) - startNanos) / SECOND;
+
+    int stagesRun = cluster.finish(query).stages().size();
+    cluster.assertAtMost("stages run again", stagesRun - stages.size(), 0);
+    cluster.assertAtMost("seconds that the crash cost", waited - undisturbed.seconds(), MINUTE);
+  }
+}
