@@ -219,7 +219,6 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [half a minute after any epoch, no lost checkpoint was looked for](bug-epoch-forgets-what-was-saved.md) | fixed |
 | [after a crash as links sealed, some partitions were never saved again](bug-sealed-links-lose-their-backup.md) | fixed |
 | [a long firing's marks grew with the number of rules](bug-marks-repeat-the-fact.md) | fixed |
-| [work goes on unsaved while a backup refuses checkpoints](bug-refusing-backup.md) | open |
 | [work went on unsaved while a backup refused checkpoints](bug-refusing-backup.md) | fixed |
 | [a new leader evicted an index that a running query needed](bug-new-leader-evicts.md) | fixed |
 | [a sealed table was dropped while its holders restarted](bug-sealed-table-not-awaited.md) | fixed |
