@@ -334,7 +334,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [on starved processors, a crash can cost over a minute](overload.md#runs): [132 s](checks-on-one-machine.md) in the last check | open; nothing new was tried; no test |
 | [restoring takes longer the more state was lost](spilling.md), with no bound | open; nothing new was tried; no test |
 | [heavy queries that meet many faults lose minutes](outside-checks.md), as did [small ones after a kill of all nodes with one disk emptied](checks-on-one-machine.md) | open; nothing new was tried; no test |
-| [a firing whose fact has over 4 KiB of symbols is repeated in full](bug-long-firing-redone.md) | open, not tried, no test |
+| [a firing whose fact has over 4 KiB of symbols is repeated in full](bug-long-firing-redone.md) | open, not tried |
 | [a rewind that needs discarded backlog rows goes to the start of the stage](strict-checks.md) | open, not tried; the drill `DISCARDED_ROWS` checks only the answer |
 | [if neither holder of a partition returns with its disk, the stage starts again](recovery.md#when-both-holders-go) | by design: that is the loss of two machines |
 | a new leader that is short of disk may evict an index that a running query has built, since `IndexCache.Pins` are only in memory | suspected, not tried, no test |
