@@ -117,7 +117,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [One bad bit in each copy deleted both](bug-both-copies-damaged.md) | fixed |
 | [A file whose fsync had failed counted as a copy](bug-failed-fsync.md) | fixed |
 | [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | partly fixed |
-| [Coordinators on old folders answered, and acknowledged loads](bug-old-coordinators.md) | partly fixed; the next bug is what is left |
+| [Coordinators on old folders answered, and acknowledged loads](bug-old-coordinators.md) | partly fixed; what is left has [the test of a second cluster](bug-second-cluster.md) |
 | [Founders on empty folders acknowledged loads into a second cluster](bug-second-cluster.md) | partly fixed |
 | [Coordinators on wrong folders served clients before a slow node could object](bug-slow-objection.md) | fixed |
 | [Coordinators on wrong folders told a revoked token the status](bug-revoked-token-on-wrong-folders.md) | fixed |
@@ -313,7 +313,6 @@ None of these has a test that is expected to fail. Each links the page that reco
 | **Security** | |
 | analysts can read each other's data, and [the operator's token changes only with the credentials](bug-revoked-token-at-a-stale-node.md) | by design |
 | [a node that is cut off gives its own metrics to a revoked token](bug-revoked-token-on-exempt-routes.md) | by design |
-| [coordinators on empty folders give their status to a revoked token](checks-on-one-machine.md) | open, not tried, no test |
 | [two analysts together can take all of a node's places for loads](bug-one-analyst-takes-every-load-slot.md) | open, not tried, no test |
 | **Crashes, hangs and slow queries** | |
 | [send buffers and inboxes are outside the heap's budget](limits.md) | open, not tried, no test |
@@ -330,14 +329,8 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [snapshots of components show little until the last stage](components.md) | by design |
 | [the clients of a refused node of 0.1.0 are given no reason](bug-old-node-refused-silently.md) | no fix is possible |
 | **Promise 4** | |
-| [with memory short, a run of crashes costs up to 95 s each, and the query hardly advances](deep-graph.md#still-open) | open; an earlier fix was taken out; no test |
-| [on starved processors, a crash can cost over a minute](overload.md#runs): [132 s](checks-on-one-machine.md) in the last check | open; nothing new was tried; no test |
-| [restoring takes longer the more state was lost](spilling.md), with no bound | open; nothing new was tried; no test |
-| [heavy queries that meet many faults lose minutes](outside-checks.md), as did [small ones after a kill of all nodes with one disk emptied](checks-on-one-machine.md) | open; nothing new was tried; no test |
-| [a firing whose fact has over 4 KiB of symbols is repeated in full](bug-long-firing-redone.md) | open, not tried |
+| [small queries lost 84 s after a kill of all nodes with one disk emptied](checks-on-one-machine.md) | seen once, [on starved processors](bug-crashes-under-overload.md); not traced |
 | [a rewind that needs discarded backlog rows goes to the start of the stage](strict-checks.md) | open, not tried; the drill `DISCARDED_ROWS` checks only the answer |
-| [if neither holder of a partition returns with its disk, the stage starts again](recovery.md#when-both-holders-go) | by design: that is the loss of two machines |
-| a new leader that is short of disk may evict an index that a running query has built, since `IndexCache.Pins` are only in memory | suspected, not tried, no test |
 | [`lost_seconds` is only an estimate](runs-of-crashes.md); [`seconds` counts at most 30 s of an outage](control-plane.md) | open; only [two causes](bug-lost-seconds-understated.md) are fixed |
 | [an upgrade starts unfinished queries again](cluster-identity.md), and [a query that yields memory or disk repeats its work](disk-space.md) | by design |
 | **Changed, but not shown to be the cure** | |
@@ -353,7 +346,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [two nodes exited after an eviction, and a leader committed nothing for 13 s](outside-checks.md) | each seen once, never reproduced |
 | with one coordinator emptied and another restarted, the third called no election for 37 s | seen once, never reproduced |
 | no node answered after one restart from a power cut, on a very busy machine | seen once, never reproduced |
-| [an index was built again after two nodes restarted at once](checks-on-one-machine.md) | seen once, not traced |
+| [an index was built again after two nodes restarted at once](checks-on-one-machine.md) | seen once; [a possible cause](bug-sealed-table-not-awaited.md) is fixed |
 | [a whole host's nodes were evicted at once, and links broke between them as they returned](scale.md) | not traced, no test |
 | [the outside check's throughput fell by a third](outside-checks.md); [second runs on 1,000 nodes were three times as slow](../docs/scale.md#1000-nodes) | only slow |
 | [a first run of components sent twice the bytes, and a leader had 1,205 files open](scale-runs.md); [one search for a giant in ten takes twice its time](scale.md) | only slow |
