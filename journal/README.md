@@ -159,7 +159,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a program of 14,000 short rules ended nodes](bug-many-small-rules.md) | fixed |
 | [plans of generated data filled the heap](bug-generator-plans.md) | fixed |
 | [one ordinary load slowed every query](bug-uncountable-relation.md) | fixed |
-| [an endless large query holds up other analysts' large queries](bug-endless-large-query.md) | open |
+| [an endless large query held up other analysts' large queries](bug-endless-large-query.md) | fixed |
 | [the leader's planner had no bound on its heap](bug-planner-heap.md) | fixed |
 | [a small query failed because another's plan filled the heap](bug-plan-fails-beside-a-greedy-one.md) | fixed; [a second fix](bug-honest-plan-fails.md) replaced the first |
 | [small queries of a relation with 900 appends failed for want of heap](bug-many-appends-fill-the-heap.md) | fixed |
@@ -280,7 +280,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [A restored data set is unreadable after its holders restart](bug-unreadable-after-two-restarts.md) | fixed |
 | [A small query failed because the leader's heap was full](bug-honest-plan-fails.md) | partly fixed; what is left has no test |
 | [A new cluster waited for a node that had joined and died](bug-expected-node-lost.md) | fixed |
-| [More than eight heavy queries ran at once](bug-more-than-eight-heavy-queries.md) | partly fixed |
+| [More than eight heavy queries ran at once](bug-more-than-eight-heavy-queries.md) | fixed |
 | [A node of 0.1.0 was refused, and logged no reason](bug-old-node-refused-silently.md) | fixed |
 | [`FaultRunTest` could fail by chance on a busy machine](bug-fault-run-margin.md) | partly fixed; what is left has no test |
 

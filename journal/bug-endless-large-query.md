@@ -1,9 +1,11 @@
-# An endless large query holds up other analysts' large queries
+# An endless large query held up other analysts' large queries
 
-**How it showed.** A large query that does not fit beside an older one waits for that one to end. If it never does, the wait lasts until its time limit, which is 24 hours unless the operator has lowered it.
+**How it showed.** A large query that did not fit in memory beside an older one waited for that one to end. If it never did, the wait lasted until its time limit, which is 24 hours at first.
 
-**Cause.** `SpaceManager` never makes the oldest query yield, so that some query always ends.
+**Cause.** The oldest query never yielded, so that some query always ends, and it kept its claim on the memory for as long as it ran.
 
-**Fix.** None was tried. A query that yields drops all its work, and nothing tells an endless query from a long one. Taking turns would throw away hours of sound work, unless a stage could be suspended to disk, which needs the space that is short. The operator can cancel the query, or lower `--max-time`.
+**Fix.** Nothing tells an endless query from a long one, so neither is stopped. But once a stage has run for two hours, other analysts' queries no longer wait for the memory that its analyst claims.
+They run beside it, and both spill, which can make them several times slower. Only one analyst's claims are set aside at a time, or a queue of long queries would all spill together.
+So two analysts with endless queries can still hold up a third. A query that does not fit on *disk* beside a running one also still waits, with a reason, as promise P70 says it does.
 
-**Test.** `DiskSharingTest.anEndlessLargeQueryLetsAnotherAnalystsLargeOneRun` is expected to fail.
+**Test.** `DiskSharingTest.anEndlessLargeQueryLetsAnotherAnalystsLargeOneRun`, and the three cases of `SpaceAdmissionTest` with overdue queries.

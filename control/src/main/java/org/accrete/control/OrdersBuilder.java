@@ -78,7 +78,8 @@ final class OrdersBuilder {
         stage.id(),
         stage.rewinds(),
         stage.quotaBytes(),
-        stage.snapshot().map(pendingSnapshot -> snapshot(state, pendingSnapshot)));
+        stage.snapshot().map(pendingSnapshot -> snapshot(state, pendingSnapshot)),
+        stage.suspended());
   }
 
   private static StageOrder.Snapshot snapshot(

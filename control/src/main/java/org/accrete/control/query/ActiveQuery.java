@@ -60,7 +60,7 @@ final class ActiveQuery {
 
   long admittedAtMillis;
 
-  /** Whether it was let in as a small query, proved heavy, and had to give up its stage. */
+  /** Whether it was let in as a small query, proved heavy, and had to wait for a place. */
   boolean requeued;
 
   /** Whether a sealed table was lost, so that it is behind until it next seals one. */

@@ -19,9 +19,11 @@ import org.accrete.core.query.FairShare;
  * running, or nothing heavy, has a place in reserve.
  *
  * <p>No plan tells a lookup from a recursion that will reach everything. One that proves heavy when
- * there is no place for it gives up the little that it has done, and waits.
+ * there is no place for it waits: it gives up the little that it has done, or is suspended.
  */
 final class QueryAdmission {
+  static final String NO_PLACE = "the cluster is running as many queries of this size as it can";
+
   private static final int MOST_HEAVY = 8;
 
   /** Beyond those, so many analysts may each have one heavy query running. */
@@ -49,8 +51,10 @@ final class QueryAdmission {
   static boolean admit(
       ActiveQuery run, StagePlan stage, Collection<ActiveQuery> runs, long nowMillis) {
     boolean heavyStage = run.requeued || ServiceClass.isHeavy(stage);
-    if (run.admitted && (!heavyStage || ServiceClass.isHeavy(run, nowMillis))) {
-      run.heavy |= heavyStage;
+    if (run.admitted
+        && (!heavyStage
+            || run.heavy
+            || (ServiceClass.isHeavy(run, nowMillis) && takeHeavyPlace(run, runs)))) {
       return true;
     }
     List<ActiveQuery> others =
@@ -62,22 +66,21 @@ final class QueryAdmission {
         own == 0
             ? others.size() < MOST_RUNNING_WITH_RESERVE
             : FairShare.allows(own, others.size(), MOST_RUNNING);
+    boolean wasAdmitted = run.admitted;
     run.admitted =
         hasShare
             && (heavyStage ? hasHeavyPlace(run, heavy) : others.size() - heavy.size() < MOST_LIGHT);
+    run.requeued |= wasAdmitted && !run.admitted;
     run.heavy = run.admitted && heavyStage;
     run.admittedAtMillis = nowMillis;
     return run.admitted;
   }
 
-  /** Gives a query whose stage has proved heavy a place, or says that the stage must end. */
-  static boolean mustRequeue(ActiveQuery run, boolean cheapToRepeat, Collection<ActiveQuery> runs) {
-
-    List<ActiveQuery> heavy = runs.stream().filter(other -> other.admitted && other.heavy).toList();
-    run.requeued = !hasHeavyPlace(run, heavy) && cheapToRepeat;
-    run.admitted = !run.requeued;
-    run.heavy = run.admitted;
-    return run.requeued;
+  /** Gives a query that was let in as a small one a place for heavy ones, if there is one. */
+  static boolean takeHeavyPlace(ActiveQuery run, Collection<ActiveQuery> runs) {
+    run.heavy =
+        hasHeavyPlace(run, runs.stream().filter(other -> other.admitted && other.heavy).toList());
+    return run.heavy;
   }
 
   private static boolean hasHeavyPlace(ActiveQuery run, List<ActiveQuery> heavy) {

@@ -89,6 +89,7 @@ final class QueryScheduler {
                       submission.caller().analyst(), () -> CompiledQuery.of(submission.request())));
       Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
       run.admitted = stage.isPresent();
+      run.heavy = stage.filter(RunningStage::heavy).isPresent();
       stage.ifPresent(run.review::inherit);
       run.space.pins.inherit(work);
       run.stageBytes = stage.map(state::bytesOf).orElse(0L);
@@ -157,7 +158,7 @@ final class QueryScheduler {
                 + run.adviceOnTimeLimit(stage.map(RunningStage::plan)));
       } else if (stage.isPresent()) {
         historyRecorder.observe(run, stage.get());
-        if (!requeueIfHeavy(run, stage.get()) && !replanIfSkewed(run, stage.get())) {
+        if (!waitsIfHeavy(run, stage.get()) && !replanIfSkewed(run, stage.get())) {
           replanIfMisestimated(run, stage.get());
         }
       } else if (run.admitted) {
@@ -200,21 +201,37 @@ final class QueryScheduler {
             .withPartitionBytes(memoryBytes / Math.max(1, rebalancer.partitions())));
   }
 
-  /** A stage that has been shown in a snapshot, or has met a fault, is never given up. */
-  private boolean requeueIfHeavy(ActiveQuery run, RunningStage stage) {
+  /**
+   * Has a stage that has proved heavy wait, if there is no place for it, and says whether it must.
+   * It is given up if that costs little, and otherwise suspended once it has made up for any fault.
+   */
+  private boolean waitsIfHeavy(ActiveQuery run, RunningStage stage) {
     Optional<StageProgress> progress = context.progress().apply(stage.id());
-    if (run.heavy || progress.filter(ServiceClass::hasProvedHeavy).isEmpty()) {
+    if (run.heavy
+        || !(stage.suspended() || progress.filter(ServiceClass::hasProvedHeavy).isPresent())) {
       return false;
-    }
-    boolean cheapToRepeat =
-        !stages.isShown(stage)
-            && stage.rewinds().size() == 1
-            && (!stage.isLong(workingState.millis()) || ServiceClass.isBarelyHeavy(progress.get()));
-    boolean requeues = QueryAdmission.mustRequeue(run, cheapToRepeat, runs.values());
-    if (requeues) {
+    } else if (QueryAdmission.takeHeavyPlace(run, runs.values())) {
+      workingState.put(stage.withHeavyPlace());
+      return false;
+    } else if (isCheapToRepeat(stage, progress)) {
+      run.requeued = true;
+      run.admitted = false;
       stages.abandon(run, "it has proved heavy, and must wait for a place");
+    } else {
+      boolean caughtUp = state.get(QueryHistoryEntry.class, run.id()).openRecovery().isEmpty();
+      if (stage.suspended() != caughtUp) {
+        workingState.put(stage.withSuspended(caughtUp));
+      }
     }
-    return requeues;
+    return true;
+  }
+
+  private boolean isCheapToRepeat(RunningStage stage, Optional<StageProgress> progress) {
+    return !stages.isShown(stage)
+        && !stage.suspended()
+        && stage.rewinds().size() == 1
+        && (!stage.isLong(workingState.millis())
+            || progress.filter(ServiceClass::isBarelyHeavy).isPresent());
   }
 
   private boolean replanIfSkewed(ActiveQuery run, RunningStage stage) {
@@ -354,6 +371,7 @@ final class QueryScheduler {
       run.waitReason =
           "your ended queries fill your share of the coordinators; drop some, or wait a minute";
     } else if (!budget.hasRoomForStage(run.analyst(), bytes, runs.values())) {
+      run.admitted = false;
       run.waitReason = "other queries with large plans or many facts are running";
     } else if (builder.isPresent()) {
       run.admitted = false;
@@ -362,7 +380,7 @@ final class QueryScheduler {
     } else if (!hasRoom(run, next)) {
       run.admitted = false;
     } else if (!QueryAdmission.admit(run, next.stage(), runs.values(), workingState.millis())) {
-      run.waitReason = "the cluster is running as many queries of this size as it can";
+      run.waitReason = QueryAdmission.NO_PLACE;
     } else if (workingState.tryReserveLog(bytes)) {
       run.waitReason = "";
       run.pendingPlan = null;

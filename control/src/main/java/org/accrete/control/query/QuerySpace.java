@@ -26,6 +26,9 @@ final class QuerySpace {
 
   long runningSinceMillis;
 
+  /** Whether its stage has run for longer than an ordinary query does, and may never end. */
+  boolean overdue;
+
   /** Whether its next stage is waiting for room. */
   boolean waiting;
 

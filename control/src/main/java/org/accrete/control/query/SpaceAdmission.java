@@ -3,6 +3,7 @@ package org.accrete.control.query;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.accrete.core.plan.StagePlan;
 
 /**
@@ -50,6 +51,20 @@ final class SpaceAdmission {
     return reason;
   }
 
+  /**
+   * Matches the queries of the analyst who has the oldest large query that is overdue. Others do
+   * not wait for the memory that these claim: they run beside them, and spill. That is for one
+   * analyst at a time, or a queue of long queries would all end up spilling together.
+   */
+  static Predicate<ActiveQuery> ofOverdueAnalyst(Collection<ActiveQuery> runs, ClusterSpace space) {
+    Optional<String> analyst =
+        runs.stream()
+            .filter(run -> run.space.overdue && !isSmall(run.space, space))
+            .findFirst()
+            .map(ActiveQuery::analyst);
+    return run -> analyst.filter(run.analyst()::equals).isPresent();
+  }
+
   /** Those that wait go in order of submission, so that smaller ones cannot starve a large one. */
   private static Optional<String> obstacle(
       ActiveQuery run, ClusterSpace space, Collection<ActiveQuery> runs) {
@@ -57,6 +72,8 @@ final class SpaceAdmission {
     if (own.yieldedTo.isEmpty() && isSmall(own, space)) {
       return Optional.empty();
     }
+    Predicate<ActiveQuery> overdue = ofOverdueAnalyst(runs, space);
+    Predicate<ActiveQuery> hasPriority = overdue.test(run) ? _ -> true : overdue.negate();
     List<ActiveQuery> ahead =
         runs.stream()
             .filter(other -> other != run)
@@ -64,14 +81,16 @@ final class SpaceAdmission {
                 own.yieldedTo.contains(other.id())
                     || (other.space.running && !isSmall(other.space, space))
                     || (other.space.waiting && other.id() < run.id()))
-            .filter(other -> other.space.running || other.id() < run.id())
+            .filter(
+                other -> other.space.running || (other.id() < run.id() && hasPriority.test(other)))
             .toList();
+    List<ActiveQuery> rivals = ahead.stream().filter(hasPriority).toList();
     long disk = own.diskClaim + ahead.stream().mapToLong(other -> other.space.diskClaim).sum();
-    long memory = own.memoryClaim + ahead.stream().mapToLong(each -> each.space.memoryClaim).sum();
+    long memory = own.memoryClaim + rivals.stream().mapToLong(each -> each.space.memoryClaim).sum();
     boolean fits =
         disk <= space.workingBytes()
-            && memory <= space.memoryBytes()
-            && ahead.stream().noneMatch(other -> own.yieldedTo.contains(other.id()));
+            && (memory <= space.memoryBytes() || rivals.isEmpty())
+            && rivals.stream().noneMatch(other -> own.yieldedTo.contains(other.id()));
     return fits || ahead.isEmpty()
         ? Optional.empty()
         : Optional.of(

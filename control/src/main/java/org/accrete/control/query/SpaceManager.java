@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -56,6 +57,9 @@ final class SpaceManager {
 
   /** The copies of a node that is away may fill the others' disks. It may be back by then. */
   private static final long ABSENCE_GRACE_MILLIS = 30_000;
+
+  /** Ordinary queries take up to an hour and a half. */
+  private static final long OVERDUE_MILLIS = Duration.ofHours(2).toMillis();
 
   /** The query has to fail. */
   record Verdict(ActiveQuery run, String reason) {}
@@ -205,6 +209,10 @@ final class SpaceManager {
     QuerySpace query = run.space;
     Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
     query.running |= stage.isPresent();
+    query.overdue =
+        stage
+            .filter(its -> workingState.millis() - its.startedAtMillis() > OVERDUE_MILLIS)
+            .isPresent();
     query.stateBytes =
         stage
             .flatMap(running -> context.progress().apply(running.id()))
@@ -234,7 +242,7 @@ final class SpaceManager {
 
   private List<ActiveQuery> largeOnesOldestFirst() {
     long most = runs.stream().mapToLong(run -> run.space.heldBytes).max().orElse(0);
-    return oldestFirst(query -> query.heldBytes > most / LARGE_DIVISOR);
+    return oldestFirst(run -> run.space.heldBytes > most / LARGE_DIVISOR);
   }
 
   /**
@@ -243,16 +251,17 @@ final class SpaceManager {
    * spill if that is all that makes the memory short.
    */
   private List<ActiveQuery> rivalsForMemory(ClusterSpace space) {
-    long all = runs.stream().mapToLong(run -> run.space.stateBytes).sum();
+    Predicate<ActiveQuery> counts = SpaceAdmission.ofOverdueAnalyst(runs, space).negate();
+    long all = runs.stream().filter(counts).mapToLong(run -> run.space.stateBytes).sum();
     return all > space.fullMemoryBytes()
-        ? oldestFirst(query -> query.stateBytes > space.memoryBytes() / LARGE_DIVISOR)
+        ? oldestFirst(counts.and(run -> run.space.stateBytes > space.memoryBytes() / LARGE_DIVISOR))
         : List.of();
   }
 
   /** Those that are waiting count as the youngest. */
-  private List<ActiveQuery> oldestFirst(Predicate<QuerySpace> condition) {
+  private List<ActiveQuery> oldestFirst(Predicate<ActiveQuery> condition) {
     return runs.stream()
-        .filter(run -> condition.test(run.space))
+        .filter(condition)
         .sorted(
             Comparator.comparingLong(
                 run -> run.space.running ? run.space.runningSinceMillis : Long.MAX_VALUE))

@@ -59,7 +59,7 @@ final class StageLifecycle {
   Optional<RunningStage> building(StagePlan plan) {
     List<String> wanted = keptNames(plan);
     return state.all(RunningStage.class).stream()
-        .filter(stage -> !stage.plan().recursive())
+        .filter(stage -> !stage.plan().recursive() && !stage.suspended())
         .filter(stage -> !Collections.disjoint(keptNames(stage.plan()), wanted))
         .filter(stage ->
             sealsOnly(stage.plan(), wanted)
@@ -118,7 +118,9 @@ final class StageLifecycle {
             workingState.millis(),
             List.of(Rewind.start(state.epoch().number())),
             Optional.empty(),
-            state.history().terms().getLast().id()));
+            state.history().terms().getLast().id(),
+            run.heavy,
+            false));
   }
 
   /** Those that the stage reads or that its plan rests on, unless they have gone since. */

@@ -89,6 +89,11 @@ final class StatusReporter {
     }
     if (history.stages().isEmpty() || ((run.requeued || run.space.waiting) && !run.admitted)) {
       return new Condition(QueryState.QUEUED, run.waitReason);
+    } else if (state
+        .find(RunningStage.class, run.id())
+        .filter(RunningStage::suspended)
+        .isPresent()) {
+      return new Condition(QueryState.QUEUED, QueryAdmission.NO_PLACE);
     }
     return history
         .openRecovery()

@@ -16,6 +16,8 @@ import org.accrete.runtime.port.Rewind;
  * @param id also the id of the table that its first store is sealed as
  * @param term that of the leader who began it. Coordinators that are restored from a backup issue
  *     the same ids again, but never in the same term
+ * @param heavy whether it has one of the few places for heavy queries
+ * @param suspended whether it waits for such a place: it keeps its state, and fires nothing
  */
 @Tag(6)
 public record RunningStage(
@@ -27,7 +29,9 @@ public record RunningStage(
     @Tag(6) long startedAtMillis,
     @Tag(value = 7, buildSpecific = true) List<Rewind> rewinds,
     @Tag(8) Optional<PendingSnapshot> snapshot,
-    @Tag(20) long term)
+    @Tag(20) long term,
+    @Tag(21) boolean heavy,
+    @Tag(22) boolean suspended)
     implements CatalogueEntry {
 
   /**
@@ -47,12 +51,62 @@ public record RunningStage(
   public RunningStage withRewind(Rewind rewind) {
     List<Rewind> longer = Stream.concat(rewinds.stream(), Stream.of(rewind)).toList();
     return new RunningStage(
-        query, id, analyst, plan, quotaBytes, startedAtMillis, longer, snapshot, term);
+        query,
+        id,
+        analyst,
+        plan,
+        quotaBytes,
+        startedAtMillis,
+        longer,
+        snapshot,
+        term,
+        heavy,
+        suspended);
   }
 
   public RunningStage withSnapshot(Optional<PendingSnapshot> pendingSnapshot) {
     return new RunningStage(
-        query, id, analyst, plan, quotaBytes, startedAtMillis, rewinds, pendingSnapshot, term);
+        query,
+        id,
+        analyst,
+        plan,
+        quotaBytes,
+        startedAtMillis,
+        rewinds,
+        pendingSnapshot,
+        term,
+        heavy,
+        suspended);
+  }
+
+  public RunningStage withHeavyPlace() {
+    return new RunningStage(
+        query,
+        id,
+        analyst,
+        plan,
+        quotaBytes,
+        startedAtMillis,
+        rewinds,
+        snapshot,
+        term,
+        true,
+        false);
+  }
+
+  public RunningStage withSuspended(boolean value) {
+    return new RunningStage(
+        query,
+        id,
+        analyst,
+        plan,
+        quotaBytes,
+        startedAtMillis,
+        rewinds,
+        snapshot,
+        term,
+        heavy,
+        value);
   }
 
   public List<Long> inputs() {

@@ -20,7 +20,6 @@ import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.storage.DiskUsage;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageUsage;
 import org.junit.jupiter.api.Test;
@@ -130,10 +129,7 @@ class DiskSharingTest extends QueryScenario {
     long query = submit(ADA, request(ENDLESS));
     show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, memoryBytes * 4 / 10), 0, List.of());
     cluster.pass(Duration.ofHours(6).toMillis());
-    ExpectedFailure.of(
-        "bug-endless-large-query.md",
-        "QUEUED",
-        () -> assertEquals(QueryState.RUNNING, cluster.status(query).state()));
+    assertEquals(QueryState.RUNNING, cluster.status(query).state());
   }
 
   private static long tableOf(QueryResult result) {

@@ -176,6 +176,10 @@ final class LeaderFixture implements Consensus {
   }
 
   void replaceLeader() {
+    // As in the real log, the successor has applied whatever its predecessor committed.
+    while (quorum && !rounds.isEmpty()) {
+      rounds.remove().run();
+    }
     leader = nextLeader();
     pass(50);
   }

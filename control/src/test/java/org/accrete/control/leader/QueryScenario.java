@@ -57,12 +57,16 @@ abstract class QueryScenario {
   }
 
   void show(StageProgress.Phase phase, StageUsage usage, long effort, List<Hub> hubs) {
+    show(0, phase, usage, effort, hubs);
+  }
+
+  void show(long epoch, StageProgress.Phase phase, StageUsage usage, long effort, List<Hub> hubs) {
     cluster.progress =
         Optional.of(
             new StageProgress(
-                0,
+                epoch,
                 phase,
-                phase == StageProgress.Phase.RECOVERING ? -1 : 0,
+                phase == StageProgress.Phase.RECOVERING ? -1 : epoch,
                 0,
                 0,
                 effort,

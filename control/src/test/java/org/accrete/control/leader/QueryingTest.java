@@ -286,11 +286,51 @@ class QueryingTest extends QueryScenario {
 
   @Test
   void recursionsThatWereShownWhileSmallWaitTheirTurnToo() {
-    startTenRecursions().forEach(query -> snapshot(query, List.of()));
-    ExpectedFailure.of(
-        "bug-more-than-eight-heavy-queries.md",
-        "expected: <8> but was: <10>",
-        () -> assertEquals(8, stagesAfterWork(5_000_000)));
+    List<Long> queries = startTenRecursions();
+    queries.forEach(query -> snapshot(query, List.of()));
+    List<Long> stages = queries.stream().map(query -> stage(query).id()).toList();
+    stagesAfterWork(5_000_000);
+    assertEquals(queries.subList(8, 10), queued(queries));
+
+    cluster.replaceLeader();
+    cluster.pass(2000);
+    showCaughtUpAndHeavy();
+    assertEquals(queries.subList(8, 10), queued(queries));
+    assertEquals(stages, queries.stream().map(query -> stage(query).id()).toList());
+
+    finish(queries.getFirst());
+    assertEquals(queries.subList(9, 10), queued(queries.subList(1, 10)));
+    queries
+        .subList(1, 10)
+        .forEach(query -> assertEquals(QueryState.COMPLETE, finish(query).state()));
+  }
+
+  @Test
+  void aSuspendedStageMakesUpForACrashAndThenWaitsAgain() {
+    List<Long> queries = startTenRecursions();
+    queries.forEach(query -> snapshot(query, List.of()));
+    stagesAfterWork(5_000_000);
+    cluster.kill(3);
+    cluster.pass(10_000);
+    assertEquals(List.of(), queued(queries));
+
+    showCaughtUpAndHeavy();
+    assertEquals(queries.subList(8, 10), queued(queries));
+  }
+
+  private void showCaughtUpAndHeavy() {
+    long epoch = cluster.state().epoch().number();
+    show(epoch, StageProgress.Phase.RUNNING, new StageUsage(5_000_000, 0, 0), 0, List.of());
+  }
+
+  /** Those that are shown as queued, which must be those that the workers are told to suspend. */
+  private List<Long> queued(List<Long> queries) {
+    List<Long> queued =
+        queries.stream()
+            .filter(query -> cluster.status(query).state() == QueryState.QUEUED)
+            .toList();
+    assertEquals(queued, queries.stream().filter(query -> stage(query).suspended()).toList());
+    return queued;
   }
 
   private List<Long> startTenRecursions() {

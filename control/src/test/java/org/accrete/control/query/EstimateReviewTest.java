@@ -37,7 +37,9 @@ class EstimateReviewTest {
           0,
           List.of(),
           Optional.empty(),
-          0);
+          0,
+          false,
+          false);
   private final EstimateReview review = new EstimateReview();
 
   @Test

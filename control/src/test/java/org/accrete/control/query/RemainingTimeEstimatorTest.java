@@ -58,7 +58,7 @@ final class RemainingTimeEstimatorTest {
 
   private static RunningStage stage(long id, StagePlan.Recovery recovery) {
     StagePlan plan = new StagePlan("scan", List.of(), List.of(), List.of(), recovery, Map.of());
-    return new RunningStage(1, id, "ada", plan, 0, 0, List.of(), Optional.empty(), 0);
+    return new RunningStage(1, id, "ada", plan, 0, 0, List.of(), Optional.empty(), 0, false, false);
   }
 
   private static StageProgress progress(long epoch, long pending) {

@@ -19,8 +19,8 @@ final class SpaceAdmissionTest {
 
   private final ClusterSpace space =
       new ClusterSpace(8, DISK, DISK, MEMORY, MEMORY, Optional.empty());
-  private final List<ActiveQuery> queries =
-      LongStream.rangeClosed(1, 8).mapToObj(SpaceAdmissionTest::query).toList();
+  private List<ActiveQuery> queries =
+      LongStream.rangeClosed(1, 8).mapToObj(id -> query(id, "analyst" + id)).toList();
 
   @Test
   void queriesWhoseRowsWouldFitButNotTheirHashTablesWaitInOrder() {
@@ -37,6 +37,30 @@ final class SpaceAdmissionTest {
     assertEquals(List.of(1L), startedIfEachMoves(2 * MEMORY));
   }
 
+  @Test
+  void oneQueryAtATimeRunsBesideOverdueOnes() {
+    startedIfEachMoves(2 * MEMORY);
+    queries.getFirst().space.overdue = true;
+    assertEquals(List.of(1L, 2L), startedIfEachMoves(2 * MEMORY));
+    queries.get(1).space.overdue = true;
+    assertEquals(List.of(1L, 2L), startedIfEachMoves(2 * MEMORY));
+  }
+
+  @Test
+  void anOverdueAnalystsOtherQueriesWaitAndHoldNobodyUp() {
+    queries = List.of(query(1, "bob"), query(2, "bob"), query(3, "ada"));
+    startedIfEachMoves(2 * MEMORY);
+    queries.getFirst().space.overdue = true;
+    assertEquals(List.of(1L, 3L), startedIfEachMoves(2 * MEMORY));
+  }
+
+  @Test
+  void noQueryStartsBesideAnOverdueOneWithoutRoomOnDisk() {
+    startedIfEachMoves(DISK / 5);
+    queries.getFirst().space.overdue = true;
+    assertEquals(List.of(1L), startedIfEachMoves(DISK / 5));
+  }
+
   private List<Long> startedIfEachMoves(long bytes) {
     StageSize size = new StageSize(new StateEstimate(bytes, 4 * bytes), 0);
     for (ActiveQuery query : queries) {
@@ -45,8 +69,8 @@ final class SpaceAdmissionTest {
     return queries.stream().filter(query -> query.space.running).map(ActiveQuery::id).toList();
   }
 
-  private static ActiveQuery query(long id) {
-    Caller analyst = new Caller("analyst" + id, false);
+  private static ActiveQuery query(long id, String name) {
+    Caller analyst = new Caller(name, false);
     QueryRequest request = QueryRequest.of("request" + id, "", "sky");
     return new ActiveQuery(
         new SubmissionEntry(id, analyst, request, 0, 0, Map.of(), List.of()),

@@ -7,7 +7,8 @@ import org.accrete.core.plan.StagePlan;
 import org.accrete.core.table.Part;
 
 /**
- * A stage that should be running. Only {@code rewinds} and {@code snapshot} change in its life.
+ * A stage that should be running. Only {@code rewinds}, {@code snapshot} and {@code suspended}
+ * change in its life.
  *
  * @param id never used again
  * @param analyst workers share their time equally between analysts
@@ -16,6 +17,7 @@ import org.accrete.core.table.Part;
  * @param rewinds one for each epoch in which the stage has run, oldest first, starting with {@link
  *     Rewind#start}; it fires only while the last one's epoch is the current one
  * @param quotaBytes the most that its stores may hold on all nodes together
+ * @param suspended whether it must fire nothing for now. Merges, checkpoints and snapshots go on
  */
 public record StageOrder(
     long id,
@@ -25,7 +27,8 @@ public record StageOrder(
     long firstTable,
     List<Rewind> rewinds,
     long quotaBytes,
-    Optional<Snapshot> snapshot) {
+    Optional<Snapshot> snapshot,
+    boolean suspended) {
 
   /**
    * A request to write what the {@code Seal.Shown} stores hold now, each merged with its previous

@@ -208,7 +208,9 @@ final class StageCoordinator {
     if (generations.stillNanos()
         > LOST_BATCH_NANOS * ClusterSize.timeoutMultiplier(orders.members().size())) {
       decisions.stuck(order.id(), epoch);
-    } else if (report.workload().effort() != effort || report.workload().paused()) {
+    } else if (report.workload().effort() != effort
+        || report.workload().paused()
+        || order.suspended()) {
       effort = report.workload().effort();
       effortNanos = nowNanos;
     } else if (nowNanos - effortNanos

@@ -194,7 +194,7 @@ final class StageTask implements AutoCloseable {
       // Waiting for a seal to end must not look like a lost message.
       counters.effort += owned.reopenForWaitingRows() ? 1 : 0;
     }
-    work += current.step(budgetRows, !lagging);
+    work += current.step(budgetRows, !lagging && !assignment.order.suspended());
     assignment.heap.check();
     return work;
   }

@@ -1,5 +1,7 @@
 package org.accrete.runtime.harness;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +60,7 @@ final class FakeCoordinators implements StageDecisions {
   private @Nullable StageOrder started;
   private long epoch = 1;
   private long failedEpoch;
+  private boolean suspended;
 
   FakeCoordinators(
       int nodes, int partitions, FakeTables tables, Consumer<ClusterOrders> broadcast) {
@@ -84,13 +87,15 @@ final class FakeCoordinators implements StageDecisions {
             firstTable,
             List.of(),
             quotaBytes,
-            Optional.empty());
+            Optional.empty(),
+            false);
     rewinds.clear();
     rewinds.add(Rewind.start(epoch));
     commit();
   }
 
   void orderSnapshot() {
+    assertTrue(isRunning(), "the stage has ended");
     int stores = Objects.requireNonNull(started).plan().stores().size();
     snapshot = Optional.of(new StageOrder.Snapshot(tables.reserve(stores), lastSnapshot));
     commit();
@@ -103,6 +108,11 @@ final class FakeCoordinators implements StageDecisions {
       members.remove(node);
     }
     newEpoch();
+  }
+
+  void setSuspended(boolean value) {
+    suspended = value;
+    commit();
   }
 
   void newEpoch() {
@@ -204,7 +214,8 @@ final class FakeCoordinators implements StageDecisions {
                     stage.firstTable(),
                     List.copyOf(rewinds),
                     stage.quotaBytes(),
-                    snapshot))
+                    snapshot,
+                    suspended))
             .toList();
     broadcast.accept(
         new ClusterOrders(epoch, members.first(), List.copyOf(members), placement, stages));

@@ -65,6 +65,8 @@ final class TranscriptCommands {
       case "deliver" -> cluster.inTransit.deliverOldest(rest);
       case "crash" -> cluster.crash(new NodeId(rest));
       case "epoch" -> cluster.coordinators.newEpoch();
+      case "suspend" -> cluster.coordinators.setSuspended(true);
+      case "resume" -> cluster.coordinators.setSuspended(false);
       case "snapshot" -> cluster.coordinators.orderSnapshot();
       case "fill-disk" -> cluster.node(new NodeId(rest)).disk.isFull = true;
       case "free-disk" -> cluster.node(new NodeId(rest)).disk.isFull = false;

@@ -172,6 +172,14 @@ enum Flaw {
           "for (TableFile file : previous)",
           "for (TableFile file : List.<TableFile>of())")),
 
+  SUSPENDED_STAGE_FIRES(
+      transcript("suspended-through-a-crash"),
+      edit("StageTask", " && !assignment.order.suspended()", "")),
+
+  SUSPENDED_STAGE_TAKEN_FOR_STUCK(
+      transcript("suspended-through-a-crash"),
+      edit("StageCoordinator", " || order.suspended()", "")),
+
   COUNTED_RELATION_LISTED_AS_AN_OUTPUT(
       drill(Drill.LISTING),
       edit("StatusReporter", "detailed || isOutput(submission, output.relation())", "true")),

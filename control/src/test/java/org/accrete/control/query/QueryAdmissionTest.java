@@ -1,0 +1,36 @@
+package org.accrete.control.query;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.state.SubmissionEntry;
+import org.accrete.core.plan.StagePlan;
+import org.junit.jupiter.api.Test;
+
+final class QueryAdmissionTest {
+  private static final StagePlan STAGE = new StagePlan("stage", List.of(), List.of(), List.of());
+
+  @Test
+  void queriesWhoseSmallStagesWereSlowStillNeedAPlaceForAHeavyOne() {
+    List<ActiveQuery> runs = LongStream.range(0, 10).mapToObj(QueryAdmissionTest::query).toList();
+    assertEquals(10, admitted(runs, 0));
+    runs.forEach(run -> run.requeued = true);
+    assertEquals(8, admitted(runs, 2 * ServiceClass.SMALL_MILLIS));
+  }
+
+  private static long admitted(List<ActiveQuery> runs, long nowMillis) {
+    return runs.stream().filter(run -> QueryAdmission.admit(run, STAGE, runs, nowMillis)).count();
+  }
+
+  private static ActiveQuery query(long id) {
+    QueryRequest request = QueryRequest.of("request" + id, "", "sky");
+    return new ActiveQuery(
+        new SubmissionEntry(id, new Caller("ada", false), request, 0, 0, Map.of(), List.of()),
+        new CompletableFuture<>());
+  }
+}
