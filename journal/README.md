@@ -225,7 +225,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [two disks that are lost at once cost the whole stage](bug-two-disks-lost-at-once.md) | open |
 | [crashes cost over a minute when memory or processors are short](bug-crashes-under-overload.md) | open |
 | [a crash can fail a query that holds many symbols](bug-inherited-symbols.md) | open |
-| [a node that stayed away for two minutes delayed a query by 96 seconds](bug-node-away-for-minutes.md) | open |
+| [vectors that were given up made a query 96 seconds late](bug-node-away-for-minutes.md) | fixed |
 | [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | open |
 | **Backups and the nodes' files** | |
 | [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |

@@ -43,6 +43,12 @@ public final class DeltaScheduler {
 
   private static final int MARK_AFTER = 2;
 
+  /**
+   * After an overdue firing, the facts of so many vectors fire one at a time. Otherwise one cheap
+   * fact among slow ones would bring vectors back, each to be given up in turn.
+   */
+  private static final int VECTORS_FIRED_SINGLY = 16;
+
   /** Each append to a relation is an input. Beyond this many, idle ones keep no vectors. */
   private static final int MOST_INPUTS_KEPT = 64;
 
@@ -56,7 +62,7 @@ public final class DeltaScheduler {
     final long[][] facts;
     int limit = 1;
 
-    /** So many facts were put back, and are still to be taken one at a time. */
+    /** So many facts are still to be taken one at a time. */
     int singly;
 
     @Nullable HotKeyDebouncer debouncer;
@@ -291,10 +297,10 @@ public final class DeltaScheduler {
   }
 
   private void saveOrGiveUp(Firing current) {
+    current.source.singly = VECTORS_FIRED_SINGLY * vectorRows;
     if (current.facts > 1) {
       current.chain().abandon();
       current.pending().putBack();
-      current.source.singly = current.facts;
       firing = null;
       return;
     }

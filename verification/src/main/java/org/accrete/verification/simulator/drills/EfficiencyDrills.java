@@ -102,6 +102,13 @@ final class EfficiencyDrills {
         .toList();
   }
 
+  /** Leaves cost nothing and the other vertices seconds, so a vector's size is hard to choose. */
+  static void joinsOfUnevenFacts(DrillCluster cluster) {
+    List<List<Value>> edges = DrillPrograms.tree(cluster.random(), 300, 60);
+    long joined = cluster.finish(cluster.submit(DrillPrograms.paths(edges, 300))).tuplesJoined();
+    cluster.assertAtMost("tuples joined for 100 edges", 100.0 * joined / edges.size(), 110);
+  }
+
   /** A chunk takes seconds to reach one backup, so its owners hear nothing for long. */
   static void checkpointsForASlowBackup(DrillCluster cluster) {
     Bottleneck slow =
