@@ -30,7 +30,7 @@ final class OrdersBuilder {
     this.view = view;
     this.placement =
         view.placement().stream()
-            .map(replicaSet -> new Replicas(replicaSet.owner(), replicaSet.backups()))
+            .map(each -> new Replicas(each.owner(), each.backups(), each.successor()))
             .toList();
     view.live().forEach(member -> hosts.put(member.id(), member.host()));
   }

@@ -180,10 +180,15 @@ public final class Engine implements Network.Receiver {
     return waves.progress(stage);
   }
 
-  /** The oldest running stage of which this node, as a backup, has no recent checkpoint. */
+  /**
+   * The oldest running stage of which this node, as a backup, has no recent checkpoint. If the
+   * partition is moving here, it must have restored the checkpoint too.
+   */
   public Optional<Long> oldestUncheckpointed(int partition) {
-    return assignments.keySet().stream()
-        .filter(stage -> !checkpointReceiver.holds(stage, partition))
+    return assignments.values().stream()
+        .filter(each ->
+            !checkpointReceiver.holds(each.order.id(), partition) || each.isWarmingUp(partition))
+        .map(each -> each.order.id())
         .min(Long::compare);
   }
 

@@ -211,9 +211,9 @@ final class DiskCheckpoints implements CheckpointStorage {
 
     @Override
     public boolean hasNext() {
-      if (upcoming == null && position != CLOSED) {
+      if (upcoming == null) {
         upcoming = readChunk();
-        position = upcoming == null ? CLOSED : position + HEADER_BYTES + upcoming.length;
+        position += upcoming == null ? 0 : HEADER_BYTES + upcoming.length;
       }
       return upcoming != null;
     }

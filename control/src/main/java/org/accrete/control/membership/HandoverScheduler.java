@@ -328,7 +328,9 @@ final class HandoverScheduler {
   }
 
   private void commitPlacement(List<ReplicaSet> placement, boolean newEpoch) {
-    for (ReplicaSet replicaSet : placement) {
+    boolean warmsUp = targetsAreBackups && !moving.isEmpty();
+    for (ReplicaSet each : placement) {
+      ReplicaSet replicaSet = warmsUp ? each.movingTo(intendedOwner(each.partition())) : each;
       if (!state.find(ReplicaSet.class, replicaSet.partition()).equals(Optional.of(replicaSet))) {
         workingState.put(replicaSet);
       }

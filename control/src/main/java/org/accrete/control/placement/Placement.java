@@ -60,7 +60,7 @@ public final class Placement {
     ReplicaCounts counts = new ReplicaCounts(live);
     List<ReplicaSet> placement = new ArrayList<>();
     for (int partition = 0; partition < partitions; partition++) {
-      placement.add(new ReplicaSet(partition, counts.takeOwner(), List.of(), List.of()));
+      placement.add(ReplicaSet.of(partition, List.of(counts.takeOwner()), List.of()));
     }
     return counts.withBackups(placement);
   }

@@ -2,6 +2,7 @@ package org.accrete.control.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Tag;
 
@@ -11,13 +12,15 @@ import org.accrete.core.wire.Tag;
  * @param backups the main backup first, then any nodes that the partition is moving to
  * @param formerHolders holders that were lost, latest first; they are preferred when they return,
  *     since they may still have the files
+ * @param successor the backup that is to become the owner, and keeps a warm standby until then
  */
 @Tag(4)
 public record ReplicaSet(
     @Tag(1) int partition,
     @Tag(2) NodeId owner,
     @Tag(3) List<NodeId> backups,
-    @Tag(4) List<NodeId> formerHolders)
+    @Tag(4) List<NodeId> formerHolders,
+    @Tag(5) Optional<NodeId> successor)
     implements CatalogueEntry {
 
   /** The first of the holders is the owner. */
@@ -30,7 +33,14 @@ public record ReplicaSet(
             .filter(former -> !holders.contains(former))
             .distinct()
             .limit(2)
-            .toList());
+            .toList(),
+        Optional.empty());
+  }
+
+  /** With that node as the successor, if it is a backup. */
+  public ReplicaSet movingTo(NodeId node) {
+    return new ReplicaSet(
+        partition, owner, backups, formerHolders, Optional.of(node).filter(backups::contains));
   }
 
   /** The owner, then the backups. */

@@ -20,7 +20,10 @@ public interface CheckpointStorage {
   /** The partition's streams, lowest id first, including those from before a restart. */
   List<Stream> streams(long stage, int partition);
 
-  /** Reads lazily, and ends quietly at the first chunk that is torn, corrupt or deleted. */
+  /**
+   * Reads lazily, and stops quietly at the first chunk that is torn, corrupt or deleted. A reader
+   * that has reached the end goes on when more is appended.
+   */
   Iterator<byte[]> read(Stream stream);
 
   void delete(Stream stream);

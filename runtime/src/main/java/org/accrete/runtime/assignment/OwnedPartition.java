@@ -53,9 +53,6 @@ public final class OwnedPartition implements AutoCloseable {
   private final PartPublisher publisher;
   private final PartitionSealer sealer;
 
-  /** The nodes that have been its backups since the stage began. */
-  private final List<NodeId> originalBackups = new ArrayList<>();
-
   private StageAssignment assignment;
   private @Nullable CheckpointRestorer restorer;
 
@@ -64,11 +61,14 @@ public final class OwnedPartition implements AutoCloseable {
 
   private volatile boolean closed;
 
-  private OwnedPartition(
+  /** The {@code restorer} is absent if the stage has just begun. */
+  OwnedPartition(
       WorkerContext context,
       StageAssignment assignment,
       Partition partition,
-      WorkingSet workingSet) {
+      WorkingSet workingSet,
+      @Nullable CheckpointRestorer restorer) {
+    this.restorer = restorer;
     this.workingSet = workingSet;
     this.context = context;
     this.assignment = assignment;
@@ -96,13 +96,9 @@ public final class OwnedPartition implements AutoCloseable {
             context.limits().checkpointChunkBytes(),
             context.scheduler().nanos(),
             this::post);
-    takenOver = !assignment.mayFire();
-
-    if (takenOver) {
-      restorer = CheckpointRestorer.of(context.checkpoints(), stage, partition);
-    } else {
+    takenOver = restorer != null;
+    if (!takenOver) {
       partition.moveTo(PartitionState.RUNNING);
-      originalBackups.addAll(placedBackups());
       disableCheckpointsIfRecomputed();
     }
     update(assignment);
@@ -116,6 +112,23 @@ public final class OwnedPartition implements AutoCloseable {
       ScratchBuffers shared,
       Memory memory) {
     WorkingSet workingSet = new WorkingSet(memory);
+    return empty(context, assignment, number, shared, memory, workingSet)
+        .map(partition -> {
+          CheckpointRestorer restorer =
+              assignment.mayFire()
+                  ? null
+                  : CheckpointRestorer.of(context.checkpoints(), assignment.order.id(), partition);
+          return new OwnedPartition(context, assignment, partition, workingSet, restorer);
+        });
+  }
+
+  static Optional<Partition> empty(
+      WorkerContext context,
+      StageAssignment assignment,
+      int number,
+      ScratchBuffers shared,
+      Memory memory,
+      WorkingSet workingSet) {
     ScratchBuffers scratch = new ScratchBuffers(shared, workingSet);
     BiConsumer<Part, MemorySegment> noteIfProbed =
         (part, bytes) -> {
@@ -126,8 +139,7 @@ public final class OwnedPartition implements AutoCloseable {
     return openAll(context, assignment, assignment.order.inputs(), number, noteIfProbed)
         .map(files ->
             new Partition(
-                number, assignment.fragmentedPlan, files, scratch, memory, assignment.symbols))
-        .map(partition -> new OwnedPartition(context, assignment, partition, workingSet));
+                number, assignment.fragmentedPlan, files, scratch, memory, assignment.symbols));
   }
 
   /** Asks for every part, even after one is found missing, so that all are fetched at once. */
@@ -177,26 +189,10 @@ public final class OwnedPartition implements AutoCloseable {
       }
     }
     assignment = latest;
-    List<NodeId> backups = placedBackups();
-    originalBackups.retainAll(backups);
     checkpointSender.setBackups(
         latest.epoch(),
-        backups.stream()
-            .filter(node -> node.equals(backups.getFirst()) || mayMoveTo(node))
-            .toList(),
+        latest.orders.placement().get(partition.number()).backups(),
         latest.epoch() > latest.order.rewinds().getFirst().epoch());
-  }
-
-  private List<NodeId> placedBackups() {
-    return assignment.orders.placement().get(partition.number()).backups();
-  }
-
-  /**
-   * A stage that only copies rows, as an index build does, can gain nothing by copying them again.
-   * So a node that joins in the middle of one gets no checkpoints, and waits for the next stage.
-   */
-  private boolean mayMoveTo(NodeId node) {
-    return !assignment.fragmentedPlan.onlyCopiesRows() || originalBackups.contains(node);
   }
 
   public boolean isRestored() {

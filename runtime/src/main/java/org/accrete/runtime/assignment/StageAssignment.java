@@ -4,10 +4,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.storage.Replicas;
 import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.exchange.Inbox;
 import org.accrete.runtime.operator.FragmentedPlan;
@@ -32,6 +37,13 @@ public final class StageAssignment {
   public final SymbolDictionary symbols;
   public final List<Inbox> inboxes;
   private final int[] workerOf;
+
+  /** For the partitions that are about to move to this node. */
+  private final int[] standbyWorkerOf;
+
+  /** Those of them that need not be waited for. All the stage's assignments share this. */
+  private final Set<Integer> warm;
+
   private final int[] owners;
   private final boolean mayFire;
   private final Map<NodeId, Integer> places = new HashMap<>();
@@ -52,6 +64,7 @@ public final class StageAssignment {
     fragmentedPlan = before == null ? new FragmentedPlan(order.plan()) : before.fragmentedPlan;
     heap = before == null ? heapBudget.open(order.analyst()) : before.heap;
     symbols = before == null ? new SymbolDictionary(heap::charge) : before.symbols;
+    warm = before == null ? ConcurrentHashMap.newKeySet() : before.warm;
 
     if (before != null && before.epoch() == orders.epoch()) {
       inboxes = before.inboxes;
@@ -59,9 +72,14 @@ public final class StageAssignment {
       owners = before.owners;
     } else {
       inboxes = wakers.stream().map(wake -> new Inbox(fragmentedPlan.channels(), wake)).toList();
-      workerOf = assignToWorkers(self, before);
+      workerOf =
+          assignToWorkers(
+              replicas -> replicas.owner().equals(self), new int[inboxes.size()], before);
       owners = ownersAmongMembers();
     }
+    standbyWorkerOf =
+        assignToWorkers(
+            replicas -> replicas.successor().equals(Optional.of(self)), loadsThatStay(), before);
     mayFire =
         order.rewinds().getLast().epoch() == orders.epoch()
             && Arrays.stream(owners).noneMatch(owner -> owner == ELSEWHERE);
@@ -93,6 +111,26 @@ public final class StageAssignment {
     return IntStream.range(0, workerOf.length).filter(p -> workerOf[p] == worker).boxed().toList();
   }
 
+  public List<Integer> standbysOf(int worker) {
+    return IntStream.range(0, workerOf.length)
+        .filter(partition -> standbyWorkerOf[partition] == worker)
+        .boxed()
+        .toList();
+  }
+
+  public void setWarm(int partition, boolean isWarm) {
+    if (isWarm) {
+      warm.add(partition);
+    } else {
+      warm.remove(partition);
+    }
+  }
+
+  /** Whether the partition is about to move here, and should wait for its {@link Standby}. */
+  public boolean isWarmingUp(int partition) {
+    return standbyWorkerOf[partition] != ELSEWHERE && !warm.contains(partition);
+  }
+
   /** Whether this epoch's rewind has been committed, and every partition has an owner in it. */
   public boolean mayFire() {
     return mayFire;
@@ -115,17 +153,35 @@ public final class StageAssignment {
         .toArray();
   }
 
-  private int[] assignToWorkers(NodeId self, @Nullable StageAssignment before) {
+  /** By worker, how many of its partitions are not about to move away. */
+  private int[] loadsThatStay() {
+    int[] loads = new int[inboxes.size()];
+    for (int partition = 0; partition < workerOf.length; partition++) {
+      if (workerOf[partition] != ELSEWHERE
+          && orders.placement().get(partition).successor().isEmpty()) {
+        loads[workerOf[partition]]++;
+      }
+    }
+    return loads;
+  }
+
+  /** The worker that has the partition or its standby. */
+  private int holderOf(int partition) {
+    return Math.max(workerOf[partition], standbyWorkerOf[partition]);
+  }
+
+  /** Evens out the {@code loads}, but moves nothing from one worker to another. */
+  private int[] assignToWorkers(
+      Predicate<Replicas> isHere, int[] loads, @Nullable StageAssignment before) {
     int[] workers = new int[orders.placement().size()];
     Arrays.fill(workers, ELSEWHERE);
     int[] owned =
         IntStream.range(0, workers.length)
-            .filter(partition -> orders.placement().get(partition).owner().equals(self))
+            .filter(partition -> isHere.test(orders.placement().get(partition)))
             .toArray();
-    int[] loads = new int[inboxes.size()];
     for (int partition : owned) {
-      if (before != null && before.workerOf[partition] != ELSEWHERE) {
-        workers[partition] = before.workerOf[partition];
+      if (before != null && before.holderOf(partition) != ELSEWHERE) {
+        workers[partition] = before.holderOf(partition);
         loads[workers[partition]]++;
       }
     }

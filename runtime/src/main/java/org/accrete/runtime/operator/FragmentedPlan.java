@@ -142,15 +142,6 @@ public final class FragmentedPlan {
     return isOnePass() && plan.inputs().stream().noneMatch(table -> probes(table.id()));
   }
 
-  /** Whether it moves its rows as they are, so that its state is as large as its work. */
-  public boolean onlyCopiesRows() {
-    return onlyMovesRows()
-        && plan.stores().stream().allMatch(store -> store.merge() == Store.Merge.COLLECT)
-        && plan.pipelines().stream()
-            .flatMap(pipeline -> pipeline.steps().stream())
-            .noneMatch(OperatorChain::expands);
-  }
-
   /** Facts that never change, in a shallow recursion, are read once and in order like any input. */
   private boolean recurs(Source source) {
     return source instanceof Source.Fired fired

@@ -66,7 +66,7 @@ public final class PartitionBacklogs implements AutoCloseable {
   }
 
   /** Of all channels. */
-  long bytes() {
+  public long bytes() {
     return byChannel.stream().mapToLong(Backlog::bytes).sum();
   }
 

@@ -11,7 +11,7 @@ public final class CheckpointRestorer {
   private final Partition partition;
   private final Iterator<byte[]> chunks;
 
-  CheckpointRestorer(Iterator<byte[]> chunks, Partition partition) {
+  public CheckpointRestorer(Iterator<byte[]> chunks, Partition partition) {
     this.chunks = chunks;
     this.partition = partition;
   }
@@ -35,6 +35,11 @@ public final class CheckpointRestorer {
       IncrementalCheckpoint.apply(chunk, partition);
       bytes += chunk.length;
     }
+    return hasMore();
+  }
+
+  /** A stream that is still being written may have more later. */
+  public boolean hasMore() {
     return chunks.hasNext();
   }
 }

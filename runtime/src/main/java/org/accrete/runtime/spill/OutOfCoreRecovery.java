@@ -5,6 +5,7 @@ import java.util.List;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.memory.Pager;
 import org.accrete.runtime.assignment.OwnedPartition;
+import org.accrete.runtime.memory.WorkingSet;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.recovery.CheckpointSender;
 
@@ -33,17 +34,22 @@ public final class OutOfCoreRecovery {
    */
   public boolean isShort() {
     return pager.isUnderPressure()
-        && partitions.stream().mapToLong(each -> each.workingSet.bytes()).sum()
-            > pager.capacityBytes() / SMALL_STAGES
-        && (pager.isThrashing() || hasMuchToWrite());
+        && isShort(pager, partitions.stream().map(each -> each.workingSet).toList());
+  }
+
+  /** The same for any partitions' working sets. */
+  public static boolean isShort(Pager pager, List<WorkingSet> sets) {
+    return pager.isUnderPressure()
+        && sets.stream().mapToLong(WorkingSet::bytes).sum() > pager.capacityBytes() / SMALL_STAGES
+        && (pager.isThrashing() || hasMuchToWrite(pager, sets));
   }
 
   /**
    * Spills are ruinous only for stores. A stage that has just begun has next to none, and the
    * spills that it sees are those of the stage before, which are being freed.
    */
-  private boolean hasMuchToWrite() {
-    return partitions.stream().mapToLong(each -> each.workingSet.storeBytes()).sum()
+  private static boolean hasMuchToWrite(Pager pager, List<WorkingSet> sets) {
+    return sets.stream().mapToLong(WorkingSet::storeBytes).sum()
         > pager.capacityBytes() / SMALL_STORES;
   }
 

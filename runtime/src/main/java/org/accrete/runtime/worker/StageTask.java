@@ -44,6 +44,7 @@ final class StageTask implements AutoCloseable {
   private final Map<Integer, OwnedPartition> partitions = new TreeMap<>();
   private final ReplayProgress replay = new ReplayProgress();
   private final OutOfCoreRecovery recovery;
+  private final StandbyScheduler standbys;
   private final FailureDiagnoser diagnoser;
   private final WaveHandler waveHandler;
   private final WaveReporter waveReporter;
@@ -73,9 +74,11 @@ final class StageTask implements AutoCloseable {
     counters =
         new WorkCounters(assignment.order.plan().pipelines().size(), context.scheduler()::nanos);
     recovery = new OutOfCoreRecovery(memory.pager(), partitions.values());
+    standbys =
+        new StandbyScheduler(context, worker, assignment, partitions.values(), scratch, memory);
     diagnoser = new FailureDiagnoser(context, partitions.values());
     waveHandler = new WaveHandler(context, partitions.values(), diagnoser);
-    waveReporter = new WaveReporter(context, partitions.values(), counters, memory);
+    waveReporter = new WaveReporter(context, partitions.values(), counters, () -> memory.bytes() - standbys.bytes());
   }
 
   StageAssignment assignment() {
@@ -91,6 +94,7 @@ final class StageTask implements AutoCloseable {
     }
     assignment = latest;
     partitions.values().forEach(owned -> owned.update(latest));
+    standbys.update(latest);
   }
 
   private boolean releaseUnassigned() {
@@ -115,7 +119,7 @@ final class StageTask implements AutoCloseable {
         guarded(
             () -> evaluation == null ? prepare() : evaluate(evaluation, budgetRows, startNanos), 0);
     counters.busyNanos += work == 0 ? 0 : context.scheduler().nanos() - startNanos;
-    return work;
+    return work + (isReady() && standbys.step() ? context.limits().stepRows() : 0);
   }
 
   WaveReport answer(Wave wave) {
@@ -160,7 +164,9 @@ final class StageTask implements AutoCloseable {
     }
     for (int number : assigned) {
       if (!partitions.containsKey(number)) {
-        OwnedPartition.open(context, assignment, number, scratch, memory)
+        standbys
+            .takeOver(number)
+            .or(() -> OwnedPartition.open(context, assignment, number, scratch, memory))
             .ifPresent(owned -> partitions.put(number, owned));
       }
     }
@@ -236,5 +242,6 @@ final class StageTask implements AutoCloseable {
     endEvaluation();
     partitions.values().forEach(OwnedPartition::close);
     partitions.clear();
+    standbys.close();
   }
 }

@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Hub;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkCounters;
 import org.accrete.runtime.assignment.WorkerContext;
-import org.accrete.runtime.memory.MemoryAccount;
 import org.accrete.runtime.output.SealJob;
 import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.output.StageOutput;
@@ -33,17 +33,17 @@ final class WaveReporter {
   private final WorkerContext context;
   private final Collection<OwnedPartition> partitions;
   private final WorkCounters counters;
-  private final MemoryAccount memory;
+  private final LongSupplier memoryBytes;
 
   WaveReporter(
       WorkerContext context,
       Collection<OwnedPartition> partitions,
       WorkCounters counters,
-      MemoryAccount memory) {
+      LongSupplier memoryBytes) {
     this.context = context;
     this.partitions = partitions;
     this.counters = counters;
-    this.memory = memory;
+    this.memoryBytes = memoryBytes;
   }
 
   /** Says what each partition covers, from which the leader chooses the rewind. */
@@ -91,7 +91,7 @@ final class WaveReporter {
                 .orElse(Generation.EVERYTHING),
             status.redoneEpoch(),
             status.pending(),
-            memory.bytes(),
+            memoryBytes.getAsLong(),
             OwnedPartition.rowsByStore(partitions, assignment.order.plan()),
             status.frontier(),
             status.holdsBatches());

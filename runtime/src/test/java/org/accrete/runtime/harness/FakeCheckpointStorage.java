@@ -34,7 +34,20 @@ final class FakeCheckpointStorage implements CheckpointStorage {
 
   @Override
   public Iterator<byte[]> read(Stream stream) {
-    return List.copyOf(streams.getOrDefault(stream, List.of())).iterator();
+    List<byte[]> chunks = streams.getOrDefault(stream, List.of());
+    return new Iterator<>() {
+      private int next;
+
+      @Override
+      public boolean hasNext() {
+        return next < chunks.size();
+      }
+
+      @Override
+      public byte[] next() {
+        return chunks.get(next++);
+      }
+    };
   }
 
   @Override
