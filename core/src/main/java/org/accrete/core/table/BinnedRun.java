@@ -1,6 +1,10 @@
 package org.accrete.core.table;
 
+import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
+import org.accrete.core.columns.ByteSink;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.RowList;
@@ -16,33 +20,78 @@ final class BinnedRun {
   private static final int LEAST_ROW_BYTES = 2;
 
   final MemoryBlock bytes;
+  private final PackedField[] fields;
   private final PackedField.Accessor[] columns;
   private final char[] starts = new char[(1 << BIN_BITS) + 1];
 
   /** Packs a sort buffer whose buckets are bins, and which has been sorted. */
   BinnedRun(CountingSortBuffer sortBuffer, List<ValueRange> bounds, Memory memory) {
     int rows = sortBuffer.size();
-    long rowBytes = bounds.stream().mapToInt(ValueRange::width).sum();
-    columns = new PackedField.Accessor[bounds.size()];
-    long size = rows * Math.max(LEAST_ROW_BYTES, rowBytes) + Long.BYTES;
-    bytes = memory.allocate(size, block -> pack(sortBuffer, bounds, block));
+    fields = new PackedField[bounds.size()];
+    long offset = 0;
+    for (int column = 0; column < fields.length; column++) {
+      int width = bounds.get(column).width();
+      fields[column] = bounds.get(column).field(offset, width, rows);
+      offset += (long) width * rows;
+    }
+    bytes = memory.allocate(blockBytes(rows, offset), block -> pack(sortBuffer, block));
+    columns = accessors(bytes);
     noteStarts(sortBuffer);
   }
 
-  private void pack(CountingSortBuffer sortBuffer, List<ValueRange> bounds, MemoryBlock block) {
+  /** A run with what {@link #writeLayout} wrote, whose {@link #bytes} have yet to be filled. */
+  BinnedRun(ByteBuffer layout, int columnCount, int rows, Memory memory) {
+    fields = new PackedField[columnCount];
+    long offset = 0;
+    for (int column = 0; column < fields.length; column++) {
+      int width = layout.get();
+      fields[column] = new PackedField(offset, width, rows, layout.getLong(), width);
+      offset += (long) width * rows;
+    }
+    byte[] packedStarts = new byte[layout.getInt()];
+    layout.get(packedStarts);
+    BitSet unary = BitSet.valueOf(packedStarts);
+    for (int bin = 0, bit = -1; bin < starts.length; bin++) {
+      bit = unary.nextSetBit(bit + 1);
+      starts[bin] = (char) (bit - bin);
+    }
+    bytes = memory.allocate(blockBytes(rows, offset));
+    columns = accessors(bytes);
+  }
+
+  /** Writes all but its {@link #bytes}. The bins' sizes are in unary. */
+  void writeLayout(ByteSink out) {
+    for (PackedField field : fields) {
+      out.putByte(field.width()).putLong(field.base());
+    }
+    BitSet unary = new BitSet();
+    for (int bin = 0; bin < starts.length; bin++) {
+      unary.set(starts[bin] + bin);
+    }
+    byte[] packedStarts = unary.toByteArray();
+    out.putInt(packedStarts.length).put(packedStarts);
+  }
+
+  private static long blockBytes(int rows, long packedBytes) {
+    return Math.max((long) rows * LEAST_ROW_BYTES, packedBytes) + Long.BYTES;
+  }
+
+  private PackedField.Accessor[] accessors(MemoryBlock block) {
+    return Stream.of(fields)
+        .map(field -> new PackedField.Accessor(field, block))
+        .toArray(PackedField.Accessor[]::new);
+  }
+
+  private void pack(CountingSortBuffer sortBuffer, MemoryBlock block) {
     int rows = sortBuffer.size();
     long[] values = new long[RowList.BLOCK_ROWS];
-    long offset = 0;
-    for (int column = 0; column < columns.length; column++) {
-      int width = bounds.get(column).width();
-      columns[column] =
-          new PackedField.Accessor(bounds.get(column).field(offset, width, rows), block);
-      offset += (long) width * rows;
+    for (int column = 0; column < fields.length; column++) {
+      PackedField.Accessor packed = new PackedField.Accessor(fields[column], block);
       sortBuffer.prefetch(column);
       for (int first = 0; first < rows; first += values.length) {
         int count = Math.min(values.length, rows - first);
         sortBuffer.readSorted(column, first, count, values);
-        columns[column].write(first, values, count);
+        packed.write(first, values, count);
       }
     }
   }
@@ -51,6 +100,10 @@ final class BinnedRun {
     for (int bin = 1; bin < starts.length; bin++) {
       starts[bin] = (char) sortBuffer.end(bin - 1);
     }
+  }
+
+  int rows() {
+    return starts[starts.length - 1];
   }
 
   /** A bin's first row. The bin after the last starts where the run ends. */

@@ -97,11 +97,20 @@ public final class SortedRunBuffer implements RowList, AutoCloseable {
   void flushRun() {
     if (unsorted.size() > 0) {
       unsorted.sort();
-      runs.add(new BinnedRun(unsorted, bounds, memory));
-      runBytes += runs.getLast().bytes.size();
-      sortedRows += unsorted.size();
-      unsorted.clear(0);
+      replaceUnsorted(new BinnedRun(unsorted, bounds, memory));
     }
+  }
+
+  /** Adds a run that holds all the unsorted rows, and perhaps more. */
+  void replaceUnsorted(BinnedRun run) {
+    runs.add(run);
+    runBytes += run.bytes.size();
+    sortedRows += run.rows();
+    unsorted.clear(0);
+  }
+
+  int runRows() {
+    return runRows;
   }
 
   List<BinnedRun> runs() {

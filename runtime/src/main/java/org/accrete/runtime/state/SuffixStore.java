@@ -52,6 +52,16 @@ abstract sealed class SuffixStore implements StoreState permits RowStore, Append
     merge(scratch.unpack(section, types, count), count);
   }
 
+  /** Whether the checkpoint needs any row from this one on. */
+  boolean reaches(int row) {
+    return checkpointEnd > row;
+  }
+
+  /** The rows before this one have been saved in some other way. */
+  void skipTo(int row) {
+    start = Math.max(start, row);
+  }
+
   /**
    * The rows in this range have changed places, so a checkpoint that wanted any must now take all.
    */
