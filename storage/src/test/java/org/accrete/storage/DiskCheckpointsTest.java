@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +51,14 @@ class DiskCheckpointsTest {
     assertEquals(List.of(earlier, STREAM), checkpoints.streams(5, 3));
     assertEquals(List.of("first", "", "third"), chunks());
     assertThrows(IOException.class, () -> checkpoints.append(STREAM, new byte[1]));
+  }
+
+  @Test
+  void aReaderAtTheEndGoesOnWhenMoreIsAppended() throws IOException {
+    Iterator<byte[]> reader = checkpoints.read(STREAM);
+    reader.forEachRemaining(_ -> {});
+    checkpoints.append(STREAM, new byte[7]);
+    assertEquals(7, reader.next().length);
   }
 
   @Test

@@ -54,6 +54,7 @@ final class FakeCoordinators implements StageDecisions {
   private final Consumer<ClusterOrders> broadcast;
   private final NavigableSet<NodeId> members = new TreeSet<>();
   private final List<NodeId> owners = new ArrayList<>();
+  private final Set<Integer> moving = new TreeSet<>();
   private final List<Rewind> rewinds = new ArrayList<>();
   private Map<Integer, List<Part>> lastSnapshot = Map.of();
   private Optional<StageOrder.Snapshot> snapshot = Optional.empty();
@@ -113,6 +114,18 @@ final class FakeCoordinators implements StageDecisions {
   void setSuspended(boolean value) {
     suspended = value;
     commit();
+  }
+
+  /** Says whether the partition's backup is about to become its owner. */
+  void announceHandover(int partition, boolean isComing) {
+    var _ = isComing ? moving.add(partition) : moving.remove(partition);
+    commit();
+  }
+
+  void handOver(int partition) {
+    moving.remove(partition);
+    owners.set(partition, after(owners.get(partition)));
+    newEpoch();
   }
 
   void newEpoch() {
@@ -197,12 +210,15 @@ final class FakeCoordinators implements StageDecisions {
     return Objects.requireNonNullElse(members.higher(node), members.first());
   }
 
+  private Replicas replicas(int partition) {
+    NodeId owner = owners.get(partition);
+    List<NodeId> backups = members.size() > 1 ? List.of(after(owner)) : List.of();
+    return new Replicas(
+        owner, backups, backups.stream().filter(_ -> moving.contains(partition)).findFirst());
+  }
+
   private void commit() {
-    List<Replicas> placement =
-        owners.stream()
-            .map(owner ->
-                new Replicas(owner, members.size() > 1 ? List.of(after(owner)) : List.of()))
-            .toList();
+    List<Replicas> placement = IntStream.range(0, owners.size()).mapToObj(this::replicas).toList();
     List<StageOrder> stages =
         Stream.ofNullable(started)
             .map(stage ->

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.SymbolDictionary;
@@ -221,7 +222,12 @@ class StoreStateTest {
 
   @Test
   void anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne() {
-    List<Type> types = List.of(Type.NUMBER, Type.NUMBER);
+    saveWhileReordering(Type.NUMBER, key -> key);
+    saveWhileReordering(Type.SYMBOL, key -> scratch.symbols.intern(Long.toString(key)));
+  }
+
+  private void saveWhileReordering(Type keyType, LongUnaryOperator keys) {
+    List<Type> types = List.of(keyType, Type.NUMBER);
     StoreState store = new AppendOnlyStore(types, List.of(0), scratch);
     StoreState backup = new AppendOnlyStore(types, List.of(0), scratch);
     Random random = new Random(1);
@@ -234,7 +240,7 @@ class StoreStateTest {
           backup.restore(ColumnCodec.reader(out.take()));
         }
         for (int rows = 1 + random.nextInt(3 * VECTOR / 2); rows > 0; rows--) {
-          merge(store, random.nextInt(500), merged++);
+          merge(store, keys.applyAsLong(random.nextInt(500)), merged++);
         }
       }
 
