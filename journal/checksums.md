@@ -92,4 +92,4 @@ It only just earns its place. The main job's indexes are too large to be copied,
 
 - Spilled memory has no checksums. Stores change it in place and the kernel writes it back when it likes, so there is no moment at which to
   compute one. It would take a pager that never lets a store touch a block on disk, and a partition would then have to fit in memory. We treat it as swap. (That was wrong: [spills are now verified](bug-damaged-spills.md).)
-- Two damaged copies now [mend each other](bug-both-copies-damaged.md), and a block's checksum [is a CRC after all](bug-block-checksum.md). [Rot that is found too late](bug-unread-rot.md) remains.
+- Two damaged copies now [mend each other](bug-both-copies-damaged.md), and a block's checksum [is a CRC after all](bug-block-checksum.md). A lone copy [has parity](bug-unread-rot.md).

@@ -1,23 +1,17 @@
 package org.accrete.storage;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.accrete.core.memory.MemoryBlock;
-import org.accrete.core.table.BlockChecksums;
 import org.accrete.core.table.Part;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.storage.files.PartFiles;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,17 +29,12 @@ class DamagedFilesTest {
   @BeforeEach
   void commitOneTableFile() throws IOException {
     cluster = new StorageCluster(folder, 7, "a", "b", "c", "d");
-    byte[] body = new byte[BODY_BYTES];
-    cluster.random.nextBytes(body);
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment file = arena.allocate(BlockChecksums.fileBytes(BODY_BYTES));
-      BlockChecksums.write(new MemoryBlock(file.copyFrom(MemorySegment.ofArray(body))), BODY_BYTES);
-      part = cluster.commit(cluster.invent(file.toArray(JAVA_BYTE)));
-    }
+    part = cluster.commit(cluster.inventTable(BODY_BYTES, 0));
   }
 
   @Test
   void copiesThatAreDamagedInDifferentBlocksMendEachOther() throws IOException {
+    loseParity();
     cluster.loss = 0.1;
     disk(0).flip(part, 700, WHOLE_BYTE);
     disk(1).flip(part, 2_000, WHOLE_BYTE);
@@ -56,6 +45,7 @@ class DamagedFilesTest {
 
   @Test
   void soDoThoseThatAreNoLongerPlacedWhereTheyLie() throws IOException {
+    loseParity();
     disk(0).flip(part, 1_000, WHOLE_BYTE);
     disk(1).flip(part, 300, WHOLE_BYTE);
     Files.write(disk(1).file(part), Arrays.copyOf(Files.readAllBytes(disk(1).file(part)), 1_500));
@@ -68,6 +58,7 @@ class DamagedFilesTest {
 
   @Test
   void aFlippedBitInTheLastCopyIsCorrected() throws IOException {
+    loseParity();
     disk(0).corrupt(part);
     cluster.node(1).kill();
     cluster.place(0, 2);
@@ -77,6 +68,7 @@ class DamagedFilesTest {
 
   @Test
   void aLastCopyThatCannotBeMendedIsKeptUntilTheOtherReturns() throws IOException {
+    loseParity();
     disk(0).flip(part, 700, WHOLE_BYTE);
     byte[] damaged = Files.readAllBytes(disk(0).file(part));
     cluster.node(1).kill();
@@ -99,10 +91,49 @@ class DamagedFilesTest {
     cluster.node(1).kill();
     cluster.place(0, 2);
     cluster.runFor(100);
-    ExpectedFailure.of(
-        "bug-unread-rot.md",
-        "the part is lost",
-        () -> assertTrue(cluster.holders(part).contains(2), "the part is lost"));
+    assertTrue(cluster.holders(part).contains(2), "the part is lost");
+  }
+
+  @Test
+  void aLastCopySurvivesAPageThatCannotBeRead() {
+    Part large = cluster.commit(cluster.inventTable(20_000, 0));
+    disk(0).badPages.put(PartFiles.name(large), 2L);
+    assertSurvivesAlone(large);
+  }
+
+  @Test
+  void andTheLossOfItsFooter() throws IOException {
+    Part large = cluster.commit(cluster.inventTable(20_000, 0));
+    Files.write(
+        disk(0).file(large), Arrays.copyOf(Files.readAllBytes(disk(0).file(large)), 17_000));
+    assertSurvivesAlone(large);
+  }
+
+  @Test
+  void andABadPageBesideFlippedBitsInOthers() throws IOException {
+    Part large = cluster.commit(cluster.inventTable(20_000, 0));
+    disk(0).badPages.put(PartFiles.name(large), 2L);
+    for (int at = 100; at < 16_000; at += FlakyDisk.PAGE_BYTES) {
+      disk(0).flip(large, at, 1);
+    }
+    assertSurvivesAlone(large);
+  }
+
+  @Test
+  void aFileFromBeforeThereWasParityGetsItAtTheStart() throws IOException {
+    loseParity();
+    restart(0);
+    cluster.runFor(2);
+    disk(0).flip(part, 700, WHOLE_BYTE);
+    assertSurvivesAlone(part);
+  }
+
+  @Test
+  void theScrubberRenewsParityThatHasRotted() throws IOException {
+    disk(0).write(PartFiles.parityOf(PartFiles.name(part)), 500, cluster.bytes(part).asSlice(0, 9));
+    cluster.runFor(35);
+    disk(0).flip(part, 700, WHOLE_BYTE);
+    assertSurvivesAlone(part);
   }
 
   @Test
@@ -148,9 +179,23 @@ class DamagedFilesTest {
   @Test
   void draftsThatACrashLeftAreDeleted() throws IOException {
     disk(1).write(PartFiles.name(part) + ".new", 0, cluster.bytes(part).asSlice(0, 10));
+    disk(1).write("parity/of-no-file", 0, cluster.bytes(part).asSlice(0, 10));
     restart(1);
     cluster.runFor(1);
     assertEquals(List.of(PartFiles.name(part)), disk(1).list("parts"));
+    assertEquals(List.of(PartFiles.parityOf(PartFiles.name(part))), disk(1).list("parity"));
+  }
+
+  private void assertSurvivesAlone(Part damaged) {
+    cluster.node(1).kill();
+    cluster.place(0, 2);
+    cluster.runFor(20);
+    assertEquals(List.of(0, 1, 2), cluster.holders(damaged));
+  }
+
+  private void loseParity() throws IOException {
+    disk(0).loseParity(part);
+    disk(1).loseParity(part);
   }
 
   private FlakyDisk disk(int node) {

@@ -5,7 +5,10 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import org.accrete.core.env.Disk;
@@ -15,6 +18,8 @@ import org.accrete.storage.local.FileDisk;
 
 /** A real folder that can be full, and that knows which of its files a power cut could take. */
 final class FlakyDisk implements Disk {
+  static final int PAGE_BYTES = 4096;
+
   final Set<String> unsynced = new TreeSet<>();
   final Path root;
   boolean full;
@@ -25,6 +30,12 @@ final class FlakyDisk implements Disk {
   /** The files whose bytes are in the cache alone, as after a failed fsync. */
   final Set<String> hollow = new TreeSet<>();
 
+  /** After so many more changes the machine is as good as off, and makes no others. */
+  int changesLeft = Integer.MAX_VALUE;
+
+  /** A page of each of these files gives an error whenever it is read. */
+  final Map<String, Long> badPages = new HashMap<>();
+
   private final FileDisk real;
 
   FlakyDisk(Path root) throws IOException {
@@ -34,6 +45,7 @@ final class FlakyDisk implements Disk {
 
   @Override
   public void write(String name, long position, MemorySegment bytes) throws IOException {
+    change();
     if (full) {
       throw new IOException("the disk is full");
     }
@@ -42,19 +54,20 @@ final class FlakyDisk implements Disk {
   }
 
   @Override
-  public void sync(String name) {
+  public void sync(String name) throws IOException {
+    change();
     unsynced.remove(name);
   }
 
   @Override
   public void read(String name, long position, MemorySegment into) throws IOException {
-    requireReadable();
+    requireReadable(name, position, into.byteSize());
     real.read(name, position, into);
   }
 
   @Override
   public void readUncached(String name, long position, MemorySegment into) throws IOException {
-    requireReadable();
+    requireReadable(name, position, into.byteSize());
     real.readUncached(name, position, into);
     if (hollow.contains(name)) {
       into.fill((byte) 0);
@@ -63,7 +76,9 @@ final class FlakyDisk implements Disk {
 
   @Override
   public void rename(String from, String to) throws IOException {
+    change();
     real.rename(from, to);
+    badPages.remove(to);
     hollow.remove(to);
     unsynced.remove(to);
     if (unsynced.remove(from)) {
@@ -99,7 +114,9 @@ final class FlakyDisk implements Disk {
 
   @Override
   public void delete(String name) throws IOException {
+    change();
     hollow.remove(name);
+    badPages.remove(name);
     real.delete(name);
   }
 
@@ -131,6 +148,40 @@ final class FlakyDisk implements Disk {
 
   Path file(Part part) {
     return root.resolve(PartFiles.name(part));
+  }
+
+  /** Leaves the file nothing to mend itself with but the checksums of its blocks. */
+  void loseParity(Part part) throws IOException {
+    delete(PartFiles.parityOf(PartFiles.name(part)));
+  }
+
+  /** Cuts short every file that was not synced. */
+  void losePower(Random random) throws IOException {
+    for (String name : unsynced) {
+      if (Files.exists(root.resolve(name))) {
+        byte[] bytes = Files.readAllBytes(root.resolve(name));
+        Files.write(root.resolve(name), Arrays.copyOf(bytes, random.nextInt(bytes.length + 1)));
+      }
+    }
+    unsynced.clear();
+    changesLeft = Integer.MAX_VALUE;
+  }
+
+  private void change() throws IOException {
+    if (changesLeft == 0) {
+      throw new IOException("the power is off");
+    }
+    changesLeft--;
+  }
+
+  private void requireReadable(String name, long position, long length) throws IOException {
+    requireReadable();
+    Long page = badPages.get(name);
+    if (page != null
+        && position < (page + 1) * PAGE_BYTES
+        && position + length > page * PAGE_BYTES) {
+      throw new IOException("Input/output error");
+    }
   }
 
   private void requireReadable() throws IOException {

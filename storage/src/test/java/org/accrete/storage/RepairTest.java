@@ -78,6 +78,7 @@ class RepairTest {
 
   @Test
   void aCorruptSourceIsFoundOutByWhoeverCopiesFromIt() throws IOException {
+    cluster.node(1).disk.loseParity(part);
     cluster.node(1).disk.corrupt(part);
     cluster.node(0).kill();
     cluster.place(2, 1);
@@ -94,6 +95,7 @@ class RepairTest {
 
   @Test
   void aBackupNeverCountsABadCopyAsWhole() throws IOException {
+    cluster.node(0).disk.loseParity(part);
     cluster.node(0).disk.corrupt(part);
     cluster.node(1).kill();
     cluster.place(0, 2);

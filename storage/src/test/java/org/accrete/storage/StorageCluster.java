@@ -1,10 +1,12 @@
 package org.accrete.storage;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 import static org.accrete.storage.message.StorageIo.SECOND;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,9 +29,11 @@ import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.Replicas;
+import org.accrete.core.table.BlockChecksums;
 import org.accrete.core.table.Checksums;
 import org.accrete.core.table.Part;
 import org.accrete.storage.manifest.Manifest;
@@ -52,7 +56,7 @@ final class StorageCluster {
   private final Map<Part, byte[]> contents = new HashMap<>();
   private final Queue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::serial));
-  private Replicas replicas;
+  private List<Replicas> placement;
   private long now;
   private long serial;
   private long version;
@@ -65,7 +69,7 @@ final class StorageCluster {
       String name = "node" + members.size();
       members.add(new Member(new NodeId(name), host, new FlakyDisk(folder.resolve(name))));
     }
-    replicas = new Replicas(node(0).id, List.of(node(1).id));
+    placement = List.of(replicas(0, 1));
     announce();
   }
 
@@ -74,10 +78,17 @@ final class StorageCluster {
   }
 
   void place(int owner, int... backups) {
-    replicas =
-        new Replicas(
-            node(owner).id, Arrays.stream(backups).mapToObj(each -> node(each).id).toList());
+    place(List.of(replicas(owner, backups)));
+  }
+
+  void place(List<Replicas> partitions) {
+    placement = partitions;
     announce();
+  }
+
+  Replicas replicas(int owner, int... backups) {
+    return new Replicas(
+        node(owner).id, Arrays.stream(backups).mapToObj(each -> node(each).id).toList());
   }
 
   Manifest announce() {
@@ -88,7 +99,7 @@ final class StorageCluster {
     Manifest manifest =
         new Manifest(
             ++version,
-            List.of(replicas),
+            placement,
             hosts,
             2,
             new LinkedHashMap<>(committed),
@@ -111,10 +122,25 @@ final class StorageCluster {
   }
 
   Part invent(byte[] content, int ordinal) {
+    return invent(content, 0, ordinal);
+  }
+
+  /** A table file with a random body. */
+  Part inventTable(int bodyBytes, int partition) {
+    byte[] body = new byte[bodyBytes];
+    random.nextBytes(body);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment file = arena.allocate(BlockChecksums.fileBytes(bodyBytes));
+      BlockChecksums.write(new MemoryBlock(file.copyFrom(MemorySegment.ofArray(body))), bodyBytes);
+      return invent(file.toArray(JAVA_BYTE), partition, 0);
+    }
+  }
+
+  private Part invent(byte[] content, int partition, int ordinal) {
     Part part =
         new Part(
             nextTable++,
-            0,
+            partition,
             ordinal,
             1,
             content.length,
@@ -169,7 +195,11 @@ final class StorageCluster {
   }
 
   void runFor(int seconds) {
-    long end = now + seconds * SECOND;
+    runForNanos(seconds * SECOND);
+  }
+
+  void runForNanos(long nanos) {
+    long end = now + nanos;
     runUntil(() -> now >= end);
   }
 
@@ -185,6 +215,7 @@ final class StorageCluster {
     Storage storage;
     private boolean up = true;
     private int life;
+    private long pausedUntilNanos;
 
     Member(NodeId id, String host, FlakyDisk disk) {
       this.id = id;
@@ -196,6 +227,11 @@ final class StorageCluster {
     void kill() {
       up = false;
       life++;
+    }
+
+    /** Does nothing for so long, and then all that it missed. */
+    void pause(long nanos) {
+      pausedUntilNanos = now + nanos;
     }
 
     /** Comes back knowing no manifest. */
@@ -261,7 +297,9 @@ final class StorageCluster {
       after(
           nanos,
           () -> {
-            if (up && life == born) {
+            if (up && life == born && now < pausedUntilNanos) {
+              inThisLife(pausedUntilNanos - now, action);
+            } else if (up && life == born) {
               action.run();
             }
           });

@@ -19,6 +19,7 @@ import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Part;
+import org.accrete.storage.files.PartFiles;
 
 /**
  * The cluster's disks and memory at one moment. Sizes are those of the whole cluster, as if every
@@ -109,7 +110,7 @@ record ClusterSpace(
         .filter(table -> !passing.contains(table.table()))
         .flatMap(table -> table.parts().stream())
         .filter(part -> held.get(state.view().partitionOf(part)))
-        .mapToLong(Part::bytes)
+        .mapToLong(PartFiles::bytesOnDisk)
         .sum();
   }
 }

@@ -5,6 +5,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -19,9 +21,11 @@ import org.accrete.storage.message.Chunking;
  * <p>A file's name spells out its whole {@link Part}, length and checksum included, and nothing is
  * trusted until it has been checked against that name. A part is written as a <i>draft</i> under
  * another name, so a write that fails, or is given up, never harms the file that was there before.
+ * Each file has a {@link ParityFile} of the same name in another folder.
  */
 public final class PartFiles {
   private static final String FOLDER = "parts";
+  private static final String PARITY_FOLDER = "parity";
   private static final Pattern NAME =
       Pattern.compile(FOLDER + "/(\\d+)-(\\d+)-(\\d+)-(\\d+)-(\\d+)-(\\p{XDigit}{8})");
 
@@ -30,8 +34,9 @@ public final class PartFiles {
   private static final int CHECK_BYTES = Chunking.DEFAULT.chunkBytes();
   private static final int SECTOR_BYTES = 4096;
 
-  private interface Reader {
-    void read(String name, long position, MemorySegment into) throws IOException;
+  /** A read or a write. */
+  private interface Access {
+    void at(String name, long position, MemorySegment bytes) throws IOException;
   }
 
   private final Disk disk;
@@ -44,6 +49,11 @@ public final class PartFiles {
     this.disk = disk;
   }
 
+  /** What one copy takes, with its parity. */
+  public static long bytesOnDisk(Part part) {
+    return part.bytes() + ParityFile.bytes(part);
+  }
+
   /** What the folder claims to hold. Files that are not ours are left alone. */
   List<Part> list() throws IOException {
     return disk.list(FOLDER).stream()
@@ -53,16 +63,24 @@ public final class PartFiles {
         .toList();
   }
 
-  /** Deletes the drafts that an earlier process left. */
-  void deleteDrafts() throws IOException {
+  /** Deletes the drafts that an earlier process left, and the parity of files that are gone. */
+  void deleteLeftovers() throws IOException {
+    Set<String> parities = new TreeSet<>(disk.list(PARITY_FOLDER));
     for (String name : disk.list(FOLDER)) {
       if (name.endsWith(DRAFT)) {
-        try {
-          disk.delete(name);
-        } catch (IOException refused) {
-          // It only takes room, and the next process will find it.
-        }
+        deleteLeftover(name);
+      } else {
+        parities.remove(parityOf(name));
       }
+    }
+    parities.forEach(this::deleteLeftover);
+  }
+
+  private void deleteLeftover(String name) {
+    try {
+      disk.delete(name);
+    } catch (IOException refused) {
+      // It only takes room, and the next process will find it.
     }
   }
 
@@ -74,12 +92,19 @@ public final class PartFiles {
     monitor.writePart(draft(part), position, bytes);
   }
 
-  /** Makes the draft the part's file. If nobody is to wait for its fsync, that comes later. */
+  /**
+   * Makes the draft the part's file. If nobody is to wait for its fsync, that comes later. Nobody
+   * waits for that of its parity, which is made again after a power cut.
+   */
   public void finish(Part part, boolean needsFsync) throws IOException {
+    expect(writeParity(part, draft(part), monitor::writePart));
     if (revision(part) != UNKNOWN_REVISION) {
-      // The file that it replaces may be all that a power cut would leave of the part.
+      // The files that they replace may be all that a power cut would leave of the part.
       disk.sync(draft(part));
+      disk.sync(parityOf(draft(part)));
     }
+    disk.rename(parityOf(draft(part)), parityOf(name(part)));
+    backgroundSync.syncLater(parityOf(name(part)));
     disk.rename(draft(part), name(part));
     if (needsFsync) {
       sync(part);
@@ -88,21 +113,55 @@ public final class PartFiles {
     }
   }
 
+  /** Gives a good file its parity, if that is missing or damaged. The next check tries again. */
+  private void renewParity(Part part) {
+    String parity = parityOf(name(part));
+    try {
+      if (!hasSoundParity(part) && disk.freeBytes() >= ParityFile.bytes(part)) {
+        writeParity(part, name(part), disk::write);
+        backgroundSync.syncLater(parity);
+      }
+    } catch (IOException refused) {
+      // The file is a copy all the same.
+    }
+  }
+
+  private boolean hasSoundParity(Part part) {
+    try {
+      return ParityFile.isSound(
+          part, (at, into) -> disk.readUncached(parityOf(name(part)), at, into));
+    } catch (IOException missingOrUnreadable) {
+      return false;
+    }
+  }
+
+  private boolean writeParity(Part part, String name, Access writer) throws IOException {
+    return ParityFile.write(
+        part,
+        (at, into) -> disk.read(name, at, into),
+        (at, bytes) -> writer.at(parityOf(name), at, bytes));
+  }
+
   /**
-   * Tries to make a good draft from the part's damaged file and whatever the draft holds now. Says
-   * whether it did.
+   * Tries to make a good draft from the part's damaged file, its parity and whatever the draft
+   * holds now. Says whether it did.
    */
   public boolean mend(Part part) throws IOException {
-    List<BlockMender.Copy> copies =
-        List.of(
-            (position, into) -> salvage(draft(part), position, into),
-            (position, into) -> salvage(name(part), position, into));
-    if (BlockMender.mend(part, copies, (at, bytes) -> monitor.writePart(draft(part), at, bytes))
-        && matches(part, draft(part), disk::read)) {
-      return true;
+    BlockMender.Copy draft = (at, into) -> salvage(draft(part), at, into);
+    BlockMender.Copy file = (at, into) -> salvage(name(part), at, into);
+    BlockMender.Copy parity = (at, into) -> salvage(parityOf(name(part)), at, into);
+    BlockMender.Output output = (at, bytes) -> monitor.writePart(draft(part), at, bytes);
+    ParityFile.mend(part, draft, file, parity, output);
+    boolean mended = matches(part, draft(part), disk::read);
+    if (!mended && BlockMender.mend(part, List.of(draft, file), output)) {
+      // Fewer pages are bad now, so their parity may be enough for the rest.
+      ParityFile.mend(part, draft, file, parity, output);
+      mended = matches(part, draft(part), disk::read);
     }
-    deleteDraft(part);
-    return false;
+    if (!mended) {
+      deleteDraft(part);
+    }
+    return mended;
   }
 
   /** Reads what is left of a damaged file, with zeros for the rest. */
@@ -136,6 +195,7 @@ public final class PartFiles {
 
   void deleteDraft(Part part) throws IOException {
     disk.delete(draft(part));
+    disk.delete(parityOf(draft(part)));
   }
 
   void sync(Part part) throws IOException {
@@ -147,6 +207,7 @@ public final class PartFiles {
   }
 
   void delete(Part part) throws IOException {
+    disk.delete(parityOf(name(part)));
     disk.delete(name(part));
   }
 
@@ -159,9 +220,10 @@ public final class PartFiles {
     }
   }
 
-  /** Checks what the device holds of the file. */
+  /** Checks what the device holds of the file, and of its parity. */
   void verify(Part part) throws IOException {
     expect(matches(part, name(part), disk::readUncached));
+    renewParity(part);
   }
 
   /** Checks the file as its readers see it. */
@@ -176,7 +238,7 @@ public final class PartFiles {
     return bytes;
   }
 
-  private boolean matches(Part part, String name, Reader reader) throws IOException {
+  private boolean matches(Part part, String name, Access reader) throws IOException {
     if (disk.size(name) != part.bytes()) {
       return false;
     }
@@ -184,7 +246,7 @@ public final class PartFiles {
     byte[] buffer = new byte[(int) Math.min(CHECK_BYTES, part.bytes())];
     for (long at = 0; at < part.bytes(); at += buffer.length) {
       int length = (int) Math.min(buffer.length, part.bytes() - at);
-      reader.read(name, at, MemorySegment.ofArray(buffer).asSlice(0, length));
+      reader.at(name, at, MemorySegment.ofArray(buffer).asSlice(0, length));
       checksum.update(buffer, 0, length);
     }
     return (int) checksum.getValue() == part.checksum();
@@ -194,6 +256,10 @@ public final class PartFiles {
     if (!matches) {
       throw new Damaged("it does not match its length and checksum");
     }
+  }
+
+  public static String parityOf(String name) {
+    return PARITY_FOLDER + name.substring(FOLDER.length());
   }
 
   private static String draft(Part part) {

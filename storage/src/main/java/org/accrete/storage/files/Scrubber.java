@@ -89,7 +89,7 @@ public final class Scrubber {
   /** Nothing is written before the first listing, so any draft is an earlier process's. */
   private List<Part> list(boolean first) throws IOException {
     if (first) {
-      files.deleteDrafts();
+      files.deleteLeftovers();
     }
     return files.list();
   }
