@@ -8,10 +8,11 @@ import static org.accrete.core.table.BlockChecksums.LONG;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import org.accrete.core.memory.NativeAccess;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the blocks of one file against its {@link BlockChecksums}. The caller keeps the file
- * mapped.
+ * mapped. Safe for any thread.
  *
  * <p>The file is mapped, so the system may read a block from disk again at any moment, and get
  * other bytes. No block is therefore trusted for having passed before: every read is verified.
@@ -22,15 +23,21 @@ final class BlockVerifier {
   private final long checksums;
   private final int version;
   private final int bodyCrc;
-  private boolean isSound;
+  private final boolean isSound;
+  private final @Nullable PageChecksums pages;
 
   /**
-   * Reads only the footer.
+   * Reads only the footer, unless the file is so old that it needs {@link PageChecksums}.
    *
    * @throws CorruptBlock if the file is not the part's
    */
   BlockVerifier(Part part, MemorySegment file) {
+    this(part, file, false);
+  }
+
+  private BlockVerifier(Part part, MemorySegment file, boolean isSound) {
     this.part = part;
+    this.isSound = isSound;
     address = file.address();
     long footerStart = part.bytes() - FOOTER_BYTES;
     if (file.byteSize() != part.bytes() || footerStart < 0) {
@@ -51,6 +58,8 @@ final class BlockVerifier {
     }
     bodyCrc = footer.get(INT, Long.BYTES + Integer.BYTES);
     checksums = address + BlockChecksums.checksumOffset(bodyBytes, 0);
+    boolean isWeak = version == BlockChecksums.MULTIPLYING_VERSION && !isSound;
+    pages = isWeak ? new PageChecksums(part, file) : null;
   }
 
   /** Checks all of a copy that is in the node's own memory, and from then on passes every read. */
@@ -58,9 +67,7 @@ final class BlockVerifier {
     if (Checksums.of(copy) != part.checksum()) {
       throw new CorruptBlock(part, 0);
     }
-    BlockVerifier verifier = new BlockVerifier(part, copy);
-    verifier.isSound = true;
-    return verifier;
+    return new BlockVerifier(part, copy, true);
   }
 
   boolean isSound() {
@@ -69,17 +76,30 @@ final class BlockVerifier {
 
   /** Checks bytes of the body that have just been read, or throws {@link CorruptBlock}. */
   void verify(long offset, long length) {
-    long last = isSound || length <= 0 ? -1 : blockOf(offset + length - 1);
-    for (long block = blockOf(offset); block <= last; block++) {
-      verifyBlock(block);
+    if (isSound || length <= 0) {
+      return;
+    }
+    for (long block = blockOf(offset); block <= blockOf(offset + length - 1); block++) {
+      expectChecksum(block);
+    }
+    if (pages != null) {
+      pages.verify(offset, length);
     }
   }
 
   /** The same for all values of up to eight bytes that start in one block. */
   void verifyBlock(long block) {
-    if (!isSound
-        && BlockChecksums.of(version, address + (block << BLOCK_BITS), block, bodyCrc)
-            != checksum(block)) {
+    if (!isSound) {
+      expectChecksum(block);
+      if (pages != null) {
+        pages.verify(block << BLOCK_BITS, (1 << BLOCK_BITS) + Long.BYTES);
+      }
+    }
+  }
+
+  private void expectChecksum(long block) {
+    if (BlockChecksums.of(version, address + (block << BLOCK_BITS), block, bodyCrc)
+        != checksum(block)) {
       throw new CorruptBlock(part, block << BLOCK_BITS);
     }
   }

@@ -22,6 +22,7 @@ public final class TableFile {
 
   private final Part part;
   private final MemorySegment file;
+  private final BlockVerifier verifier;
   private final TableHeader header;
   private final SymbolDictionary symbols;
   private final VerifiedField[] columns;
@@ -41,6 +42,7 @@ public final class TableFile {
       Part part, MemorySegment file, BlockVerifier verifier, SymbolDictionary symbols) {
     this.part = part;
     this.file = file;
+    this.verifier = verifier;
     this.symbols = symbols;
     header = TableHeader.read(file, verifier);
     int arity = header.types().size();
@@ -79,7 +81,7 @@ public final class TableFile {
 
   /** Another reader of the same bytes, for another thread. */
   public TableFile reopen() {
-    return new TableFile(part, file, new BlockVerifier(part, file), symbols);
+    return new TableFile(part, file, verifier, symbols);
   }
 
   /** A reader of a copy in memory, which is verified whole and so needs no further checks. */

@@ -24,6 +24,7 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.Rows;
 import org.junit.jupiter.api.Test;
@@ -98,6 +99,25 @@ class TableFileTest {
     int sound = BlockChecksums.of(FORMAT_VERSION, image.bytes().address(), 0, 0);
     flip(image, Long.BYTES, 0);
     assertNotEquals(sound, BlockChecksums.of(FORMAT_VERSION, image.bytes().address(), 0, 0));
+  }
+
+  @Test
+  void norDoesItInAFileOfFormat4() {
+    int bodyBytes = 10_000;
+    int word = 5 << 10;
+    MemoryBlock block = memory.allocate(BlockChecksums.fileBytes(bodyBytes));
+    block.putLong(word, Hashing.extend(Hashing.SEED, 0));
+    int checksum = BlockChecksums.write(block, bodyBytes, BlockChecksums.MULTIPLYING_VERSION);
+    Part part = new Part(1, 0, 0, 1, block.size(), checksum);
+    BlockVerifier verifier = new BlockVerifier(part, block.unverified());
+    verifier.verify(0, bodyBytes);
+    verifier.verifyBlock(BlockVerifier.blockOf(bodyBytes));
+
+    block.putLong(word + Long.BYTES, 1);
+    verifier.verify(0, 4096);
+    assertThrows(CorruptBlock.class, () -> verifier.verify(0, bodyBytes));
+    assertThrows(CorruptBlock.class, () -> verifier.verifyBlock(BlockVerifier.blockOf(word)));
+    assertThrows(CorruptBlock.class, () -> new BlockVerifier(part, block.unverified()));
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.util.zip.ZipFile;
 import org.accrete.verification.MarkdownLinks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an operator gets: the archive, and the ability to open what earlier releases stored. */
 class ReleaseTest {
@@ -72,10 +74,15 @@ class ReleaseTest {
     assertEquals("verify\n", shell.script(mvnw).expect(0).out());
   }
 
-  /** The folder was written by {@code verification/stored-formats/make}, and must not be remade. */
-  @Test
-  void aNodesFolderAndABackupInTheReleasedFormatStillOpen() throws Exception {
-    shell.script("tar -xzf $SOURCES/verification/stored-formats/format-2.tar.gz").expect(0);
+  /**
+   * Each folder was written by {@code verification/stored-formats/make}, and must not be remade.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aNodesFolderAndABackupInTheReleasedFormatStillOpen(int format) throws Exception {
+    shell
+        .script("tar -xzf $SOURCES/verification/stored-formats/format-" + format + ".tar.gz")
+        .expect(0);
     String address = Files.readString(shell.path("address")).strip();
     Process node =
         shell.start(
