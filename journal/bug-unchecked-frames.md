@@ -6,6 +6,6 @@
 
 **Fix.** Each frame and its header have a CRC-32C (`FrameHeader`), with or without TLS. A mismatch closes the connection, which its sender reports as lost frames. That costs eight
 bytes a frame. The Java and Python clients add `crc32=` to every request that has a body, and a mismatch is a 503, which they repeat. Other clients may leave it out.
-Replies have no checksum, but an answer has its digest.
+Targets and replies [came later](bug-unchecked-http.md).
 
 **Test.** `FrameReaderTest` and `RouteTableTest`.

@@ -4,8 +4,14 @@ import http.client
 import io
 import ipaddress
 import socket
+import zlib
+
+from .errors import Unavailable
 
 _KEEPALIVE_SECONDS = 30
+
+#: Guards a request or a reply where TLS does not. See "Checksums without TLS" in docs/api.md.
+_CHECKSUM = "Accrete-Checksum"
 
 
 class Link:
@@ -17,6 +23,7 @@ class Link:
         else:
             self._http = http.client.HTTPConnection(address, timeout=silence)
         self._http.response_class = self._response
+        self._is_plain = not tls
         self._is_working = is_working
 
     def peer(self):
@@ -33,9 +40,17 @@ class Link:
         headers = {"Authorization": "Bearer " + bearer}
         if challenge:
             headers["Accrete-Challenge"] = challenge
+        if self._is_plain:
+            headers[_CHECKSUM] = _checksum(f"{method} {target} {len(body or b'')} {bearer}")
         self._http.request(method, target, body, headers)
         response = self._http.getresponse()
-        return response, response.read()
+        answer = response.read()
+        expected = response.getheader(_CHECKSUM)
+        if self._is_plain and expected is None:
+            raise Unavailable("its answer is not from a node of this cluster")
+        if self._is_plain and expected != _checksum(f"{response.status} ", answer):
+            raise Unavailable("its answer was damaged on its way")
+        return response, answer
 
     def close(self):
         self._http.close()
@@ -55,6 +70,10 @@ class Link:
         response = http.client.HTTPResponse(sock, *arguments, **options)
         response.fp = io.BufferedReader(_PatientReader(sock, response.fp, self._is_working))
         return response
+
+
+def _checksum(text, body=b""):
+    return str(zlib.crc32(body, zlib.crc32(text.encode())))
 
 
 class _PatientReader(io.RawIOBase):

@@ -4,6 +4,7 @@ import hmac
 import http.server
 import json
 import threading
+import zlib
 
 import pytest
 
@@ -30,6 +31,7 @@ def listener():
             body = json.dumps({"nonce": "n"}).encode()
             self.send_response(200)
             self.send_header("Content-Length", str(len(body)))
+            self.send_header("Accrete-Checksum", str(zlib.crc32(b"200 " + body)))
             if server.is_node:
                 text = f"reply {server.address} {self.headers['Accrete-Challenge']}"
                 proof = hmac.new(TOKEN.encode(), text.encode(), "sha256")

@@ -61,7 +61,8 @@ public final class HttpTransport implements ClientTransport {
 
   private String bind(InetSocketAddress node, RequestAttempt attempt) throws IOException {
     HttpReply reply =
-        send(open(literal(node), ApiRequest.HEALTH.target()), "", ApiRequest.HEALTH, attempt);
+        sendChecked(
+            open(literal(node), ApiRequest.HEALTH.target()), "", ApiRequest.HEALTH, attempt);
     try {
       return BoundToken.of(token, node, Json.decode(BoundToken.Health.class, reply.body()).nonce());
     } catch (IllegalArgumentException e) {
@@ -75,14 +76,32 @@ public final class HttpTransport implements ClientTransport {
     String challenge = UUID.randomUUID().toString();
     HttpURLConnection connection = open(literal(node), request.fullTarget());
     connection.setRequestProperty(BoundToken.CHALLENGE, challenge);
-    HttpReply reply = send(connection, bound, request, attempt);
-    if (BoundToken.proof(token, node, challenge)
-        .equals(connection.getHeaderField(BoundToken.PROOF))) {
-      return reply;
-    } else if (reply.status() == UNAUTHENTICATED) {
-      return reply; // A node can prove nothing about a token that it does not know.
+    HttpReply reply = sendChecked(connection, bound, request, attempt);
+    // A node can prove nothing about a token that it does not know.
+    if (reply.status() != UNAUTHENTICATED
+        && !BoundToken.proof(token, node, challenge)
+            .equals(connection.getHeaderField(BoundToken.PROOF))) {
+      throw new IOException("its answer is not from a node of this cluster");
     }
-    throw new IOException("its answer is not from a node of this cluster");
+    return reply;
+  }
+
+  private static HttpReply sendChecked(
+      HttpURLConnection connection, String bearer, ApiRequest request, RequestAttempt attempt)
+      throws IOException {
+    String target = connection.getURL().getFile();
+    connection.setRequestProperty(
+        HttpChecksum.HEADER,
+        HttpChecksum.ofRequest(request.method(), target, request.body().length, bearer));
+    HttpReply reply = send(connection, bearer, request, attempt);
+    String checksum = connection.getHeaderField(HttpChecksum.HEADER);
+    if (!HttpChecksum.ofReply(reply.status(), reply.body()).equals(checksum)) {
+      throw new IOException(
+          checksum == null
+              ? "its answer is not from a node of this cluster"
+              : "its answer was damaged on its way");
+    }
+    return reply;
   }
 
   private static String literal(InetSocketAddress node) {

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.accrete.client.BoundToken;
 import org.accrete.client.Client;
+import org.accrete.client.HttpChecksum;
 import org.accrete.client.HttpTransport;
 import org.accrete.client.api.AccessToken;
 import org.accrete.client.api.HttpReply;
@@ -134,8 +135,11 @@ class AccessTest {
         exchange -> {
           taken.add(
               exchange.getRequestHeaders().getFirst("Authorization").replaceFirst("Bearer ?", ""));
-          exchange.sendResponseHeaders(
-              exchange.getRequestURI().getPath().equals("/health") ? 200 : 404, health.length);
+          int code = exchange.getRequestURI().getPath().equals("/health") ? 200 : 404;
+          exchange
+              .getResponseHeaders()
+              .set(HttpChecksum.HEADER, HttpChecksum.ofReply(code, health));
+          exchange.sendResponseHeaders(code, health.length);
           exchange.getResponseBody().write(health);
           exchange.close();
         });
@@ -177,6 +181,7 @@ class AccessTest {
         exchange -> {
           taken.add(exchange.getRequestHeaders().getFirst("Authorization"));
           byte[] body = exchange.getRequestURI().getPath().equals("/health") ? health : forged;
+          exchange.getResponseHeaders().set(HttpChecksum.HEADER, HttpChecksum.ofReply(200, body));
           exchange.sendResponseHeaders(200, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.accrete.client.BoundToken;
+import org.accrete.client.HttpChecksum;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.Caller;
@@ -85,6 +86,11 @@ final class HttpConnection {
   private boolean exchange(RequestHeaders request) throws IOException, InterruptedException {
     String authorization = request.authorization();
     String token = authorization.startsWith(BEARER) ? authorization.substring(BEARER.length()) : "";
+    String checksum =
+        HttpChecksum.ofRequest(request.method(), request.uri(), request.length(), token);
+    if (!request.checksum().isEmpty() && !request.checksum().equals(checksum)) {
+      return false; // It was damaged on its way, and its client will send it again.
+    }
     // Scripts append "/api/v1/..." to the console's address, which ends in a slash of its own.
     String target = request.uri().startsWith("//") ? request.uri().substring(1) : request.uri();
     RequestHandler.Head head =
@@ -192,6 +198,7 @@ final class HttpConnection {
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
         .set(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .set(HttpChecksum.HEADER, HttpChecksum.ofReply(reply.status(), body))
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
         .set("x-content-type-options", "nosniff")
         .set(HttpHeaderNames.X_FRAME_OPTIONS, "DENY")

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.accrete.client.BoundToken;
+import org.accrete.client.HttpChecksum;
 
 /** What a node needs of a request's first line and headers, which can take far more heap. */
 record RequestHeaders(
@@ -16,6 +17,7 @@ record RequestHeaders(
     String uri,
     String authorization,
     String challenge,
+    String checksum,
     long length,
     boolean chunked,
     boolean expectsContinue,
@@ -51,6 +53,7 @@ record RequestHeaders(
         request.uri(),
         request.headers().get(HttpHeaderNames.AUTHORIZATION, ""),
         request.headers().get(BoundToken.CHALLENGE, ""),
+        request.headers().get(HttpChecksum.HEADER, ""),
         HttpUtil.getContentLength(request, 0L),
         HttpUtil.isTransferEncodingChunked(request),
         HttpUtil.is100ContinueExpected(request),
