@@ -116,7 +116,11 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [A passing read error deleted the last copy of a part](bug-passing-read-error.md) | fixed |
 | [One bad bit in each copy deleted both](bug-both-copies-damaged.md) | fixed |
 | [A file whose fsync had failed counted as a copy](bug-failed-fsync.md) | fixed |
-| [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | partly fixed |
+| [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | fixed |
+| [Mending had never met other faults](bug-mending-under-faults.md) | not a bug |
+| [Without TLS, a flipped bit could drop another data set or deliver another query's rows](bug-unchecked-http.md) | fixed |
+| [A disk that kept damaging spills made a query recover for ever](bug-disk-keeps-damaging.md) | fixed |
+| [Four limits of disks and partitions that break no promise](bug-limits-of-space-and-partitions.md) | not a bug |
 | [Coordinators on old folders answered, and acknowledged loads](bug-old-coordinators.md) | partly fixed; what is left has [the test of a second cluster](bug-second-cluster.md) |
 | [Founders on empty folders acknowledged loads into a second cluster](bug-second-cluster.md) | partly fixed |
 | [Coordinators on wrong folders served clients before a slow node could object](bug-slow-objection.md) | fixed |
@@ -293,7 +297,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | **Lost data** | |
 | [a node's record of what it has seen is a tenth of a second late](bug-damaged-last-seen.md), so it may follow coordinators that are only that much too old | open, not tried, no test |
 | [a node that was away for 256 terms is checked by the cluster's id alone](cluster-identity.md), unless it has objected before | open, not tried, no test |
-| [a block that has several bad bits in both copies is lost](bug-both-copies-damaged.md) | by design: there are two copies |
+| [damage to both copies of a block, beyond what their parity mends, loses it](bug-unread-rot.md) | by design: there are two copies |
 | [a second loss, before the first is repaired, can cost data](scale-runs.md) | by design |
 | [an analyst who keeps very many results loses some early](bug-others-queries-delete-answers.md) | by design |
 | if most coordinators share a host, the text of `cluster status` says so, and its JSON does not | open, not tried, no test |
@@ -301,7 +305,6 @@ None of these has a test that is expected to fail. Each links the page that reco
 | **Wrong answers and figures** | |
 | [some passes are exempt from the check for hidden errors](optimiser.md) | a risk: [one such bug](bug-error-hidden-by-an-unused-column.md) is fixed, and the exemptions remain |
 | [the reference evaluator shares the parser, checker and digest with the engine](reference-evaluator.md), and [Soufflé was never run](front-end.md) | a blind spot; only [aggregates](bug-witness-doubles-a-sum.md) have gained an independent check |
-| [a checksum of a table in format 4 can miss a few flipped bits](bug-block-checksum.md) | open for files that exist already; load them again |
 | [`views` counts every copy of a row, and `load` says "at most" of a count that is exact](newcomer.md) | open, not tried, no test |
 | [a lost node's joins and bytes drop out of a query's totals](control-plane.md), and [the time left is too low](deep-graph.md) | open, not tried, no test |
 | **Files** | |
@@ -317,11 +320,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | **Crashes, hangs and slow queries** | |
 | [send buffers and inboxes are outside the heap's budget](limits.md) | open, not tried, no test |
 | [a stage that derives a hundred relations may not fit a small node's heap](../docs/limits.md#the-heap) | by design: the query fails alone |
-| [a query that needs up to three times the space that admission is sure of fails only when the disks are full](deep-graph.md) | open, not tried, no test |
-| [one partition must fit in memory](sharing-runs.md), and their number does not follow the data | open, not tried, no test |
 | other inputs of the cost model may also [bring an earlier plan back](bug-join-planned-for-ever.md) | suspected, never seen; such a query fails, and says why |
-| [a cluster that is never idle never repartitions](repartitioning.md) | open, not tried, no test |
-| [repartitioning and restoring lose a relation's clustering](../docs/cli.md#clustering) | only slow |
 | [a deep recursion whose index exceeds the page cache all but stops](deep-graph.md#still-open) | only slow, by a factor of 40 |
 | [some spellings of a closure, a band join or a maximum](optimiser.md), and [one-way labels on a long path](sharing-runs.md), may not end in any useful time | only slow |
 | [one very slow machine sets everyone's pace](overload.md) | only slow |

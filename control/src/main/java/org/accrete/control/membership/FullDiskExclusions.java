@@ -16,8 +16,9 @@ import org.accrete.core.storage.DiskUsage;
 
 /**
  * The nodes that hold no partitions because their disks are too small: another program has filled
- * them, or they are smaller than the rest. They stay members, and supply their old copies until
- * others have them. A new leader learns of them afresh.
+ * them, or they are smaller than the rest. So do those whose disks keep damaging what they hold.
+ * They stay members, and supply their old copies until others have them. A new leader learns of
+ * them afresh.
  *
  * <p>A disk that queries have filled is never a reason to move partitions, since the load would
  * only fill the next one. The two are told apart by {@link DiskUsage#capacityBytes}, which queries
@@ -63,24 +64,31 @@ final class FullDiskExclusions {
     returning.stream()
         .filter(replicaTracker::knows)
         .forEach(
-            node -> workingState.logAfterCommit("node " + node + " has room on its disk again"));
+            node -> workingState.logAfterCommit("node " + node + " may hold partitions again"));
     return !returning.isEmpty();
   }
 
   /** Excludes one more node if its disk is small and full and the others can cope, and says why. */
   Optional<String> excludeAnother() {
-    ClusterView view = state.view();
-    for (NodeId node : view.liveIds()) {
+    for (NodeId node : state.view().liveIds()) {
       DiskUsage disk = replicaTracker.disk(node).orElse(DiskUsage.UNLIMITED);
-      if (disk.refusal().isPresent() && !excluded.containsKey(node) && isSmall(node, disk)) {
-        excluded.put(node, new Exclusion(workingState.millis(), state.counters().nextQuery()));
-        if (areOthersEnough(view) && areFew(view)) {
-          return Optional.of("node " + node + " gave up its partitions: " + disk.refusal().get());
-        }
-        excluded.remove(node);
+      if (disk.refusal().isPresent() && isSmall(node, disk) && exclude(node)) {
+        return Optional.of("node " + node + " gave up its partitions: " + disk.refusal().get());
       }
     }
     return Optional.empty();
+  }
+
+  /** Says false, and does nothing, if the node is out already or the cluster cannot spare it. */
+  boolean exclude(NodeId node) {
+    Exclusion exclusion = new Exclusion(workingState.millis(), state.counters().nextQuery());
+    if (excluded.putIfAbsent(node, exclusion) != null) {
+      return false;
+    } else if (areOthersEnough(state.view()) && areFew(state.view())) {
+      return true;
+    }
+    excluded.remove(node);
+    return false;
   }
 
   /** Whether the disk is small beside the others, and those have room for what it holds. */

@@ -216,6 +216,17 @@ public final class MembershipManager {
     rebalancer.membersChanged(Set.of(node), false);
   }
 
+  /**
+   * Has the node hold nothing from its next {@link #failOver} until the running queries have ended,
+   * if the cluster can spare it.
+   */
+  public void exclude(NodeId node) {
+    if (rebalancer.exclude(node)) {
+      workingState.logAfterCommit(
+          "node " + node + " gives up its partitions, since its disk keeps damaging data");
+    }
+  }
+
   /** Begins or undoes a drain, which takes a node's vote as well as its partitions. */
   public void drain(Caller caller, NodeId node, boolean draining) {
     caller.mustOwn(Caller.OPERATOR.analyst(), "node " + node);

@@ -226,6 +226,11 @@ public final class Rebalancer {
     return excluded;
   }
 
+  /** As {@link FullDiskExclusions#exclude}. The caller reassigns the node's replicas. */
+  boolean exclude(NodeId node) {
+    return fullDisks.exclude(node);
+  }
+
   /** Moves partitions off nodes that have proved slow, unless other copying is under way. */
   private void adjustForSpeeds() {
     if (speeds.learn(state.all(RunningStage.class), context.progress(), state.view().live())

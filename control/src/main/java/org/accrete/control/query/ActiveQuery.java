@@ -1,6 +1,8 @@
 package org.accrete.control.query;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -9,6 +11,7 @@ import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.program.Rule;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.SubmissionEntry;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
 import org.accrete.core.wire.Footprint;
@@ -36,6 +39,9 @@ final class ActiveQuery {
   final QuerySpace space = new QuerySpace();
   final RepeatedStages repeats = new RepeatedStages();
   final RemainingTimeEstimator timeLeft = new RemainingTimeEstimator();
+
+  /** How often it has met a damaged table or spill. */
+  final Map<NodeId, Integer> damagesByNode = new HashMap<>();
 
   @Nullable PendingPlan pendingPlan;
 

@@ -20,6 +20,13 @@ record StageDecisionHandler(
     SnapshotManager snapshots,
     MembershipManager membership)
     implements StageDecisions {
+  /**
+   * A node gets its partitions back after a failover, so a bad disk would be met again and again.
+   */
+  private static final int DAMAGES_TO_EXCLUDE = 3;
+
+  /** Only a node that the cluster cannot spare gets this far. */
+  private static final int DAMAGES_TO_FAIL = 20;
 
   @Override
   public void rewind(long id, Rewind rewind, Map<Integer, Integer> staleCovers) {
@@ -54,7 +61,7 @@ record StageDecisionHandler(
 
   private void failed(ActiveQuery run, RunningStage stage, StageFailure failure) {
     switch (failure.kind()) {
-      case CORRUPT_INPUT -> membership.failOver(failure.node(), failure.reason());
+      case CORRUPT_INPUT -> damaged(run, failure);
       case DISK_FULL -> {
         if (queryScheduler.mayRecover(run, stage, failure.reason())) {
           membership.startEpoch(failure.reason());
@@ -62,6 +69,22 @@ record StageDecisionHandler(
       }
       case FATAL -> queryScheduler.stop(run, QueryState.FAILED, failure.reason());
     }
+  }
+
+  private void damaged(ActiveQuery run, StageFailure failure) {
+    int damages = run.damagesByNode.merge(failure.node(), 1, Integer::sum);
+    if (damages >= DAMAGES_TO_FAIL) {
+      queryScheduler.stop(
+          run,
+          QueryState.FAILED,
+          "the disk of node %s keeps damaging data, and the cluster cannot spare that node (%s); replace the disk, or add hosts"
+              .formatted(failure.node(), failure.reason()));
+      return;
+    }
+    if (damages >= DAMAGES_TO_EXCLUDE) {
+      membership.exclude(failure.node());
+    }
+    membership.failOver(failure.node(), failure.reason());
   }
 
   @Override

@@ -80,6 +80,28 @@ final class RotDrills {
     cluster.finish(cluster.submitAgain(query));
   }
 
+  /** One node's disk spoils its spills for as long as the query runs. */
+  static void inSpillsForEver(DrillCluster cluster) {
+    Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 1200, 60), 100);
+    long first = cluster.submit(job);
+    double undisturbed = cluster.finish(first).seconds();
+    NodeId victim = cluster.random().pick(cluster.nodes());
+    cluster.spillAt(victim, 1);
+    long query = cluster.submitAgain(first);
+    long deadline = cluster.timeline().now() + (long) ((2 * undisturbed + 60) * SECOND);
+    while (!cluster.status(query).state().ended() && cluster.timeline().now() < deadline) {
+      cluster.inject(FaultType.DAMAGED_SPILLS, victim, SECOND);
+      cluster.advance(SECOND / 10);
+    }
+    cluster.assertAtMost(
+        "queries that never ended", cluster.status(query).state().ended() ? 0 : 1, 0);
+    cluster.assertAtMost("recoveries", cluster.finish(query).recoveries().size(), 4);
+    cluster.advance(30 * SECOND);
+    boolean returned =
+        cluster.state().view().placement().stream().anyMatch(each -> each.owner().equals(victim));
+    cluster.assertAtMost("nodes that were never given another chance", returned ? 0 : 1, 0);
+  }
+
   /** The node then dies before the stage ends, so no later check can find the damage. */
   static void onANodeThatThenDies(DrillCluster cluster) {
     Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 400, 60), 30);
