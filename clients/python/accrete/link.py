@@ -41,7 +41,7 @@ class Link:
         if challenge:
             headers["Accrete-Challenge"] = challenge
         if self._is_plain:
-            headers[_CHECKSUM] = _checksum(f"{method} {target} {len(body or b'')} {bearer}")
+            headers[_CHECKSUM] = _checksum(f"{method} {target} {len(body or b'')}")
         self._http.request(method, target, body, headers)
         response = self._http.getresponse()
         answer = response.read()

@@ -15,8 +15,8 @@ public final class HttpChecksum {
   private HttpChecksum() {}
 
   /** The target holds the checksum of the body, so this covers that too. */
-  public static String ofRequest(String method, String target, long bodyBytes, String bearer) {
-    return of(method + " " + target + " " + bodyBytes + " " + bearer, new byte[0]);
+  public static String ofRequest(String method, String target, long bodyBytes) {
+    return of(method + " " + target + " " + bodyBytes, new byte[0]);
   }
 
   public static String ofReply(int status, byte[] body) {

@@ -92,7 +92,7 @@ public final class HttpTransport implements ClientTransport {
     String target = connection.getURL().getFile();
     connection.setRequestProperty(
         HttpChecksum.HEADER,
-        HttpChecksum.ofRequest(request.method(), target, request.body().length, bearer));
+        HttpChecksum.ofRequest(request.method(), target, request.body().length));
     HttpReply reply = send(connection, bearer, request, attempt);
     String checksum = connection.getHeaderField(HttpChecksum.HEADER);
     if (!HttpChecksum.ofReply(reply.status(), reply.body()).equals(checksum)) {

@@ -40,7 +40,7 @@ class DamagedHttpTest {
 
   private static String delete(InProcessCluster nodes, String meant, String arrived)
       throws IOException {
-    String checksum = HttpChecksum.ofRequest("DELETE", meant, 0, nodes.operator());
+    String checksum = HttpChecksum.ofRequest("DELETE", meant, 0);
     String request =
         String.join(
             "\r\n",

@@ -86,8 +86,7 @@ final class HttpConnection {
   private boolean exchange(RequestHeaders request) throws IOException, InterruptedException {
     String authorization = request.authorization();
     String token = authorization.startsWith(BEARER) ? authorization.substring(BEARER.length()) : "";
-    String checksum =
-        HttpChecksum.ofRequest(request.method(), request.uri(), request.length(), token);
+    String checksum = HttpChecksum.ofRequest(request.method(), request.uri(), request.length());
     if (!request.checksum().isEmpty() && !request.checksum().equals(checksum)) {
       return false; // It was damaged on its way, and its client will send it again.
     }
