@@ -313,6 +313,7 @@ public final class Node implements Network.Receiver {
         sender,
         consensus,
         committedState,
+        folder,
         mailbox,
         planningPool,
         engine::progress,

@@ -21,9 +21,9 @@ import org.accrete.server.consensus.RaftConsensus;
 import org.accrete.server.consensus.SoloConsensus;
 import org.accrete.server.http.HttpServer;
 import org.accrete.server.process.BuildId;
+import org.accrete.server.process.CoordinatorRecord;
 import org.accrete.server.process.DataFolder;
 import org.accrete.server.process.FatalExit;
-import org.accrete.server.process.FounderRecord;
 import org.accrete.server.process.Logs;
 import org.accrete.server.routes.HttpApi;
 import org.accrete.server.routes.LocalNode;
@@ -96,8 +96,8 @@ public final class NodeProcess implements AutoCloseable {
     AllowedFolders allowed = allowedFolders();
     DataFolder folder = own(new DataFolder(settings.data()));
     NodeId self = new NodeId(settings.advertise());
-    FounderRecord identity =
-        own(new FounderRecord(folder, settings.credentials(), self, settings.coordinatorIds()));
+    CoordinatorRecord identity =
+        own(new CoordinatorRecord(folder, settings.credentials(), self, settings.coordinatorIds()));
     TcpTransport transport =
         new TcpTransport(
             self,

@@ -58,6 +58,10 @@ final class InProcessCluster implements AutoCloseable {
       running.put(running.size(), NodeProcess.start(settings.getLast()));
       Logs.configure(Level.SEVERE);
     }
+    awaitReady();
+  }
+
+  void awaitReady() throws Exception {
     Instant deadline = Instant.now().plusSeconds(120);
     while (!get(0, "/api/v1/cluster", ClusterStatus.class).ready()) {
       assertTrue(Instant.now().isBefore(deadline), "the cluster did not form");
@@ -114,6 +118,15 @@ final class InProcessCluster implements AutoCloseable {
     Objects.requireNonNull(running.remove(node)).close();
   }
 
+  void start(int node) throws StartFailure {
+    running.put(node, NodeProcess.start(settings.get(node)));
+    Logs.configure(Level.SEVERE);
+  }
+
+  Path folder(int node) {
+    return settings.get(node).data();
+  }
+
   <T> T get(int node, String target, Class<T> shape) throws Exception {
     return succeed(send(node, operator, "GET", target, new byte[0]), shape);
   }
@@ -125,6 +138,18 @@ final class InProcessCluster implements AutoCloseable {
   /** Repeats while the answer is 503, as every client must. */
   HttpReply send(int node, String token, String method, String target, Object body)
       throws Exception {
+    Instant deadline = Instant.now().plusSeconds(120);
+    while (true) {
+      HttpReply reply = sendOnce(node, token, method, target, body);
+      if (reply.status() != 503 || Instant.now().isAfter(deadline)) {
+        return reply;
+      }
+      Thread.sleep(20);
+    }
+  }
+
+  HttpReply sendOnce(int node, String token, String method, String target, Object body)
+      throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(scheme + address(node) + target))
             .header("Authorization", "Bearer " + token)
@@ -132,14 +157,8 @@ final class InProcessCluster implements AutoCloseable {
                 method,
                 BodyPublishers.ofByteArray(body instanceof byte[] raw ? raw : Json.encode(body)))
             .build();
-    Instant deadline = Instant.now().plusSeconds(120);
-    while (true) {
-      HttpResponse<byte[]> response = http.send(request, BodyHandlers.ofByteArray());
-      if (response.statusCode() != 503 || Instant.now().isAfter(deadline)) {
-        return new HttpReply(response.statusCode(), "", response.body());
-      }
-      Thread.sleep(20);
-    }
+    HttpResponse<byte[]> response = http.send(request, BodyHandlers.ofByteArray());
+    return new HttpReply(response.statusCode(), "", response.body());
   }
 
   static <T> T succeed(HttpReply reply, Class<T> shape) {

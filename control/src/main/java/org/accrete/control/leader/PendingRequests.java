@@ -94,7 +94,7 @@ final class PendingRequests {
   }
 
   private void answer(RequestKey key, LeaderReply reply) {
-    workingState.afterCommit(() -> {
+    workingState.afterRecord(() -> {
       unanswered.remove(key);
       unansweredByAnalyst.merge(key.analyst, -1, Integer::sum);
       if (key.takesSnapshot) {

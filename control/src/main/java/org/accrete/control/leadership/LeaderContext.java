@@ -9,6 +9,7 @@ import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.message.ControlSender;
 import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
+import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.NodeIdentity;
@@ -35,6 +36,7 @@ public record LeaderContext(
     ControlSender sender,
     Consensus consensus,
     CommittedState committedState,
+    FolderIdentity folder,
     Executor controlThread,
     PlanningPool planningPool,
     LongFunction<Optional<StageProgress>> progress,

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.port.Consensus;
+import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CatalogueEdits;
@@ -51,10 +52,12 @@ public final class WorkingState {
   public static final long SMALL_BYTES = 16 << 10;
 
   /** One trip to a quorum, which settles the first so many of the waiting actions. */
-  private record QuorumRound(boolean commits, long began, CatalogueEdits shared, int actions) {}
+  private record QuorumRound(
+      boolean commits, boolean saves, long began, CatalogueEdits shared, int actions) {}
 
   private final CommittedState committedState;
   private final Consensus consensus;
+  private final FolderIdentity folder;
   private final Scheduler clock;
   private final Executor controlThread;
   private final Consumer<ControlMessage.Update> publisher;
@@ -70,6 +73,7 @@ public final class WorkingState {
   private long editCount;
   private long uncommittedBytes;
   private @Nullable QuorumRound round;
+  private CompletableFuture<Void> recorded = CompletableFuture.completedFuture(null);
   private boolean failed;
 
   /** Starts from what is committed now. Committed updates go to {@code publisher}. */
@@ -77,6 +81,7 @@ public final class WorkingState {
       LeaderContext context, long author, Consumer<ControlMessage.Update> publisher) {
     this.committedState = context.committedState();
     this.consensus = context.consensus();
+    this.folder = context.folder();
     this.clock = context.scheduler();
     this.controlThread = context.controlThread();
     this.publisher = publisher;
@@ -178,6 +183,20 @@ public final class WorkingState {
     waiting.add(action);
   }
 
+  /**
+   * As {@link #afterCommit}, and also waits until this node has recorded every change that saves
+   * something. So it would object to coordinators that had lost a change that a client was told of.
+   */
+  public void afterRecord(Runnable action) {
+    afterCommit(() -> {
+      if (recorded.isDone()) {
+        action.run();
+      } else {
+        var _ = recorded.whenComplete((_, _) -> controlThread.execute(action));
+      }
+    });
+  }
+
   /** Whether so many bytes may enter the log now. If so, they count until the next commit. */
   public boolean tryReserveLog(long bytes) {
     if (bytes < SMALL_BYTES) {
@@ -210,10 +229,9 @@ public final class WorkingState {
     }
     if (!unsent.isEmpty() || (round != null && clock.nanos() - round.began > READ_TIMEOUT_NANOS)) {
       CatalogueEdits edits = takeUnsent();
-      CatalogueEdits shared =
-          (published == ControlMessage.Update.ANY ? state.everything() : edits).shared();
+      CatalogueEdits news = published == ControlMessage.Update.ANY ? state.everything() : edits;
       LogEntry logEntry = new LogEntry(++version, author, time.now(), edits);
-      begin(true, shared, propose(logEntry.encode()));
+      begin(true, news, propose(logEntry.encode()));
     } else if (round == null && !waiting.isEmpty()) {
       begin(false, CatalogueEdits.NONE, consensus.confirm());
     }
@@ -236,8 +254,10 @@ public final class WorkingState {
         : applied;
   }
 
-  private void begin(boolean commits, CatalogueEdits shared, CompletableFuture<Void> outcome) {
-    QuorumRound next = new QuorumRound(commits, clock.nanos(), shared, waiting.size());
+  private void begin(boolean commits, CatalogueEdits news, CompletableFuture<Void> outcome) {
+    QuorumRound next =
+        new QuorumRound(
+            commits, news.savesAnything(), clock.nanos(), news.shared(), waiting.size());
     round = next;
     var _ =
         outcome.whenComplete(
@@ -269,9 +289,12 @@ public final class WorkingState {
               + " ms, and held up every decision; look at the coordinators' disks, this one's"
               + " first");
     }
-    if (!finished.shared.isEmpty()) {
+    if (finished.saves || !finished.shared.isEmpty()) {
       publisher.accept(new ControlMessage.Update(author, published, version, finished.shared));
       published = version;
+    }
+    if (finished.saves) {
+      recorded = folder.sync();
     }
     for (int action = 0; action < finished.actions; action++) {
       waiting.remove().run();

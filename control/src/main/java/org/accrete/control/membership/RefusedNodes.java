@@ -51,7 +51,15 @@ final class RefusedNodes {
     HistoryPosition position = reply.position();
     Optional<HistoryConflict> known =
         conflictWith(node).filter(conflict -> conflict.position().equals(position));
-    // The history lists only so many terms, and in time cannot tell that it lacks the position.
+    if (known.isEmpty() && workingState.state().history().hasForgotten(position)) {
+      refuse(
+          node,
+          ("node %s stays out of the cluster: it has been away for so many elections that its"
+                  + " folder cannot be checked. Nothing was deleted; see 'A wrong folder' in"
+                  + " docs/operations.md")
+              .formatted(node));
+      return true;
+    }
     if (known.isEmpty() && workingState.state().history().includes(position)) {
       refused.remove(node);
       conflictWith(node).ifPresent(workingState::remove);

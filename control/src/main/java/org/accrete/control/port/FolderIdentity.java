@@ -1,6 +1,7 @@
 package org.accrete.control.port;
 
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Where a node's folder records which cluster it belongs to. Safe for any thread. */
@@ -13,6 +14,16 @@ public interface FolderIdentity {
    * wait for the disk.
    */
   void record(LastSeen latest);
+
+  /** Completes when a start on an older folder would no longer forget what has been recorded. */
+  default CompletableFuture<Void> sync() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Whether the node is known never to have been in a cluster. */
+  default boolean mayFound() {
+    return !lastSeen().position().hasCluster();
+  }
 
   /** For a node whose folder does not outlive it. */
   static FolderIdentity inMemory() {

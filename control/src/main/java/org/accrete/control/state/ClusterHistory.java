@@ -23,8 +23,8 @@ public record ClusterHistory(@Tag(1) long cluster, @Tag(2) String build, @Tag(3)
     implements CatalogueEntry {
   static final ClusterHistory NONE = new ClusterHistory(0, "", List.of());
 
-  /** A node that has been away for more terms than this is checked by its cluster's id alone. */
-  private static final int MOST_TERMS = 256;
+  /** A node that has been away for more terms than this cannot be checked. */
+  private static final int MOST_TERMS = 1024;
 
   /** One leader's term, by its {@link LogEntry#author}. */
   public record Term(@Tag(1) long id, @Tag(2) long firstVersion) {}
@@ -43,6 +43,14 @@ public record ClusterHistory(@Tag(1) long cluster, @Tag(2) String build, @Tag(3)
     return new HistoryPosition(cluster, terms.isEmpty() ? 0 : terms.getLast().id, version);
   }
 
+  /** Whether the position is of this cluster, but older than every term that is still listed. */
+  public boolean hasForgotten(HistoryPosition position) {
+    return position.cluster() == cluster
+        && position.version() > 0
+        && terms.stream().limit(1).anyMatch(oldest -> position.version() < oldest.firstVersion);
+  }
+
+  /** Also true of a position that this history {@linkplain #hasForgotten has forgotten}. */
   public boolean includes(HistoryPosition position) {
     if (position.cluster() != cluster) {
       return !position.hasCluster();

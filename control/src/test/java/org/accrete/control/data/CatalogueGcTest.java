@@ -22,6 +22,7 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.ControlSender;
 import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
+import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
@@ -185,6 +186,7 @@ class CatalogueGcTest {
         new ControlSender((_, _, _) -> {}),
         silent,
         new CommittedState(clock),
+        FolderIdentity.inMemory(),
         Runnable::run,
         new PlanningPool(clock, Runnable::run),
         _ -> Optional.empty(),

@@ -34,8 +34,10 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
+import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.port.HistoryPosition;
+import org.accrete.control.port.LastSeen;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.LoadedBlock;
@@ -116,6 +118,25 @@ final class LeaderFixture implements Consensus {
 
   List<NodeId> coordinators = Members.ids(0, 1, 2);
 
+  /** What the leader's own record of its position answers when it is synced. */
+  CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
+
+  private final FolderIdentity folder =
+      new FolderIdentity() {
+        @Override
+        public LastSeen lastSeen() {
+          return LastSeen.NOTHING;
+        }
+
+        @Override
+        public void record(LastSeen latest) {}
+
+        @Override
+        public CompletableFuture<Void> sync() {
+          return synced;
+        }
+      };
+
   private final ManualClock clock = new ManualClock();
   final CommittedState committedState = new CommittedState(clock);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -153,6 +174,7 @@ final class LeaderFixture implements Consensus {
             tasks.add(() -> deliver(to, Codec.decode(ControlMessage.class, frame)))),
         this,
         committedState,
+        folder,
         tasks::add,
         new PlanningPool(clock, tasks::add),
         _ -> progress,

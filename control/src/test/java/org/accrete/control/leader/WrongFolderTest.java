@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Origin;
@@ -78,6 +79,32 @@ class WrongFolderTest extends QueryScenario {
     }
     assertFalse(joinsWith(abandoned));
     assertUnavailable(answerToAClient());
+  }
+
+  @Test
+  void soDoesOneThatWasAwayForAllOfThem() {
+    HistoryPosition abandoned = new HistoryPosition(now.cluster(), -1, version + 1);
+    cluster.kill(3);
+    while (!cluster.state().history().includes(abandoned)) {
+      cluster.replaceLeader();
+    }
+    assertFalse(joinsWith(abandoned));
+    assertTrue(warnings().contains("cannot be checked"), warnings());
+    assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
+    assertTrue(joinsWith(LastSeen.only(now.cluster()).position()));
+  }
+
+  @Test
+  void aLoadIsAcknowledgedOnlyOnceTheLeaderHasRecordedIt() {
+    long load = cluster.beginLoad("sea", false);
+    cluster.putBlock(load, 0, 10);
+    cluster.synced = new CompletableFuture<>();
+    var reply = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 1));
+    cluster.pass(1_000);
+    assertEquals(Optional.empty(), reply.get());
+    cluster.synced.complete(null);
+    cluster.pass(50);
+    assertInstanceOf(LeaderReply.Datasets.class, reply.get().orElseThrow());
   }
 
   @Test

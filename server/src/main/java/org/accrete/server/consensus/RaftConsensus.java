@@ -89,7 +89,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
         new CoordinatorPeers(
             self, host, rpc, identity, timings, new HistoryCheck(self, applied::join));
     replacement = new Replacement(peers, serving);
-    founding = peers.cluster() == 0 && seeds.contains(self);
+    founding = identity.mayFound() && seeds.contains(self);
     resting = !this.folder.hasLog() && !founding;
   }
 

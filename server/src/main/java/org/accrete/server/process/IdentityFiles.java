@@ -1,7 +1,6 @@
 package org.accrete.server.process;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,6 +99,7 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
     if (!latest.position().hasCluster()) {
       try {
         mark(seen.position().cluster());
+        FolderSync.ancestors(marked.getFirst());
       } catch (IOException e) {
         FatalExit.withoutDisk(e);
       }
@@ -132,9 +132,7 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
       } else {
         Files.createFile(marker);
       }
-      try (FileChannel names = FileChannel.open(folder)) {
-        names.force(true);
-      }
+      FolderSync.names(folder);
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.accrete.server.TestFolders;
 import org.accrete.server.process.Logs;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.BeforeAll;
@@ -121,7 +122,7 @@ class BadDiskTest {
       group.stop(victim);
       group.heal();
       Path old = root.resolve("old");
-      TestCoordinators.copy(group.folder(victim), old);
+      TestFolders.copy(group.folder(victim), old);
       group.start(victim);
       group.awaitCaughtUp();
       group.commit("b");
@@ -247,7 +248,7 @@ class BadDiskTest {
       group.close();
       for (int member = 1; member < 3; member++) {
         FileUtils.deleteFully(group.folder(member));
-        TestCoordinators.copy(group.folder(0), group.folder(member));
+        TestFolders.copy(group.folder(0), group.folder(member));
       }
       IntStream.range(0, 3).forEach(group::start);
       assertEquals(List.of("kept"), group.confirmed(2));
@@ -257,7 +258,7 @@ class BadDiskTest {
   private Path backUp(TestCoordinators group, int member) throws IOException {
     Path copy = root.resolve("backup");
     group.stop(member);
-    TestCoordinators.copy(group.folder(member), copy);
+    TestFolders.copy(group.folder(member), copy);
     group.start(member);
     group.awaitCaughtUp();
     return copy;

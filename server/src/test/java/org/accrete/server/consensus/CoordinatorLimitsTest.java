@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
 import org.accrete.core.testing.ExpectedFailure;
+import org.accrete.server.TestFolders;
 import org.accrete.server.process.Logs;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -121,7 +122,7 @@ class CoordinatorLimitsTest {
       group.commit("early");
       group.close();
       for (int member = 0; member < 3; member++) {
-        TestCoordinators.copy(group.folder(member), root.resolve("old" + member));
+        TestFolders.copy(group.folder(member), root.resolve("old" + member));
         group.start(member);
       }
       group.awaitCaughtUp();

@@ -10,16 +10,14 @@ import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.logging.Level;
-import jdk.jfr.Recording;
-import jdk.jfr.consumer.RecordingFile;
 import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
+import org.accrete.server.FileEvents;
 import org.accrete.server.process.ChecksummedFile;
 import org.accrete.server.process.Logs;
 import org.accrete.server.rpc.RpcChannel;
@@ -163,17 +161,6 @@ class LogDurabilityTest {
   }
 
   private List<String> pathsIn(String event, Runnable action) throws IOException {
-    Path file = root.resolve("recording.jfr");
-    try (Recording recording = new Recording()) {
-      recording.enable(event).withThreshold(Duration.ZERO).with("throttle", "off");
-      recording.start();
-      action.run();
-      recording.dump(file);
-    }
-    return RecordingFile.readAllEvents(file).stream()
-        .filter(each -> each.hasField("path"))
-        .map(each -> String.valueOf(each.getString("path")))
-        .distinct()
-        .toList();
+    return FileEvents.paths(event, root, action);
   }
 }

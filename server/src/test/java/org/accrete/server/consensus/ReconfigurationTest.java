@@ -14,6 +14,7 @@ import java.util.logging.Level;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.control.port.LastSeen;
+import org.accrete.server.TestFolders;
 import org.accrete.server.process.Logs;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.BeforeAll;
@@ -225,7 +226,7 @@ class ReconfigurationTest {
   private void backUp(TestCoordinators group, int members) throws IOException {
     group.close();
     for (int member = 0; member < members; member++) {
-      TestCoordinators.copy(group.folder(member), root.resolve("backup" + member));
+      TestFolders.copy(group.folder(member), root.resolve("backup" + member));
       group.start(member);
     }
     group.awaitCaughtUp();

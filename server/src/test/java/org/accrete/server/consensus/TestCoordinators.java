@@ -152,14 +152,6 @@ final class TestCoordinators implements AutoCloseable {
     identities.remove(member);
   }
 
-  static void copy(Path from, Path to) throws IOException {
-    try (Stream<Path> files = Files.walk(from)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, to.resolve(from.relativize(file)));
-      }
-    }
-  }
-
   void start(int member) {
     start(member, folder(member));
   }

@@ -1,13 +1,16 @@
 package org.accrete.server.security;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.accrete.server.FileEvents;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +36,16 @@ class CredentialsTest {
     assertEquals(
         List.of("node.p12", "credentials", "cluster.pem.new", "credentials"),
         synced.subList(Math.max(0, synced.size() - 4), synced.size()));
+  }
+
+  @Test
+  void soIsTheNameOfTheirFolder() throws Exception {
+    List<String> synced =
+        FileEvents.paths(
+            "jdk.FileForce",
+            folder,
+            () -> assertDoesNotThrow(() -> Credentials.create(folder.resolve("credentials"))));
+    assertTrue(synced.contains(folder.resolve("credentials/..").toString()), synced.toString());
   }
 
   @Test

@@ -148,7 +148,7 @@ class CoordinatorsTest {
       }
     }
 
-    // With these records, founders on empty folders would not get as far as leading.
+    // With these records, coordinators on wrong folders would not get as far as leading.
     Folders.delete(shell.path("cluster/credentials/founded"));
 
     String founders =
@@ -176,6 +176,8 @@ class CoordinatorsTest {
     assertEquals(List.of(), parts.stream().filter(Files::notExists).toList());
 
     killStarted();
+    // The operator let that history go on, and so must give it up too.
+    Folders.delete(shell.path("cluster/credentials/founded"));
     for (JsonNode node : coordinators) {
       Folders.delete(folder(node));
       Files.move(sibling(node, "right"), folder(node));

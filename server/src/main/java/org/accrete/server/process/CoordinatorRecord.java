@@ -1,0 +1,157 @@
+package org.accrete.server.process;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.logging.Logger;
+import org.accrete.control.port.FolderIdentity;
+import org.accrete.control.port.HistoryPosition;
+import org.accrete.control.port.LastSeen;
+import org.accrete.core.env.NodeId;
+
+/**
+ * A coordinator's high-water mark, kept outside its folder. If all coordinators were started on old
+ * or empty folders, nothing in those would show it, and the loads that they acknowledged would
+ * vanish when the right folders returned.
+ *
+ * <p>So a coordinator also records how far it has got beside the credentials, and starts from the
+ * later of the two positions. It then follows no log that lacks that position, and leads from none.
+ */
+public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
+  private static final Logger LOG = Logger.getLogger(CoordinatorRecord.class.getName());
+  private static final long BETWEEN_WRITES_NANOS = 100_000_000;
+
+  /** The credentials may be on a network file system, whose outage must not stop the cluster. */
+  private static final long LONGEST_SYNC_SECONDS = 5;
+
+  private final ScheduledExecutorService writer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("record").daemon().factory());
+  private final AtomicBoolean writeQueued = new AtomicBoolean();
+  private final FolderIdentity folder;
+  private final RecordFile file;
+  private final NodeId self;
+  private final LastSeen atStart;
+  private final Optional<String> reasonNotToFound;
+  private volatile boolean keepsRecord;
+  private volatile boolean joined;
+  private volatile long writeAtNanos = System.nanoTime();
+  private boolean failing;
+
+  /** Adds to what the node's folder says of itself. The seeds are the cluster's founders. */
+  public CoordinatorRecord(DataFolder data, Path credentials, NodeId self, List<NodeId> seeds) {
+    this.self = self;
+    folder = data.identity();
+    file = new RecordFile(credentials, self, data.root(), seeds);
+    boolean founder = seeds.contains(self);
+    boolean couldFound = founder && !folder.lastSeen().position().hasCluster();
+    Optional<HistoryPosition> recorded = Optional.empty();
+    Optional<String> reason = Optional.empty();
+    try {
+      recorded = file.read();
+      if (couldFound && recorded.isEmpty()) {
+        file.requireWritable();
+      }
+    } catch (IOException e) {
+      reason = Optional.of(describeFailure(e));
+    }
+    keepsRecord = founder || recorded.isPresent();
+    atStart =
+        recorded
+            .filter(position -> couldFound || isAheadOfTheFolder(position))
+            .map(position -> new LastSeen(position, folder.lastSeen().coordinators()))
+            .orElse(folder.lastSeen());
+    reasonNotToFound = reason.or(this::describeEmptyFolder).filter(_ -> couldFound);
+    reasonNotToFound.ifPresent(LOG::warning);
+  }
+
+  /** Why this node founds no cluster, until it has joined one. */
+  public Optional<String> obstacle() {
+    return reasonNotToFound.filter(_ -> !joined);
+  }
+
+  @Override
+  public boolean mayFound() {
+    return reasonNotToFound.isEmpty() && folder.mayFound();
+  }
+
+  @Override
+  public LastSeen lastSeen() {
+    return joined ? folder.lastSeen() : atStart;
+  }
+
+  /** Only joining writes the record, so a start on another cluster's folder leaves it alone. */
+  @Override
+  public void record(LastSeen latest) {
+    folder.record(latest);
+    joined = true;
+    if (latest.coordinators().contains(self)) {
+      keepsRecord = true;
+    }
+    if (keepsRecord && !writeQueued.getAndSet(true)) {
+      var _ = writer.schedule(this::write, writeAtNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> sync() {
+    return CompletableFuture.runAsync(this::write, writer)
+        .completeOnTimeout(null, LONGEST_SYNC_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+  }
+
+  /** A folder of the cluster is at version 0 if the operator has deleted its {@code last-seen}. */
+  private boolean isAheadOfTheFolder(HistoryPosition recorded) {
+    HistoryPosition own = folder.lastSeen().position();
+    return recorded.cluster() == own.cluster()
+        && own.version() > 0
+        && recorded.version() > own.version();
+  }
+
+  private void write() {
+    writeQueued.set(false);
+    try {
+      if (joined) {
+        file.write(folder.lastSeen().position());
+      }
+      failing = false;
+    } catch (IOException e) {
+      if (!failing) {
+        LOG.warning(
+            ("cannot write in %s (%s). Until this node can, it may not notice a start on an old or"
+                    + " empty folder")
+                .formatted(file.folder(), e));
+      }
+      failing = true;
+    }
+    writeAtNanos = System.nanoTime() + BETWEEN_WRITES_NANOS;
+  }
+
+  private String describeFailure(IOException cause) {
+    return ("this node founds no cluster, since it cannot keep a record of one in %s (%s). If a"
+            + " volume is missing, mount it. If the cluster is new, make that a folder in which"
+            + " the node may write, or a link to one, and start the node again")
+        .formatted(file.folder(), cause);
+  }
+
+  private Optional<String> describeEmptyFolder() {
+    return Optional.of(atStart.position())
+        .filter(HistoryPosition::hasCluster)
+        .map(position -> HistoryPosition.format(position.cluster()))
+        .map(id ->
+            ("this node belongs to cluster %s but its folder is empty, so it waits for that cluster"
+                 + " and founds no other. If a volume is missing, mount it. To give that cluster"
+                 + " up, stop the nodes, delete %s/*.cluster-%s* on every machine, and start them")
+                .formatted(id, file.folder(), id));
+  }
+}

@@ -1,0 +1,122 @@
+package org.accrete.server;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.HttpReply;
+import org.accrete.server.ServerSettings.Encryption;
+import org.accrete.workloads.GeneratorSpec;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Coordinators are started on wrong folders, and no node runs that has a right one. */
+@Execution(ExecutionMode.CONCURRENT)
+@Timeout(300)
+class WrongStartTest {
+  @TempDir Path root;
+
+  @Test
+  void aLoneCoordinatorOnAnOldFolderServesOnlyOnTheOperatorsWord() throws Exception {
+    try (InProcessCluster nodes = new InProcessCluster(root, 1, Encryption.OFF_LOOPBACK)) {
+      load(nodes, "early");
+      copyFolders(nodes, 1, "old");
+      load(nodes, "precious");
+      nodes.stop(0);
+      startOn(nodes, 1, "old");
+      awaitRefusal(nodes, 1, "old folders");
+
+      nodes.stop(0);
+      Files.delete(nodes.folder(0).resolve("last-seen"));
+      nodes.start(0);
+      assertEquals(List.of("early"), datasets(nodes));
+    }
+  }
+
+  @Test
+  void threeOnOldFoldersWaitForTheRightOnes() throws Exception {
+    try (InProcessCluster nodes = new InProcessCluster(root, 3, Encryption.OFF_LOOPBACK)) {
+      copyFolders(nodes, 3, "old");
+      load(nodes, "precious");
+      stopAndCopy(nodes, 3, "right");
+      startOn(nodes, 3, "old");
+      awaitRefusal(nodes, 3, "old folders");
+
+      stopAndCopy(nodes, 3, "wrong");
+      startOn(nodes, 3, "right");
+      assertEquals(List.of("precious"), datasets(nodes));
+    }
+  }
+
+  /** A link to nowhere cannot be written through, whoever runs the test. */
+  @Test
+  void aFounderThatCannotKeepARecordFoundsNothingButStillServesItsCluster() throws Exception {
+    try (InProcessCluster nodes = new InProcessCluster(root, 1, Encryption.OFF_LOOPBACK)) {
+      load(nodes, "precious");
+      stopAndCopy(nodes, 1, "right");
+      Path records = root.resolve("credentials/founded");
+      FileUtils.deleteFully(records);
+      Files.createSymbolicLink(records, root.resolve("unmounted/founded"));
+      FileUtils.deleteFully(nodes.folder(0));
+      nodes.start(0);
+      awaitRefusal(nodes, 1, "cannot keep a record");
+
+      nodes.stop(0);
+      startOn(nodes, 1, "right");
+      load(nodes, "second");
+      assertEquals(List.of("precious", "second"), datasets(nodes));
+    }
+  }
+
+  /** Only the coordinator that is elected knows the reason, but none may answer. */
+  private static void awaitRefusal(InProcessCluster nodes, int count, String reason)
+      throws Exception {
+    for (int node = 0; ; node = (node + 1) % count) {
+      HttpReply reply =
+          nodes.sendOnce(node, nodes.operator(), "GET", "/api/v1/datasets", new byte[0]);
+      assertEquals(503, reply.status(), InProcessCluster.text(reply));
+      if (InProcessCluster.text(reply).contains(reason)) {
+        return;
+      }
+    }
+  }
+
+  private void copyFolders(InProcessCluster nodes, int count, String name) throws Exception {
+    stopAndCopy(nodes, count, name);
+    startOn(nodes, count, name);
+  }
+
+  private void stopAndCopy(InProcessCluster nodes, int count, String name) throws Exception {
+    for (int node = 0; node < count; node++) {
+      nodes.stop(node);
+      TestFolders.copy(nodes.folder(node), root.resolve(name + node));
+    }
+  }
+
+  private void startOn(InProcessCluster nodes, int count, String name) throws Exception {
+    for (int node = 0; node < count; node++) {
+      TestFolders.replace(nodes.folder(node), root.resolve(name + node));
+      nodes.start(node);
+    }
+  }
+
+  private static void load(InProcessCluster nodes, String dataset) throws Exception {
+    nodes.awaitReady();
+    nodes
+        .client()
+        .load(dataset, false, (_, _) -> {})
+        .generate(new GeneratorSpec("graph", 1, 100, Map.of()));
+  }
+
+  private static List<String> datasets(InProcessCluster nodes) throws Exception {
+    nodes.awaitReady();
+    return nodes.client().datasets().stream().map(DatasetInfo::name).toList();
+  }
+}

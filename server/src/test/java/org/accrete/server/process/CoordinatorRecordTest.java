@@ -1,0 +1,169 @@
+package org.accrete.server.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.accrete.control.port.HistoryPosition;
+import org.accrete.control.port.LastSeen;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.FileEvents;
+import org.accrete.server.TestFolders;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+
+@Isolated
+class CoordinatorRecordTest {
+  private static final NodeId SELF = new NodeId("a:1");
+  private static final List<NodeId> FOUNDERS = List.of(SELF, new NodeId("b:1"), new NodeId("c:1"));
+  private static final List<NodeId> OTHERS = FOUNDERS.subList(1, 3);
+
+  @TempDir Path root;
+
+  @BeforeEach
+  void foundAClusterAndLoseTheVolume() throws IOException {
+    join(7);
+    Files.move(root.resolve("data"), root.resolve("unmounted"));
+  }
+
+  @Test
+  void aFounderOnAnEmptyFolderStillBelongsToItsCluster() throws IOException {
+    assertEquals(7, clusterAtStart("data", FOUNDERS));
+  }
+
+  @Test
+  void anotherClusterMayUseTheSameCredentialsAndAddress() throws IOException {
+    assertEquals(0, clusterAtStart("next-job", FOUNDERS));
+  }
+
+  @Test
+  void butNotTheSameFolderToo() throws IOException {
+    assertEquals(7, clusterAtStart("data", FOUNDERS.reversed()));
+    assertEquals(7, clusterAtStart("data", List.of(SELF)));
+  }
+
+  @Test
+  void aRecordOfTheClusterAloneStillCounts() throws IOException {
+    String key = SELF + " " + root.resolve("earlier") + " " + FOUNDERS;
+    Files.createFile(
+        root.resolve("founded")
+            .resolve(UUID.nameUUIDFromBytes(key.getBytes(UTF_8)) + ".cluster-0000000000000009"));
+    assertEquals(9, clusterAtStart("earlier", FOUNDERS));
+  }
+
+  @Test
+  void aWorkerWithAnEmptyFolderMayJoinAnyCluster() throws IOException {
+    assertEquals(0, clusterAtStart("data", OTHERS));
+  }
+
+  @Test
+  void aCoordinatorThatFoundedNothingRemembersWhatItsOldFolderLacks() throws IOException {
+    rollBack(10, 20);
+    assertEquals(at(20), positionAtStart("successor", OTHERS));
+  }
+
+  @Test
+  void deletingLastSeenGivesThatUpForGood() throws IOException {
+    rollBack(10, 20);
+    Files.delete(root.resolve("successor/last-seen"));
+    assertEquals(LastSeen.only(7).position(), positionAtStart("successor", OTHERS));
+    follow(new LastSeen(at(12), OTHERS));
+    assertEquals(at(12), positionAtStart("successor", OTHERS));
+  }
+
+  @Test
+  void aSyncLeavesTheRecordAndThePathToItDurable() throws IOException {
+    Path credentials = root.resolve("new/credentials");
+    try (DataFolder data = new DataFolder(root.resolve("volume/accrete/data"));
+        CoordinatorRecord identity = new CoordinatorRecord(data, credentials, SELF, FOUNDERS)) {
+      List<String> synced =
+          FileEvents.paths(
+              "jdk.FileForce",
+              root,
+              () -> {
+                identity.record(new LastSeen(at(1), FOUNDERS));
+                identity.sync().join();
+                identity.record(new LastSeen(at(2), FOUNDERS));
+                identity.sync().join();
+              });
+      assertEquals(
+          Optional.of(at(2)), new RecordFile(credentials, SELF, data.root(), FOUNDERS).read());
+      for (String folder :
+          List.of(
+              "new/credentials/founded", "new/credentials", "new", "volume/accrete", "volume")) {
+        assertTrue(synced.contains(root.toRealPath().resolve(folder).toString()), folder);
+      }
+    }
+  }
+
+  private void rollBack(long from, long to) throws IOException {
+    follow(new LastSeen(at(from), FOUNDERS));
+    TestFolders.copy(root.resolve("successor"), root.resolve("old"));
+    follow(new LastSeen(at(to), FOUNDERS));
+    TestFolders.replace(root.resolve("successor"), root.resolve("old"));
+  }
+
+  private void follow(LastSeen seen) throws IOException {
+    try (DataFolder data = new DataFolder(root.resolve("successor"));
+        CoordinatorRecord identity = new CoordinatorRecord(data, root, SELF, OTHERS)) {
+      identity.record(seen);
+    }
+  }
+
+  private static HistoryPosition at(long version) {
+    return new HistoryPosition(7, -3, version);
+  }
+
+  @Test
+  void deletingTheRecordGivesTheClusterUp() throws IOException {
+    assertEquals(7, clusterAtStart("data", FOUNDERS));
+    Files.move(root.resolve("founded"), root.resolve("deleted"));
+    assertEquals(0, clusterAtStart("data", FOUNDERS));
+  }
+
+  @Test
+  void anotherClustersFolderChangesTheRecordOnlyOnceTheNodeJoinsThatCluster() throws IOException {
+    putInTheFolderOfCluster8();
+    assertEquals(8, clusterAtStart("data", FOUNDERS));
+    Files.move(root.resolve("data"), root.resolve("wrong"));
+    assertEquals(7, clusterAtStart("data", FOUNDERS));
+
+    Files.move(root.resolve("data"), root.resolve("empty"));
+    putInTheFolderOfCluster8();
+    join(8);
+    Files.move(root.resolve("data"), root.resolve("lost"));
+    assertEquals(8, clusterAtStart("data", FOUNDERS));
+  }
+
+  private void putInTheFolderOfCluster8() throws IOException {
+    try (DataFolder data = new DataFolder(root.resolve("data"))) {
+      data.identity().record(LastSeen.only(8));
+    }
+  }
+
+  private void join(long cluster) throws IOException {
+    try (DataFolder data = new DataFolder(root.resolve("data"));
+        CoordinatorRecord identity = new CoordinatorRecord(data, root, SELF, FOUNDERS)) {
+      identity.record(LastSeen.only(cluster));
+    }
+  }
+
+  private long clusterAtStart(String folder, List<NodeId> seeds) throws IOException {
+    return positionAtStart(folder, seeds).cluster();
+  }
+
+  private HistoryPosition positionAtStart(String folder, List<NodeId> seeds) throws IOException {
+    try (DataFolder data = new DataFolder(root.resolve(folder));
+        CoordinatorRecord identity = new CoordinatorRecord(data, root, SELF, seeds)) {
+      return identity.lastSeen().position();
+    }
+  }
+}
