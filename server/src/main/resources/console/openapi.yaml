@@ -488,6 +488,7 @@ components:
         coordinators: *integer
         coordinators_voting: *integer
         warnings: {type: array, items: *string}
+        redundancy_warning: {type: [string, "null"], description: Why the loss of some one host would be too much}
         nodes:
           type: array
           items:

@@ -22,6 +22,7 @@ export function overviewPage() {
         "Nodes",
         h("div.nodes", cluster.nodes.map(tile)),
         h("p.quiet", facts(cluster)),
+        cluster.redundancy_warning && h("p.quiet", cluster.redundancy_warning),
         cluster.warnings.map((warning) => h("p", `Warning: ${warning}.`)),
       ),
     );

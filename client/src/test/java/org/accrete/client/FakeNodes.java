@@ -53,7 +53,8 @@ final class FakeNodes implements ClientTransport {
   static Behaviour healthy(Behaviour rest) {
     HttpReply status =
         HttpReply.json(
-            new ClusterStatus("", 0, true, 0, 0, 0, true, List.of(), "", false, 1, 1, List.of()));
+            new ClusterStatus(
+                "", 0, true, 0, 0, 0, true, List.of(), "", false, 1, 1, List.of(), null));
     HttpReply datasets = HttpReply.json(new DatasetInfo.Listing(List.of()));
     return request ->
         switch (request.target()) {

@@ -85,6 +85,16 @@ class StartTest {
     }
   }
 
+  @Test
+  void theStatusSaysThatOneHostHasTheOnlyCoordinator() throws Exception {
+    try (InProcessCluster nodes = new InProcessCluster(root, 2, Encryption.OFF_LOOPBACK)) {
+      String status =
+          InProcessCluster.text(
+              nodes.send(1, nodes.operator(), "GET", "/api/v1/cluster", new byte[0]));
+      assertSays("\"redundancy_warning\":\"Every coordinator is on " + nodes.address(0), status);
+    }
+  }
+
   private static long count(ClusterStatus status, ClusterStatus.State state) {
     return status.nodes().stream().filter(node -> node.state() == state).count();
   }

@@ -2,13 +2,10 @@ package org.accrete.cli.terminal;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.OutputInfo;
@@ -49,31 +46,10 @@ public final class TextReports {
         + " (`accrete console` signs you in)";
   }
 
-  /** Why the loss of some one host would be too much for this cluster, if it would. */
-  public static Optional<String> redundancyWarning(ClusterStatus cluster) {
-    if (!cluster.redundant()) {
-      return Optional.of(
-          "This cluster has one host, so it has no redundancy: if that is lost, so is the data.");
-    }
-    List<String> hosts =
-        cluster.nodes().stream()
-            .filter(ClusterStatus.Member::coordinator)
-            .map(ClusterStatus.Member::host)
-            .toList();
-    return hosts.stream()
-        .filter(host -> 2 * Collections.frequency(hosts, host) >= hosts.size())
-        .max(Comparator.comparingInt(host -> Collections.frequency(hosts, host)))
-        .map(host ->
-            2 * Collections.frequency(hosts, host) > hosts.size()
-                ? "Most coordinators are on " + host + ", so the data cannot survive its loss."
-                : "The data survives the loss of a host, but queries would wait for its return."
-                    + " With three hosts they go on.");
-  }
-
   private static String health(ClusterStatus cluster) {
     if (cluster.coordinatorsVoting() == cluster.coordinators()) {
       return (cluster.degraded() ? "The cluster is degraded. " : "")
-          + redundancyWarning(cluster).orElseGet(() -> copies(cluster));
+          + Objects.requireNonNullElseGet(cluster.redundancyWarning(), () -> copies(cluster));
     }
     return "The cluster is degraded: %d of %d coordinators are voting.%s"
         .formatted(

@@ -1,6 +1,7 @@
 package org.accrete.client.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code GET /api/v1/cluster}.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param redundant false on a one-host cluster, where no second copy can exist
  * @param degraded whether a partition lacks a copy, or a coordinator cannot vote
  * @param warnings for the operator: coordinators that cannot vote, and nodes that are kept out
+ * @param redundancyWarning why the loss of some one host would be too much, if it would
  */
 public record ClusterStatus(
     String url,
@@ -26,7 +28,8 @@ public record ClusterStatus(
     boolean degraded,
     int coordinators,
     int coordinatorsVoting,
-    List<String> warnings) {
+    List<String> warnings,
+    @Nullable String redundancyWarning) {
 
   /**
    * One node.

@@ -1,6 +1,8 @@
 package org.accrete.control.api;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.core.env.NodeId;
 
 /**
@@ -24,6 +26,24 @@ public record ClusterReport(
   /** Whether the cluster would survive less than it was set up to. */
   public boolean degraded() {
     return underReplicated > 0 || coordination.voting() < coordination.coordinators();
+  }
+
+  /** Why the loss of some one host would be too much for this cluster, if it would. */
+  public Optional<String> redundancyWarning() {
+    if (!redundant) {
+      return Optional.of(
+          "This cluster has one host, so it has no redundancy: if that is lost, so is the data.");
+    }
+    List<String> hosts =
+        nodes.stream().filter(NodeStatus::coordinator).map(NodeStatus::host).toList();
+    return hosts.stream()
+        .filter(host -> 2 * Collections.frequency(hosts, host) >= hosts.size())
+        .findFirst()
+        .map(host ->
+            Collections.frequency(hosts, host) == hosts.size()
+                ? "Every coordinator is on " + host + ", so the data cannot survive its loss."
+                : "The data survives the loss of a host, but queries would wait for its return."
+                    + " With coordinators on three hosts they go on.");
   }
 
   /**

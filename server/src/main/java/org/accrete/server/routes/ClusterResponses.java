@@ -31,7 +31,8 @@ final class ClusterResponses {
         status.degraded(),
         status.coordination().coordinators(),
         status.coordination().voting(),
-        status.coordination().warnings());
+        status.coordination().warnings(),
+        status.redundancyWarning().orElse(null));
   }
 
   /** A node that joined and was then lost counts, unless most of the expected ones are away. */

@@ -3,6 +3,7 @@ package org.accrete.cli.command.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.cli.command.NodeFolderOptions;
 import org.accrete.cli.command.NodeSizeOptions;
 import org.accrete.cli.command.OptionConverters;
@@ -67,7 +68,7 @@ final class ClusterStartCommand extends Subcommand {
     LocalCluster cluster = folder.exists() ? reopen(folder) : create(folder);
     ClusterStatus status = cluster.startAllOrNone(terminal());
     if (terminal().json()) {
-      TextReports.redundancyWarning(status).ifPresent(terminal()::warn);
+      Optional.ofNullable(status.redundancyWarning()).ifPresent(terminal()::warn);
     }
     terminal().result(status, TextReports.cluster(status));
     terminal().note("To use it: export ACCRETE_CLUSTER=" + cluster.folder().path());

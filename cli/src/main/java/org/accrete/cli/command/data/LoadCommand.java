@@ -101,7 +101,7 @@ public final class LoadCommand extends Subcommand {
     DatasetInfo loaded =
         load.apply(client.load(dataset, append, terminal.progressListener("Loading " + dataset)));
     terminal.note("Loaded in " + Units.seconds((System.nanoTime() - startNanos) / 1e9) + ".");
-    TextReports.redundancyWarning(cluster).ifPresent(terminal::warn);
+    Optional.ofNullable(cluster.redundancyWarning()).ifPresent(terminal::warn);
     terminal.result(loaded, TextReports.datasets(List.of(loaded)));
     return DONE;
   }
