@@ -165,16 +165,19 @@ final class LogRecovery {
     }
   }
 
-  /** The file has no checksum, and Ratis empties it on a full disk, so the entries come first. */
+  /**
+   * The file has no checksum, and Ratis empties it on a full disk, so the entries come first. Its
+   * index cannot be checked, and one that was too high would hide later changes of coordinators. So
+   * it is taken to be no later than the snapshot.
+   */
   private void readConfiguration() throws IOException {
     LogEntryProto logged = configuration;
     configuration =
         folder
             .storedConfiguration()
-            .filter(stored ->
-                logged == null
-                    || (logged.getIndex() <= snapshotIndex
-                        && logged.getIndex() < stored.getIndex()))
+            .filter(_ -> snapshot.isPresent())
+            .map(it -> it.toBuilder().setIndex(Math.min(it.getIndex(), snapshotIndex)).build())
+            .filter(stored -> logged == null || logged.getIndex() < stored.getIndex())
             .orElse(logged);
   }
 
@@ -248,8 +251,7 @@ final class LogRecovery {
 
   /** The file is needed only for an entry that no segment will supply. */
   private void repairConfiguration() throws IOException {
-    if (configuration == null
-        || (configuration.getIndex() > snapshotIndex && configuration.getIndex() < next)) {
+    if (configuration == null || configuration.getIndex() > snapshotIndex) {
       Files.deleteIfExists(folder.configurationFile());
     } else if (!folder.storedConfiguration().equals(Optional.of(configuration))) {
       LogFiles.replace(folder.configurationFile(), configuration.toByteArray());

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.logging.Level;
 import org.accrete.server.process.Logs;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,30 @@ class LogRecoveryTest {
             .storedConfiguration()
             .ifPresent(entry -> assertEquals(peers, entry.getConfigurationEntry().getPeersList()));
       }
+    }
+  }
+
+  /** Ratis would take the file for newer than every change that followed. */
+  @Test
+  void aWrongIndexInThatFileHidesNoLaterChange() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit(group.outrunTheLog("x").getLast());
+      int victim = (group.leader() + 1) % 3;
+      int leaving = (victim + 1) % 3;
+      group.confirmed(victim);
+      group.stop(victim);
+      LogFolder folder = new LogFolder(group.folder(victim));
+      LogEntryProto stored = folder.storedConfiguration().orElseThrow();
+      Files.write(
+          folder.configurationFile(),
+          stored.toBuilder().setIndex(stored.getIndex() ^ (1 << 13)).build().toByteArray());
+      group.start(victim);
+      group.awaitCaughtUp();
+
+      group.start(3);
+      group.replace(leaving, 3);
+      group.confirmed(victim);
+      assertTrue(group.consensus(victim).voters().members().contains(group.id(3)));
     }
   }
 
