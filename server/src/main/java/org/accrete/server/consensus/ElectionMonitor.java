@@ -52,6 +52,7 @@ final class ElectionMonitor {
   private final Map<NodeId, CompletableFuture<?>> admitting = new HashMap<>();
   private volatile long awakeSinceNanos = System.nanoTime();
   private volatile long lastRoundNanos = System.nanoTime();
+  private long enoughStayedAtNanos = System.nanoTime();
   private final LeaderDiskLag diskLag = new LeaderDiskLag();
   private volatile boolean leaderLags;
   private Optional<NodeId> reported = Optional.empty();
@@ -115,7 +116,11 @@ final class ElectionMonitor {
             .map(Map.Entry::getKey)
             .toList();
     List<NodeId> missing = missing();
-    if (server.configuration().isMajority(empty) && empty.size() < all.size()) {
+    if (!missing.isEmpty() && hasMoved()) {
+      return Optional.of(
+          "the log of %s names the coordinators %s, which do not answer. If their addresses have changed, see 'New addresses' in docs/operations.md"
+              .formatted(peers.self(), missing));
+    } else if (server.configuration().isMajority(empty) && empty.size() < all.size()) {
       return Optional.of("the coordinators " + empty + " have lost their logs" + SEE);
     } else if (missing.isEmpty()) {
       return Optional.empty();
@@ -126,6 +131,11 @@ final class ElectionMonitor {
             ? silent
             : "%s, and %s has restarted and cannot vote until they do. Start them, if need be with empty disks%s"
                 .formatted(silent, peers.self(), SEE));
+  }
+
+  private boolean hasMoved() {
+    return !server.configuration().contains(peers.self())
+        && missing().equals(server.configuration().all());
   }
 
   /** Notes a refused connection, and says whether that is news of a coordinator. */
@@ -145,6 +155,7 @@ final class ElectionMonitor {
         .filter(node -> !node.equals(peers.self()))
         .forEach(other -> once(asking, other, () -> ask(other)));
     stepDownIfDeposed();
+    watchSwap(now);
     Optional<NodeId> leader = server.leader();
     leaderLags = leader.map(fresh()::get).filter(it -> lags(it, now)).isPresent();
     CoordinatorStatus own = status();
@@ -166,6 +177,16 @@ final class ElectionMonitor {
                 .isMajority(
                     Stream.concat(Stream.of(peers.self()), fresh().keySet().stream()).toList());
     return settling ? HURRIED_ROUND_NANOS : ROUND_NANOS;
+  }
+
+  private void watchSwap(long now) {
+    VoterConfiguration voters = server.configuration();
+    if (!voters.isJoint()
+        || voters.isMajority(
+            voters.all().stream().filter(node -> voters.stays(node) && !isLost(node)).toList())) {
+      enoughStayedAtNanos = now;
+    }
+    server.staging().setShortOfVoters(now - enoughStayedAtNanos > peers.timeout().toNanos() / 2);
   }
 
   private Set<NodeId> votingFollowers() {

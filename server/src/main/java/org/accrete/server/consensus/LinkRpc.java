@@ -207,11 +207,12 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
   /**
    * A node that is in only one group of a joint configuration cannot stand for election. If it had
    * the longest log it would refuse everyone its vote, and there would never be a leader again. So
-   * it is sent nothing until the coordinators that stay have finished the change by themselves.
+   * it is sent nothing until the coordinators that stay have finished the change by themselves. If
+   * one of those is lost, it is sent what the leader has synced, and so is never ahead of it.
    */
   private void holdBackWhileJoint(NodeId to, List<LogEntryProto> entries) throws IOException {
     while (entries.stream().anyMatch(this::isConfigurationNotYetAdopted)
-        || isJoiningOrLeaving(to)) {
+        || (isJoiningOrLeaving(to) && !isNeededFor(entries))) {
       sleep(POLL);
     }
   }
@@ -221,6 +222,11 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
     return entry.getConfigurationEntry().getOldPeersCount() > 0
         && entry.getIndex() > server.configuration().index()
         && server.leads();
+  }
+
+  private boolean isNeededFor(List<LogEntryProto> entries) {
+    return server.staging().isShortOfVoters()
+        && (entries.isEmpty() || entries.getLast().getIndex() <= server.syncedIndex());
   }
 
   private boolean isJoiningOrLeaving(NodeId node) {

@@ -336,6 +336,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     RestartGuard restartGuard = server.restartGuard();
     ElectionMonitor current = new ElectionMonitor(peers, server);
     LogScrubber scrubber = new LogScrubber(folder, server, serving);
+    boolean wasListed = false;
     monitor = current;
     try {
       while (!closed && !resting && !mustStopFounding() && reset.requested().isEmpty()) {
@@ -350,7 +351,10 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
             server.leads()
                 && (replacement.isUnderWay() || voters.voting().size() < voters.members().size()));
         LockSupport.parkNanos(current.round());
-        resting = !restartGuard.proven() && isUnneeded();
+        // A successor that is cut off may not have heard that it is one, and must keep its vote.
+        wasListed |= wasCoordinator();
+        boolean mayBeNew = !wasListed && server.configuration().contains(peers.self());
+        resting = isUnneeded() && !(restartGuard.proven() && mayBeNew);
       }
     } finally {
       monitor = null;

@@ -39,9 +39,7 @@ final class RatisClient {
   }
 
   /** Ratis first copies the log to the successor, and gives up if that makes no progress. */
-  CompletableFuture<Void> replace(List<NodeId> before, NodeId leaving, NodeId successor) {
-    List<NodeId> after =
-        before.stream().map(node -> node.equals(leaving) ? successor : node).toList();
+  CompletableFuture<Void> replace(List<NodeId> before, List<NodeId> after) {
     SetConfigurationRequest.Arguments change =
         SetConfigurationRequest.Arguments.newBuilder()
             .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)

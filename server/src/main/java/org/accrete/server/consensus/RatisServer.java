@@ -187,9 +187,13 @@ final class RatisServer implements AutoCloseable {
         voter.term(),
         last.getTerm(),
         last.getIndex(),
-        division.getRaftLog().getFlushIndex(),
+        syncedIndex(),
         leaderless.getAsBoolean(),
         leads());
+  }
+
+  long syncedIndex() {
+    return division.getRaftLog().getFlushIndex();
   }
 
   Optional<Path> snapshotFile() {

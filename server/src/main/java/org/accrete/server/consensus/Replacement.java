@@ -1,13 +1,17 @@
 package org.accrete.server.consensus;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
 import java.util.logging.Logger;
 import org.accrete.control.port.Consensus;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +25,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Replacement {
   private static final Logger LOG = Logger.getLogger(Replacement.class.getName());
+
+  /**
+   * A successor opens its log when it is first asked. A slow one is admitted once it is a member.
+   */
+  private static final int OPENING_ATTEMPTS = 100;
+
+  private static final long OPENING_MILLIS = 30;
 
   private final CoordinatorPeers peers;
   private final Executor executor;
@@ -78,6 +89,7 @@ final class Replacement {
       return CompletableFuture.completedFuture(null);
     }
     server.staging().require(() -> allAnswer(staying, before));
+    VoterConfiguration after = before.replacing(leaving, successor);
     Duration timeout = peers.timeout().multipliedBy(3);
     return peers
         .ask(successor, before, new ConsensusRequest.GetToken(), timeout)
@@ -92,12 +104,36 @@ final class Replacement {
             before.equals(server.configuration())
                 ? peers.ask(successor, before, drop, timeout)
                 : CompletableFuture.failedFuture(new IOException("the leader changed")))
+        .thenComposeAsync(_ -> admit(server, successor, after, OPENING_ATTEMPTS), executor)
         .thenCompose(_ -> allAnswer(staying, before))
         .thenComposeAsync(
-            _ -> server.client().replace(before.current(), leaving, successor), executor);
+            _ -> server.client().replace(before.current(), after.current()), executor);
   }
 
-  /** The change cannot end without them, and one may have gone silent only a moment ago. */
+  /**
+   * Puts the successor's admission in the log that it is about to be sent. It can then vote from
+   * the moment that it is a member, which makes up for a coordinator that is lost just then.
+   */
+  private CompletableFuture<Void> admit(
+      RatisServer server, NodeId successor, VoterConfiguration after, int attempts) {
+    Executor later = CompletableFuture.delayedExecutor(OPENING_MILLIS, MILLISECONDS, executor);
+    return peers
+        .ask(successor, after, new ConsensusRequest.GetStatus(), peers.timeout())
+        .thenComposeAsync(
+            answer -> {
+              long opening = Codec.decode(CoordinatorStatus.class, answer).openingId();
+              return server.client().append(RatisStateMachine.admission(opening));
+            },
+            executor)
+        .exceptionallyComposeAsync(
+            failure ->
+                attempts > 1 && !(failure.getCause() instanceof TimeoutException)
+                    ? admit(server, successor, after, attempts - 1)
+                    : CompletableFuture.completedFuture(null),
+            later);
+  }
+
+  /** The change should not begin without them, and one may have gone silent only a moment ago. */
   private CompletableFuture<Void> allAnswer(List<NodeId> staying, VoterConfiguration own) {
     return CompletableFuture.allOf(
         staying.stream()

@@ -17,6 +17,16 @@ final class Staging {
   private final Map<NodeId, Runnable> reviews = new ConcurrentHashMap<>();
   private volatile Supplier<CompletableFuture<Void>> condition =
       () -> CompletableFuture.completedFuture(null);
+  private volatile boolean shortOfVoters;
+
+  /** Whether the coordinators that stay have proved too few to finish the swap that follows. */
+  boolean isShortOfVoters() {
+    return shortOfVoters;
+  }
+
+  void setShortOfVoters(boolean value) {
+    shortOfVoters = value;
+  }
 
   /** Takes a check that must succeed whenever the successor's progress is shown to Ratis. */
   void require(Supplier<CompletableFuture<Void>> check) {

@@ -63,23 +63,24 @@ final class Voter {
     if (!request.getPreVote()) {
       requireMayElect(candidate, vote.term());
     }
+    boolean proven = server.restartGuard().proven();
     if (server.canVoteFor(candidate)) {
-      boolean proven = server.restartGuard().proven();
-      return new Ballot(Optional.of(server.askRatis(request).toByteArray()), proven);
+      return ballot(server.askRatis(request), proven);
     }
     boolean timely = request.getPreVote() || vote.term() > server.term() || vote.equals(given);
     if (!timely || !isUpToDate(request)) {
-      return ballot(server.isRunning() ? server.askRatis(request) : reply(request, false));
+      return ballot(server.isRunning() ? server.askRatis(request) : reply(request, false), proven);
     }
     if (server.lastEntry().getTerm() <= 0 || !server.configuration().contains(candidate)) {
       return new Ballot(Optional.empty(), false);
     }
     if (request.getPreVote()) {
-      return ballot(reply(request, true));
+      return ballot(reply(request, true), proven);
     }
     given = vote;
     // An entry that the old leader had acknowledged just before this vote is in the log by now.
-    return ballot(reply(request, isUpToDate(request) && server.storeVote(vote.term(), candidate)));
+    return ballot(
+        reply(request, isUpToDate(request) && server.storeVote(vote.term(), candidate)), proven);
   }
 
   private boolean isUpToDate(RequestVoteRequestProto request) {
@@ -100,8 +101,7 @@ final class Voter {
         .build();
   }
 
-  /** A voter with another configuration has not caught up with this candidate. */
-  private static Ballot ballot(RequestVoteReplyProto reply) {
-    return new Ballot(Optional.of(reply.toByteArray()), false);
+  private static Ballot ballot(RequestVoteReplyProto reply, boolean proven) {
+    return new Ballot(Optional.of(reply.toByteArray()), proven);
   }
 }

@@ -32,6 +32,11 @@ record VoterConfiguration(long index, List<NodeId> current, List<NodeId> previou
     return current.contains(node) || previous.contains(node);
   }
 
+  VoterConfiguration replacing(NodeId leaving, NodeId successor) {
+    return new VoterConfiguration(
+        index, current.stream().map(n -> n.equals(leaving) ? successor : n).toList(), List.of());
+  }
+
   boolean isJoint() {
     return !previous.isEmpty();
   }

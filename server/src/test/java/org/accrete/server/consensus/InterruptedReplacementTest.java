@@ -18,7 +18,6 @@ import java.util.logging.Level;
 import java.util.stream.IntStream;
 import org.accrete.control.port.LastSeen;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.server.process.Logs;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -90,28 +89,7 @@ class InterruptedReplacementTest {
       IntStream.rangeClosed(0, SUCCESSOR)
           .forEach(member -> group.identity(member).record(LastSeen.only(1)));
       group.start(SUCCESSOR);
-      int leader = group.leader();
-      ToIntFunction<Role> member =
-          role -> role == Role.SUCCESSOR ? SUCCESSOR : (leader + role.ordinal()) % 3;
-      Set<Integer> addressed = ConcurrentHashMap.newKeySet();
-      group.passes =
-          (to, request) -> {
-            if (step != Step.NEW_CONFIGURATION && carries(request, Step.NEW_CONFIGURATION, to)) {
-              return false;
-            } else if (!carries(request, step, to)) {
-              return true;
-            }
-            addressed.add(to);
-            return reached.stream().anyMatch(role -> member.applyAsInt(role) == to);
-          };
-      NodeId leaving = group.id(member.applyAsInt(Role.LEAVING));
-      TestCoordinators.await(
-          step.toString(),
-          () -> {
-            group.consensus(leader).replace(leaving, group.id(SUCCESSOR));
-            return !addressed.isEmpty();
-          });
-      Thread.sleep(SETTLING);
+      ToIntFunction<Role> member = replaceAsFarAs(step, reached, group);
 
       group.close();
       for (Role role : wiped) {
@@ -151,17 +129,64 @@ class InterruptedReplacementTest {
   }
 
   @Test
-  void aDrainSurvivesTheLossOfAnotherCoordinatorDuringTheSwap() {
-    ExpectedFailure.of(
-        "bug-loss-during-a-drain.md",
-        "nothing is committed",
-        () -> {
-          try (TestCoordinators group = new TestCoordinators(root, 3)) {
-            RaftConsensus leader = loseTheStayingFollowerAt(Step.JOINT_CONFIGURATION, group);
-            assertTrue(
-                TestCoordinators.succeeds(leader.propose(new byte[1])), "nothing is committed");
+  void aDrainSurvivesTheLossOfAnotherCoordinatorDuringTheSwap() throws InterruptedException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      RaftConsensus leader = loseTheStayingFollowerAt(Step.JOINT_CONFIGURATION, group);
+      assertTrue(TestCoordinators.succeeds(leader.propose(new byte[1])), "nothing is committed");
+    }
+  }
+
+  static List<Arguments> losses() {
+    List<Arguments> cases = new ArrayList<>();
+    for (Step step : List.of(Step.JOINT_CONFIGURATION, Step.NEW_CONFIGURATION)) {
+      for (Role lost : Role.values()) {
+        cases.add(Arguments.of(lost, step, Set.of()));
+      }
+      cases.add(Arguments.of(Role.LEADER, step, Set.of(Role.STAYING)));
+    }
+    cases.add(Arguments.of(Role.LEADER, Step.NEW_CONFIGURATION, Set.of(Role.SUCCESSOR)));
+    return cases;
+  }
+
+  @ParameterizedTest(name = "{0} is lost when {1} has reached {2}")
+  @MethodSource("losses")
+  void theOthersGoOnWithoutAnyOneNode(Role lost, Step step, Set<Role> reached) throws Exception {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("kept");
+      group.start(SUCCESSOR);
+      group.stop(replaceAsFarAs(step, reached, group).applyAsInt(lost));
+      group.passes = (_, _) -> true;
+      group.commit("after");
+      assertEquals(List.of("kept", "after"), group.confirmed(group.leader()));
+    }
+  }
+
+  /** Returns who has each role. */
+  private static ToIntFunction<Role> replaceAsFarAs(
+      Step step, Set<Role> reached, TestCoordinators group) throws InterruptedException {
+    int leader = group.leader();
+    ToIntFunction<Role> member =
+        role -> role == Role.SUCCESSOR ? SUCCESSOR : (leader + role.ordinal()) % 3;
+    Set<Integer> addressed = ConcurrentHashMap.newKeySet();
+    group.passes =
+        (to, request) -> {
+          if (step != Step.NEW_CONFIGURATION && carries(request, Step.NEW_CONFIGURATION, to)) {
+            return false;
+          } else if (!carries(request, step, to)) {
+            return true;
           }
+          addressed.add(to);
+          return reached.stream().anyMatch(role -> member.applyAsInt(role) == to);
+        };
+    NodeId leaving = group.id(member.applyAsInt(Role.LEAVING));
+    TestCoordinators.await(
+        step.toString(),
+        () -> {
+          group.consensus(leader).replace(leaving, group.id(SUCCESSOR));
+          return !addressed.isEmpty();
         });
+    Thread.sleep(SETTLING);
+    return member;
   }
 
   /** Returns the leader. */

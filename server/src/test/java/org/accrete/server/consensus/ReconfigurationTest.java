@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
 import org.accrete.server.TestFolders;
 import org.accrete.server.process.Logs;
@@ -177,6 +178,40 @@ class ReconfigurationTest {
       group.stop((leaving + 1) % 3);
       group.commit("after");
       assertEquals(List.of("before", "after"), group.confirmed(3));
+    }
+  }
+
+  /** It is never sent the entry that leaves it out, and would go on looking for a leader. */
+  @Test
+  void aCoordinatorThatIsDrainedClosesItsLog() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      int leaving = (group.leader() + 1) % 3;
+      RaftConsensus drained = group.consensus(leaving);
+      HistoryPosition position = LastSeen.only(1).position();
+      group.identity(leaving).record(new LastSeen(position, drained.voters().members()));
+      group.start(3);
+      group.replace(leaving, 3);
+      group.identity(leaving).record(new LastSeen(position, group.consensus(3).voters().members()));
+      TestCoordinators.await(
+          "a rest",
+          () -> {
+            drained.standBy();
+            return drained.voters().members().isEmpty();
+          });
+    }
+  }
+
+  @Test
+  void coordinatorsAtNewAddressesSayWhatToDo() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("kept");
+      group.close();
+      IntStream.range(0, 3).forEach(member -> group.start(member + 3, group.folder(member)));
+      TestCoordinators.await(
+          "a reason", () -> group.consensus(3).obstacle().orElse("").contains("New addresses"));
+      group.close();
+      IntStream.range(0, 3).forEach(group::start);
+      assertEquals(List.of("kept"), group.confirmed(0));
     }
   }
 
