@@ -21,7 +21,6 @@ import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Epoch;
-import org.accrete.control.state.HistoryConflict;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.state.RunningStage;
@@ -140,9 +139,7 @@ public final class MembershipManager {
   /** The operator gives up whatever the node has seen and the log lacks, or takes that back. */
   public void waiveConflict(Caller caller, NodeId node, boolean waived) {
     caller.mustOwn(Caller.OPERATOR.analyst(), "node " + node);
-    refusedNodes
-        .conflictWith(node)
-        .ifPresent(each -> workingState.put(new HistoryConflict(node, each.position(), waived)));
+    refusedNodes.waive(node, waived);
   }
 
   public void joinRequested(NodeIdentity identity) {
@@ -312,7 +309,9 @@ public final class MembershipManager {
     if (restarted) {
       joiners.add(context.self());
     }
+    ClusterView before = state.view();
     change(losses, joiners);
+    refusedNodes.requireAWitness(before);
     workingState.skipOutage();
     if (restarted) {
       listening.begin(workingState.millis());

@@ -13,6 +13,7 @@ import org.accrete.control.message.ControlMessage;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.HistoryConflict;
 import org.accrete.control.state.Member;
@@ -49,8 +50,15 @@ final class RefusedNodes {
    */
   boolean refuses(NodeId node, ControlMessage.ProbeReply reply) {
     HistoryPosition position = reply.position();
+    if (workingState
+        .state()
+        .find(Member.class, node.address())
+        .filter(RefusedNodes::isWorker)
+        .isPresent()) {
+      unwaived().filter(HistoryConflict::isSilence).toList().forEach(workingState::remove);
+    }
     Optional<HistoryConflict> known =
-        conflictWith(node).filter(conflict -> conflict.position().equals(position));
+        conflictWith(node).filter(each -> !each.isSilence() && each.position().equals(position));
     if (known.isEmpty() && workingState.state().history().hasForgotten(position)) {
       refuse(
           node,
@@ -70,6 +78,33 @@ final class RefusedNodes {
     }
     refuse(node, workingState.state().history().describeMismatch(node, position));
     return true;
+  }
+
+  /**
+   * Takes the view from before a term's first epoch. If every process is new, the coordinators'
+   * machines may have been restored whole, and only a worker could tell. So one must be heard,
+   * unless the loss of one host explains their silence.
+   */
+  void requireAWitness(ClusterView before) {
+    ClusterView now = workingState.state().view();
+    List<NodeId> workers =
+        before.live().stream().filter(RefusedNodes::isWorker).map(Member::id).toList();
+    if (before.live().stream().noneMatch(m -> now.isLive(m.id(), m.identity().incarnation()))
+        && workers.stream().noneMatch(node -> now.isLive(node) || refused.containsKey(node))
+        && before.hosts(workers.stream()) > 1) {
+      workingState.put(new HistoryConflict(workers.getFirst(), HistoryPosition.NONE, false));
+    }
+  }
+
+  void waive(NodeId node, boolean waived) {
+    conflictWith(node)
+        .ifPresent(conflict -> {
+          if (waived && conflict.isSilence()) {
+            workingState.remove(conflict);
+          } else {
+            workingState.put(new HistoryConflict(node, conflict.position(), waived));
+          }
+        });
   }
 
   /** Tells the node and the operator why it stays out. */
@@ -129,7 +164,17 @@ final class RefusedNodes {
     return workingState.state().all(HistoryConflict.class).stream().filter(each -> !each.waived());
   }
 
+  private static boolean isWorker(Member member) {
+    return !member.coordinator() && !member.draining();
+  }
+
   private String describe(HistoryConflict conflict) {
+    if (conflict.isSilence()) {
+      return ("no worker has returned since the coordinators restarted, so nothing shows that their"
+              + " folders are the latest. No client is served until one is started, or the operator"
+              + " goes on without them with `accrete cluster drain %s`")
+          .formatted(conflict.node());
+    }
     return workingState.state().history().describeMismatch(conflict.node(), conflict.position())
         + ". No client is served until the wrong folders are replaced, or the operator gives up"
         + " what that node has seen with `accrete cluster drain %s`".formatted(conflict.node());

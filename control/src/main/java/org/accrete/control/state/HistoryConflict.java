@@ -8,13 +8,18 @@ import org.accrete.core.wire.Tag;
  * A node's evidence that the coordinators were started on old or empty folders. It is in the log,
  * so that it outlives that node and this leader.
  *
- * @param position what the node has seen, and the log lacks
+ * @param position what the node has seen, and the log lacks; none if the evidence is only that no
+ *     worker has been heard since a restart, and the node is one of them
  * @param waived whether the operator has chosen to go on without that
  */
 @Tag(40)
 public record HistoryConflict(
     @Tag(1) NodeId node, @Tag(2) HistoryPosition position, @Tag(3) boolean waived)
     implements CatalogueEntry {
+  public boolean isSilence() {
+    return !position.hasCluster();
+  }
+
   @Override
   public EntryKey key() {
     return EntryKey.of(EntryKind.HISTORY_CONFLICT, node.address());

@@ -144,6 +144,7 @@ final class LeaderFixture implements Consensus {
   private final Map<Long, LeaderReply> replies = new HashMap<>();
   private final Map<NodeId, NodeIdentity> up = new TreeMap<>();
 
+  private NodeIdentity self = NODES.getFirst();
   private Leader leader;
   private long serial;
   private Catalogue copy = new Catalogue();
@@ -163,7 +164,7 @@ final class LeaderFixture implements Consensus {
 
   private LeaderContext context() {
     return new LeaderContext(
-        NODES.getFirst(),
+        self,
         build,
         partitions,
         HeartbeatSettings.DEFAULT,
@@ -204,6 +205,27 @@ final class LeaderFixture implements Consensus {
     }
     leader = nextLeader();
     pass(50);
+  }
+
+  /** Every process ends, and these nodes start again. The first of them leads. */
+  void restartOnly(List<NodeIdentity> nodes) {
+    up.clear();
+    nodes.stream().map(this::restarted).forEach(node -> up.put(node.id(), node));
+    self = up.values().iterator().next();
+    leader = nextLeader();
+    up.values().forEach(leader.membership()::joinRequested);
+    pass(20_000);
+  }
+
+  private NodeIdentity restarted(NodeIdentity node) {
+    return new NodeIdentity(
+        node.id(),
+        node.host(),
+        node.workers(),
+        node.memoryBytes(),
+        node.incarnation() + ++serial,
+        node.pid(),
+        node.dataDirectory());
   }
 
   void start(NodeIdentity node) {

@@ -108,6 +108,31 @@ class WrongFolderTest extends QueryScenario {
   }
 
   @Test
+  void coordinatorsThatRestartAloneServeOnceAWorkerHasVouchedForTheirLog() {
+    restartWithoutTwoWorkers();
+    cluster.replaceLeader();
+    assertUnavailable(answerToAClient());
+    cluster.folders.put(STRANGER.id(), now);
+    cluster.start(STRANGER);
+    assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
+  }
+
+  @Test
+  void orOnceTheOperatorHas() {
+    restartWithoutTwoWorkers();
+    assertTrue(warnings().contains("cluster drain " + Members.id(3)), warnings());
+    cluster.ask(
+        new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true), LeaderReply.Done.class);
+    assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
+  }
+
+  @Test
+  void theyDoNotWaitForOneLostHost() {
+    cluster.restartOnly(LeaderFixture.NODES.subList(0, 3));
+    assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
+  }
+
+  @Test
   void norDoFoundersAtTheAddressesOfAnotherClustersCoordinators() {
     cluster.remembered = cluster.coordinators;
     strangerAsksToJoin();
@@ -207,6 +232,12 @@ class WrongFolderTest extends QueryScenario {
   void aStageAndItsWorkCanBeReadWithoutTheirBuildSpecificFields() {
     assertEquals(List.of(), StoredCodec.decode(RunningStage.class, new byte[0]).inputs());
     assertEquals(SealedWork.none(0), StoredCodec.decode(SealedWork.class, new byte[0]));
+  }
+
+  private void restartWithoutTwoWorkers() {
+    cluster.start(STRANGER);
+    cluster.restartOnly(LeaderFixture.NODES.subList(0, 3));
+    assertUnavailable(answerToAClient());
   }
 
   private void strangerAsksToJoin() {
