@@ -108,10 +108,14 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a coordinator on an old disk never caught up](bug-old-disk-never-catches-up.md) | fixed |
 | [one bad bit in the list of coordinators left no leader](bug-rotten-list-of-coordinators.md) | fixed |
 | [a successor that died blocked every replacement on a busy cluster](bug-dead-successor-blocks-replacements.md) | fixed |
-| [one lost machine stalled a cluster whose coordinator was being drained](bug-loss-during-a-drain.md) | partly fixed |
-| [with one of three coordinators away, a restart of another stalls the cluster](bug-restart-needs-every-coordinator.md) | open |
-| [if every disk that holds a decision is rolled back, it is forgotten](bug-every-copy-of-an-entry-rolled-back.md) | open |
-| [in a cluster on two hosts, a decision could be on one host only](bug-decision-on-one-host.md) | partly fixed |
+| [one lost machine stalled a cluster whose coordinator was being drained](bug-loss-during-a-drain.md) | fixed |
+| [one bad bit could make a coordinator ignore every later replacement](bug-rotten-configuration-index.md) | fixed |
+| [a drained coordinator kept using a processor](bug-drained-coordinator-stays-busy.md) | fixed |
+| [the status's JSON did not say that the coordinators share a host](bug-status-omits-shared-host.md) | fixed |
+| [coordinators that all had new addresses waited, with no way forward](bug-new-addresses.md) | they still wait, and the guide has a procedure |
+| [with one of three coordinators away, a restart of another stalls the cluster](bug-restart-needs-every-coordinator.md) | no fix is possible |
+| [if every disk that holds a decision is rolled back, it is forgotten](bug-every-copy-of-an-entry-rolled-back.md) | the cluster now refuses to go on; nothing can bring the decision back |
+| [in a cluster on two hosts, a decision could be on one host only](bug-decision-on-one-host.md) | fixed; no fix is possible for the wait that follows |
 | **Parts, disks and the cluster's history** | |
 | [A passing read error deleted the last copy of a part](bug-passing-read-error.md) | fixed |
 | [One bad bit in each copy deleted both](bug-both-copies-damaged.md) | fixed |
@@ -121,8 +125,11 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Without TLS, a flipped bit could drop another data set or deliver another query's rows](bug-unchecked-http.md) | fixed |
 | [A disk that kept damaging spills made a query recover for ever](bug-disk-keeps-damaging.md) | fixed |
 | [Four limits of disks and partitions that break no promise](bug-limits-of-space-and-partitions.md) | not a bug |
-| [Coordinators on old folders answered, and acknowledged loads](bug-old-coordinators.md) | partly fixed; what is left has [the test of a second cluster](bug-second-cluster.md) |
-| [Founders on empty folders acknowledged loads into a second cluster](bug-second-cluster.md) | partly fixed |
+| [Coordinators on old folders answered, and acknowledged loads](bug-old-coordinators.md) | fixed, unless every machine that runs is restored whole, for which no fix is possible |
+| [Founders on empty folders acknowledged loads into a second cluster](bug-second-cluster.md) | fixed, unless their records are deleted too, for which no fix is possible |
+| [A load could be acknowledged before any node had recorded seeing it](bug-last-seen-is-late.md) | fixed |
+| [A node that had been away for 256 terms was let in unchecked](bug-away-for-many-terms.md) | fixed |
+| [The name of a new node's folder was never synced](bug-data-folder-not-synced.md) | fixed |
 | [Coordinators on wrong folders served clients before a slow node could object](bug-slow-objection.md) | fixed |
 | [Coordinators on wrong folders told a revoked token the status](bug-revoked-token-on-wrong-folders.md) | fixed |
 | [A damaged `last-seen` let old coordinators delete newer tables](bug-damaged-last-seen.md) | fixed |
@@ -295,13 +302,9 @@ None of these has a test that is expected to fail. Each links the page that reco
 | finding | state |
 | --- | --- |
 | **Lost data** | |
-| [a node's record of what it has seen is a tenth of a second late](bug-damaged-last-seen.md), so it may follow coordinators that are only that much too old | open, not tried, no test |
-| [a node that was away for 256 terms is checked by the cluster's id alone](cluster-identity.md), unless it has objected before | open, not tried, no test |
 | [damage to both copies of a block, beyond what their parity mends, loses it](bug-unread-rot.md) | by design: there are two copies |
 | [a second loss, before the first is repaired, can cost data](scale-runs.md) | by design |
 | [an analyst who keeps very many results loses some early](bug-others-queries-delete-answers.md) | by design |
-| if most coordinators share a host, the text of `cluster status` says so, and its JSON does not | open, not tried, no test |
-| a cluster waits for ever if all its coordinators get new addresses at once, and the guide has no procedure | open, not tried, no test; nothing is deleted |
 | **Wrong answers and figures** | |
 | [some passes are exempt from the check for hidden errors](optimiser.md) | a risk: [one such bug](bug-error-hidden-by-an-unused-column.md) is fixed, and the exemptions remain |
 | [the reference evaluator shares the parser, checker and digest with the engine](reference-evaluator.md), and [Soufflé was never run](front-end.md) | a blind spot; only [aggregates](bug-witness-doubles-a-sum.md) have gained an independent check |

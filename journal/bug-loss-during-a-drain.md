@@ -1,15 +1,15 @@
 # One lost machine stalled a cluster whose coordinator was being drained
 
-**How it showed.** One of three coordinators was drained, and another died while the successor was being sent the log. Nothing
+**How it showed.** One of three coordinators was drained, and another died while the successor was being sent the log, or during the swap itself. Nothing
 was decided until the dead one was back, although two coordinators and the successor were running. Nothing is lost.
 
-**Cause.** [Only the coordinators that stay](bug-no-leader-after-a-replacement.md) can finish a change. They were asked before
-the copy, which can take many seconds, and not after it.
+**Cause.** [Only the coordinators that stay](bug-no-leader-after-a-replacement.md) could finish a change. They were asked before
+the copy, which can take many seconds, and not after it. And the successor had no vote until the change was over.
 
-**Fix.** The successor's progress now counts only while they all answer (`Staging`), at the cost of one round trip for each
-piece of the log. That leaves the swap itself, a fraction of a second that ends when the successor can vote. To close it, the
-successor would have to be admitted before it is a member, and be sent the joint configuration. That brings back the risk of a
-stall for good, and was not tried. As in any such stall, a node on an empty folder at the lost address ends the wait.
+**Fix.** The successor's progress counts only while they all answer (`Staging`). Its admission is now in the log that it is sent, so it can vote as soon as it is a member, also for
+a successor to the leader. If one of those that stay is lost during the swap, the leader sends the joint configuration to the leaving and the joining node after all. It sends only what it has
+synced, so neither can have the longest log. The cost is one more commit for each replacement, and a risk with two faults: if the leader's disk is then lost too, before the first has caught up,
+the operator must [copy a log](../docs/operations.md#a-coordinator-that-is-gone). A successor that takes three seconds to open its log, or whose admission falls inside a snapshot, is admitted afterwards as before.
 
-**Test.** `InterruptedReplacementTest.aDrainSurvivesTheLossOfAnotherCoordinatorDuringTheCopy` passes, and
-`aDrainSurvivesTheLossOfAnotherCoordinatorDuringTheSwap` is expected to fail.
+**Test.** In `InterruptedReplacementTest`, `aDrainSurvivesTheLossOfAnotherCoordinatorDuringTheCopy`, `aDrainSurvivesTheLossOfAnotherCoordinatorDuringTheSwap`, and
+`theOthersGoOnWithoutAnyOneNode`, which stops each of the four nodes at each step.

@@ -1,9 +1,17 @@
 # Coordinators on old folders answered, and acknowledged loads
 
-**How it showed.** The coordinators were started on old folders beside a running worker. They kept the worker out and warned of it, but completed a query without an acknowledged append. A new append was acknowledged, and vanished when the right folders returned.
+**How it showed.** The coordinators were started on old folders beside a running worker. They kept the worker out and warned of it, but completed a query without an acknowledged append. A new append was acknowledged, and vanished when the right folders returned. With no other node running, they did not even warn.
 
-**Cause.** `RefusedNodes` only kept the node out. Nothing that served clients asked it.
+**Cause.** `RefusedNodes` only kept the node out, and nothing that served clients asked it. And all that a coordinator remembered was in the folder that had been replaced.
 
-**Fix.** The node's evidence is committed as a `HistoryConflict`, so it outlasts the node and the leader. While there is one, every request but the operator's for the status is refused as unavailable, also one that had begun. It ends when the node answers from a folder that fits, or when the operator waives it with `cluster drain`. A leader that has just started listens for 0.8 s (3 s on 200 nodes) before it serves, since its log may not name the nodes that know better. The cost is availability: after a restore, each node that returns with the abandoned history stops all clients until the operator decides. If no such node is running, [nothing can tell](bug-second-cluster.md).
+**Fix.** Three witnesses can now stop them.
 
-**Test.** `WrongFolderTest.oldCoordinatorsServeNobodyUntilTheNodeThatKnowsMoreGivesThatUp`. The drills and `CoordinatorsTest` used to run queries on the wrong coordinators, to provoke deletions. They now check the refusal, waive it, and then go on as before.
+- *A running node.* Its evidence is committed as a `HistoryConflict`, and every request but the operator's for the status is refused, until the node answers from a folder that fits or the operator waives it with `cluster drain`. A leader that has just started listens for 0.8 s (3 s on 200 nodes) before it serves.
+- *The coordinator's own record.* It keeps its position beside the credentials too (`CoordinatorRecord`), and starts from the later of the two. So it does not lead from an old log, and objects if another does. The leader [syncs its record](bug-last-seen-is-late.md) before it says that anything is saved.
+- *A worker that is not yet running.* Whole machines may be restored, records and all. So if every process is new, and workers on two or more hosts are missing, nobody is served until one worker has answered. One missing host is not waited for, since the cluster must outlive that.
+
+The cost is availability. A deliberate restore now needs the operator's word on each coordinator too, and after a power cut clients wait for the first worker. Each coordinator also renames and syncs one more file, up to ten times a second.
+
+What is left cannot be fixed. Let every machine that runs be put back whole, with at most one host of workers missing. They then hold the very bytes that they would hold if nothing had happened since, and that host had died. They must serve in the second case, so they serve in the first.
+
+**Test.** `WrongStartTest`, `CoordinatorRecordTest`, and in `WrongFolderTest`, `oldCoordinatorsServeNobodyUntilTheNodeThatKnowsMoreGivesThatUp` and `coordinatorsThatRestartAloneServeOnceAWorkerHasVouchedForTheirLog`. The drills and `CoordinatorsTest` used to run queries on the wrong coordinators, to provoke deletions. They now check the refusal, waive it, and then go on as before. `CoordinatorsTest` then deletes the records of the history that it let go on.

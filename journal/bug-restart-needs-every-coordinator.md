@@ -9,7 +9,8 @@ Whatever lets them go on in the second case loses the load in the first.
 
 **Fix.** None is possible with three coordinators, if an old disk must never cost data. Making commits wait for all three does not
 help, since A and B must be able to stop waiting for C, and B can forget that too. The workers' `last-seen` is written in the
-background, so it is no proof either. Five coordinators ride it out, and a lost one is replaced within about ten seconds, which
+background, so it is no proof either. Nor is
+[B's own record](bug-old-coordinators.md), which a restored machine brings back with the folder: it can show that a disk is old, but never that it is not. Five coordinators ride it out, and a lost one is replaced within about ten seconds, which
 bounds the exposure.
 
 **Test.** `CoordinatorLimitsTest.twoOfThreeGoOnAfterARestart` is expected to fail.

@@ -25,6 +25,7 @@ A refused node stays up and keeps asking, so putting the coordinators' disks bac
 
 **Limits.** `last-seen` is written in the background, at most ten times a second. A node that is killed can thus forget its
 last tenth of a second, and one whose file is damaged is checked by the id alone. So is one that has been away for 256 terms.
+All three have since been mended: [the first](bug-last-seen-is-late.md), [the second](bug-damaged-last-seen.md) and [the third](bug-away-for-many-terms.md).
 
 **The id is a file's name.** The fault runner damages the contents of three files in ten, and a node must come back from that
 by itself. With the id inside a file it could only refuse to start, or join whoever asked. `store/` and `consensus/log/` have
