@@ -38,6 +38,7 @@ final class RefusedNodes {
   private final WorkingState workingState;
   private final Map<NodeId, Refused> refused = new TreeMap<>();
   private long probeAtMillis;
+  private boolean heardAWitness;
 
   RefusedNodes(LeaderContext context, WorkingState workingState) {
     this.context = context;
@@ -50,11 +51,8 @@ final class RefusedNodes {
    */
   boolean refuses(NodeId node, ControlMessage.ProbeReply reply) {
     HistoryPosition position = reply.position();
-    if (workingState
-        .state()
-        .find(Member.class, node.address())
-        .filter(RefusedNodes::isWorker)
-        .isPresent()) {
+    if (isWitness(node, position)) {
+      heardAWitness = true;
       unwaived().filter(HistoryConflict::isSilence).toList().forEach(workingState::remove);
     }
     Optional<HistoryConflict> known =
@@ -88,9 +86,12 @@ final class RefusedNodes {
   void requireAWitness(ClusterView before) {
     ClusterView now = workingState.state().view();
     List<NodeId> workers =
-        before.live().stream().filter(RefusedNodes::isWorker).map(Member::id).toList();
+        before.live().stream()
+            .filter(m -> !m.coordinator() && !m.draining())
+            .map(Member::id)
+            .toList();
     if (before.live().stream().noneMatch(m -> now.isLive(m.id(), m.identity().incarnation()))
-        && workers.stream().noneMatch(node -> now.isLive(node) || refused.containsKey(node))
+        && !heardAWitness
         && before.hosts(workers.stream()) > 1) {
       workingState.put(new HistoryConflict(workers.getFirst(), HistoryPosition.NONE, false));
     }
@@ -164,8 +165,13 @@ final class RefusedNodes {
     return workingState.state().all(HistoryConflict.class).stream().filter(each -> !each.waived());
   }
 
-  private static boolean isWorker(Member member) {
-    return !member.coordinator() && !member.draining();
+  /** A worker of this cluster, perhaps at a new address, or one that has lost its folder. */
+  private boolean isWitness(NodeId node, HistoryPosition position) {
+    Catalogue state = workingState.state();
+    return state
+        .find(Member.class, node.address())
+        .map(member -> !member.coordinator())
+        .orElse(position.cluster() == state.history().cluster());
   }
 
   private String describe(HistoryConflict conflict) {

@@ -18,6 +18,7 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
 import org.accrete.control.state.CachedIndex;
+import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.state.RunningStage;
@@ -114,6 +115,17 @@ class WrongFolderTest extends QueryScenario {
     assertUnavailable(answerToAClient());
     cluster.folders.put(STRANGER.id(), now);
     cluster.start(STRANGER);
+    assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
+  }
+
+  @Test
+  void thatWorkerMayHaveANewAddressButNotANewFolderToo() {
+    restartWithoutTwoWorkers();
+    List<Member> others = Members.of(7, 1, 1);
+    cluster.start(others.get(5).identity());
+    assertUnavailable(answerToAClient());
+    cluster.folders.put(Members.id(6), now);
+    cluster.start(others.get(6).identity());
     assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
   }
 
