@@ -241,7 +241,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | **Backups and the nodes' files** | |
 | [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |
 | [a link with the name of a backup's marker emptied any file](bug-backup-marker-link.md) | fixed |
-| [a backup's entry in its parent folder was not synced](bug-backup-not-synced.md) | fixed; no test sees the syncs |
+| [a backup's entry in its parent folder was not synced](bug-backup-not-synced.md) | fixed |
 | [a backup could not be restored because of a column's name](bug-restore-column-names.md) | fixed |
 | [reading Parquet ended nodes, and called sound backups damaged](bug-parquet-heap.md) | fixed |
 | [a backup of many files could not be committed](bug-backup-of-many-files.md) | fixed |

@@ -8,5 +8,5 @@ try may have died before its sync.
 **Fix.** Every commit, repeated or not, removes the marker and syncs each folder up to `--backups`. A folder above the backup that
 the node may not read cannot be synced, and is skipped.
 
-**Test.** `BackupFolderTest.eachStepMayBeRepeatedButNoFileIsReplaced` shows that a repeated commit does the last steps. No test
-cuts the power, so the syncs themselves are untested.
+**Test.** `BackupFolderTest.eachStepMayBeRepeatedButNoFileIsReplaced` shows that a repeated commit does the last steps.
+`theNameOfABackupIsSynced` watches the sync of the parent.

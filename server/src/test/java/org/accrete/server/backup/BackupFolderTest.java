@@ -1,8 +1,10 @@
 package org.accrete.server.backup;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.server.FileEvents;
 import org.accrete.server.security.AllowedFolders;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,6 +60,13 @@ class BackupFolderTest {
     Files.createFile(monday.resolve("incomplete-x@eve"));
     assertThrows(Refusal.class, () -> write("eve", 666));
     assertEquals(List.of(1L, 2L), restore());
+  }
+
+  @Test
+  void theNameOfABackupIsSynced() throws IOException {
+    List<String> synced =
+        FileEvents.paths("jdk.FileForce", outside, () -> assertDoesNotThrow(this::backUp));
+    assertTrue(synced.contains(monday.resolve("..").toRealPath() + "/."), synced.toString());
   }
 
   @Test
