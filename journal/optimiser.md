@@ -24,8 +24,8 @@ recognised one spelling, and each had to remember for itself that skipping a row
 | A cached scan for each risky expression, as two rewrites had | One more stage on a first run, and each rewrite still had to ask. |
 | **Chosen:** exact bounds on each column, interval arithmetic, and a comparison after each pass | A rule that provably cannot fail is free to rewrite. Any other that a pass changes is checked as written, whether or not the pass thought of it. |
 
-The comparison is in `Optimizer`. Eight passes opt out of part of it by `preservesErrors`, and that promise rests on
-argument and on the mutated programs, half of whose numeric variants now have a test that fails on a single value.
+The comparison is in `Optimizer`. Seven passes opt out of part of it by `preservesErrors`, and that promise rests on
+[a proof and a test for each](bug-exempt-passes.md), and on the mutated programs, half of whose numeric variants now have a test that fails on a single value.
 With the four stopgaps taken out, those programs failed at seed 394 of 600. One pass [broke its promise](bug-error-hidden-by-an-unused-column.md).
 After that fix, a separate run of 78,000 small random programs, 10,000 of which fail in one rule, found no hidden error.
 

@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import java.util.HashSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -107,7 +108,7 @@ class PlansAgreeTest {
     compare(example.expected(), query.run(example.program(), 0), query);
   }
 
-  private static List<List<Value>> pairs(long... values) {
+  static List<List<Value>> pairs(long... values) {
     return IntStream.range(0, values.length / 2)
         .mapToObj(row -> List.of(Value.of(values[2 * row]), Value.of(values[2 * row + 1])))
         .toList();
@@ -154,12 +155,24 @@ class PlansAgreeTest {
       for (int run = 0; run < 3; run++) {
         query.replannings = run * 2;
         query.betweenStages = meddling(query, new Random(seed + run), run * 2);
-        compare(example.expected(), query.run(example.program(), random.nextInt(3)), query);
+        int losses = random.nextInt(3);
+        compare(example.expected(), query.run(example.program(), losses), query);
+        if (run == 0 && losses == 0) {
+          requireThatNoPlanCameBack(query);
+        }
         query.forget();
       }
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("seed " + seed + ": " + e + "\n" + example, e);
     }
+  }
+
+  private static void requireThatNoPlanCameBack(InterpretedQuery query) {
+    Set<String> sealed = new HashSet<>();
+    query.stages.stream()
+        .flatMap(stage -> stage.stores().stream())
+        .flatMap(store -> store.seal().stream())
+        .forEach(seal -> assertTrue(sealed.add(seal.name()), seal.name() + " is derived twice"));
   }
 
   /** So many times, a cached table is dropped, or replaced by another with the same rows. */

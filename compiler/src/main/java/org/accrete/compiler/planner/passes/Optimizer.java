@@ -12,7 +12,9 @@ import java.util.stream.Stream;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.LogicalProgram;
+import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.query.Cancellation;
 
 /**
@@ -58,6 +60,16 @@ public final class Optimizer {
   public record Result(
       LogicalProgram program, SortedSet<Integer> rulesToCheck, List<Application> applications) {}
 
+  /** A goal that can fail, whatever its variables and relations are called. */
+  private record Operation(int rule, Goal shape) {
+    static Stream<Operation> fallibleIn(Clause clause) {
+      return clause.body().stream()
+          .filter(Goal::canFail)
+          .map(goal -> goal.rename(variable -> new Register(0, variable.type())))
+          .map(goal -> new Operation(clause.rule(), goal.onRelation(_ -> "")));
+    }
+  }
+
   private Optimizer() {}
 
   public static Result optimize(
@@ -86,10 +98,13 @@ public final class Optimizer {
   private static List<Integer> rulesWhoseErrorsMayBeMissed(
       LogicalProgram before, LogicalProgram after, Pass pass, ProgramStatistics statistics) {
     Set<Clause> remaining = evaluatedClauses(after).collect(toSet());
-    Set<Integer> remainingRules = remaining.stream().map(Clause::rule).collect(toSet());
+    Set<Operation> reached =
+        pass.preservesErrors()
+            ? remaining.stream().flatMap(Operation::fallibleIn).collect(toSet())
+            : Set.of();
     return evaluatedClauses(before)
         .filter(clause -> clause.rule() != Clause.NO_RULE && !remaining.contains(clause))
-        .filter(clause -> !(pass.preservesErrors() && remainingRules.contains(clause.rule())))
+        .filter(clause -> !Operation.fallibleIn(clause).allMatch(reached::contains))
         .filter(statistics::mayFail)
         .map(Clause::rule)
         .toList();

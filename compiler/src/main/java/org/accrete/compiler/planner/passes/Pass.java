@@ -25,8 +25,11 @@ public interface Pass {
   LogicalProgram apply(LogicalProgram program, ProgramStatistics statistics);
 
   /**
-   * A promise that as long as a rule keeps any clause, each binding that fails in the rule still
-   * reaches the failing operation, in a clause that carries the rule's number.
+   * Whether a clause that it changes still has every binding in which an operation fails. The
+   * {@link Optimizer} then checks the rule only if the operation itself is no longer evaluated.
+   *
+   * <p>A pass that says so needs a proof in {@code journal/bug-exempt-passes.md}, and programs in
+   * {@code InjectedErrorsTest}.
    */
   default boolean preservesErrors() {
     return false;

@@ -20,12 +20,6 @@ import org.accrete.core.query.Cancellation;
  * that are passed on unchanged, and only the clauses that start it need the tests.
  */
 final class PushDownFilters implements Pass {
-  /** It filters no relation that may fail, for no reader that may. */
-  @Override
-  public boolean preservesErrors() {
-    return true;
-  }
-
   /** From the answers down, so that a test may pass through several relations. */
   @Override
   public LogicalProgram apply(LogicalProgram original, ProgramStatistics statistics) {
