@@ -358,7 +358,7 @@ final class PlannerTest {
     load("a", LARGE, row -> row);
     String tests =
         IntStream.range(0, 24)
-            .mapToObj(i -> "_m%1$d = min v + %1$d : { a(w%1$d, v) }, w%1$d < x".formatted(i))
+            .mapToObj(i -> "u%1$d = x + %1$d, w%1$d = u%1$d + 1, u%1$d = w%1$d - 1".formatted(i))
             .collect(joining(", "));
     Program program = compile("out(x, y) :- a(x, y), " + tests + ".");
     errors.add(new EvaluationError(0, EvaluationError.Kind.OVERFLOW));

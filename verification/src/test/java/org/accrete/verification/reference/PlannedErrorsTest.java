@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import org.accrete.core.testing.ExpectedFailure;
 import static java.util.stream.Collectors.toCollection;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,7 +17,6 @@ import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 
@@ -215,19 +215,63 @@ final class PlannedErrorsTest {
   @Test
   void aRuleOfManyWitnessesIsCheckedToo() {
     Example example = withElevenOf("_m%d = min v / y : { e(w%<d, v) }, w%<d > 0", 1);
+    runOnce(example);
+  }
+
+  @Test
+  void aWitnessOfAGroupThatFailedPassesEveryTest() {
+    for (String use : List.of("w%<d > 5", "!skip(w%<d)", "count : { skip(w%<d) } > 0")) {
+      String part = "_m%d = min v / y : { e(w%<d, v) }, " + use;
+      runOnce(withCopiesOf(4, part, 1));
+      runOnce(withCopiesOf(4, part, 3));
+    }
+  }
+
+  @Test
+  void aRuleOfManyValuesThatAreComputedTwiceIsCheckedToo() {
+    for (String part :
+        List.of(
+            "a%d = (x + %<d) / y, a%<d = (y + %<d) / y",
+            "a%d = (x + %<d) / y, b%<d = (y + %<d) / 2, a%<d = b%<d, a%<d > 0")) {
+      runOnce(withElevenOf(part, 1));
+      runOnce(withElevenOf(part, 3));
+    }
+  }
+
+  @Test
+  void aRuleOfManyValuesThatAreComputedFromEachOtherIsCheckedToo() {
+    Example example = withElevenOf("a%d = (x + %<d) / y, b%<d = a%<d + 1, a%<d = b%<d - 1", 1);
     ExpectedFailure.of(
         "bug-guarded-formula-fails.md", "too many aggregates", () -> runOnce(example));
   }
 
-  /** Each part divides by zero where {@code x} is 1. A count leaves out the row that is skipped. */
+  @Test
+  void eachWitnessOfASoundGroupMayFailTheRule() {
+    for (int value = 1; value <= 3; value++) {
+      String text =
+          """
+          .decl e(x: number, y: number) .decl skip, o(x: number) .output o
+          e(1, 0). e(2, 0). e(3, 1). skip(1). skip(7).
+          o(1) :- %s, 1 / (w0 - %d) < 9, count : { skip(w0) } = 0.
+          """;
+      String parts = repeated(4, ", ", at -> "_m%d = min v : { e(w%<d, v) }".formatted(at));
+      runOnce(Example.of(text.formatted(parts, value), Map.of()));
+    }
+  }
+
   private static Example withElevenOf(String part, int skipped) {
+    return withCopiesOf(11, part, skipped);
+  }
+
+  /** Each part divides by zero where {@code x} is 1. A count leaves out the row that is skipped. */
+  private static Example withCopiesOf(int copies, String part, int skipped) {
     return Example.of(
         """
         .decl e(x: number, y: number) .decl skip, o(x: number) .output o
         e(1, 0). e(2, 2). skip(%d). skip(7).
         o(x) :- e(x, y), %s, count : { skip(x) } = 0.
         """
-            .formatted(skipped, repeated(11, ", ", at -> part.formatted(at))),
+            .formatted(skipped, repeated(copies, ", ", at -> part.formatted(at))),
         Map.of());
   }
 

@@ -192,44 +192,67 @@ final class AggregateLowering {
     return new Results(scope.define(Definition.of(Merge.SET, clauses)), results.errors());
   }
 
-  /** Matches a relation with one row for each group, whether it failed, has rows or has none. */
+  /**
+   * Matches a relation that has each group, whether it failed, has rows or has none. Only witnesses
+   * give a group several rows.
+   */
   private Goal outcomes(Body.Aggregate aggregate, Atom groups, Results results) {
     List<Register> group = groups.variables();
     Register value = aggregate.result();
-    Register code = aggregate.outcome().orElseThrow().code();
-    Register holds = aggregate.outcome().orElseThrow().holds();
+    Body.Outcome outcome = aggregate.outcome().orElseThrow();
+    Register code = outcome.code();
+    List<Register> values = Lists.plus(outcome.standIns(), value);
     Atom head =
-        Atom.of(name("outcomes", aggregate), Lists.concat(group, List.of(value, code, holds)));
-    Goal noValue = new Goal.Define(value, Expressions.zero(value.type()));
+        Atom.of(
+            name("outcomes", aggregate),
+            Lists.concat(Lists.concat(group, values), List.of(code, outcome.holds())));
+    Optional<String> errors = results.errors();
+    List<Goal> sound =
+        errors.stream().<Goal>map(each -> new Goal.Absent(Atom.of(each, group))).toList();
     Goal noError = new Goal.Define(code, Expressions.number(0));
-    Goal holding = new Goal.Define(holds, Expressions.number(1));
-
+    Goal holding = new Goal.Define(outcome.holds(), Expressions.number(1));
     List<Register> row =
         Lists.concat(group, aggregate.addsUp() ? List.of(value, code) : List.of(value));
-    List<Goal> found =
+    List<Goal> result =
         new ArrayList<>(List.of(new Goal.Match(Atom.of(results.values(), row)), holding));
-    found.addAll(aggregate.addsUp() ? List.of() : List.of(noError));
+    result.addAll(aggregate.addsUp() ? sound : Lists.plus(sound, noError));
+    List<List<Goal>> bodies = new ArrayList<>(List.of(result));
+    String withRows = results.values();
+    if (!outcome.standIns().isEmpty()) {
+      withRows = witnessed(aggregate, head.variables(), outcome.witnessing().after(result));
+      bodies.set(0, List.of(new Goal.Match(Atom.of(withRows, head.variables()))));
+    }
+
+    List<Goal> noValues =
+        values.stream()
+            .<Goal>map(each -> new Goal.Define(each, Expressions.zero(each.type())))
+            .toList();
     List<Goal> empty =
-        new ArrayList<>(
-            List.of(
-                new Goal.Match(groups),
-                new Goal.Absent(Atom.of(results.values(), group)),
-                noValue,
-                noError,
-                new Goal.Define(holds, Expressions.number(aggregate.hasDefault() ? 1 : 0))));
-    List<List<Goal>> bodies = new ArrayList<>(List.of(found, empty));
-    results
-        .errors()
-        .ifPresent(errors -> {
-          bodies.forEach(body -> body.add(new Goal.Absent(Atom.of(errors, group))));
-          bodies.add(
-              List.of(new Goal.Match(Atom.of(errors, Lists.plus(group, code))), noValue, holding));
-        });
+        List.of(
+            new Goal.Match(groups),
+            new Goal.Absent(Atom.of(withRows, group)),
+            noError,
+            new Goal.Define(outcome.holds(), Expressions.number(aggregate.hasDefault() ? 1 : 0)));
+    bodies.add(Lists.concat(empty, Lists.concat(sound, noValues)));
+    errors
+        .map(each -> new Goal.Match(Atom.of(each, Lists.plus(group, code))))
+        .ifPresent(failed -> bodies.add(Lists.concat(List.of(failed, holding), noValues)));
     scope.define(
         Definition.of(
-            Merge.SET,
-            bodies.stream().map(body -> lowering.clause(head, List.copyOf(body))).toList()));
+            Merge.SET, bodies.stream().map(body -> lowering.clause(head, body)).toList()));
     return new Goal.Match(head);
+  }
+
+  /** The body repeats the aggregate's, so it fails in no group that has a result. */
+  private String witnessed(Body.Aggregate aggregate, List<Register> row, Body body) {
+    Atom head = Atom.of(name("witnesses", aggregate), row);
+    return scope.define(
+        Definition.of(
+            Merge.SET,
+            lowering.branches(body, row).stream()
+                .filter(branch -> !branch.hasFailed())
+                .map(branch -> lowering.clause(head, branch.goals()))
+                .toList()));
   }
 
   private Results resultsForAll(Body.Aggregate aggregate) {
@@ -242,7 +265,8 @@ final class AggregateLowering {
   }
 
   private Results results(Body.Aggregate aggregate, List<Goal> groups) {
-    List<Branch> branches = lowering.branches(aggregate.body().after(groups));
+    List<Branch> branches =
+        lowering.branches(aggregate.body().after(groups), aggregate.namedVariables());
     List<Clause> errors = lowering.errors(name("errors", aggregate), aggregate.group(), branches);
     List<Branch> sound = branches.stream().filter(branch -> !branch.hasFailed()).toList();
     return new Results(

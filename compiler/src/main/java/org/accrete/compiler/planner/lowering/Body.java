@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.lowering;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -36,7 +37,7 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
     /** The same, holding for every group, with what became of the group in further variables. */
     Aggregate total(Register newResult, Outcome newOutcome) {
       return new Aggregate(
-          function, newResult, value, body, group, locals, witnesses, Optional.of(newOutcome));
+          function, newResult, value, body, group, locals, EMPTY, Optional.of(newOutcome));
     }
 
     /** Whether its result can overflow, or be NaN. */
@@ -52,8 +53,12 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
     }
   }
 
-  /** The code of a group's error, and whether it has a result. */
-  record Outcome(Register code, Register holds) {}
+  /**
+   * The code of a group's error, and whether it has a result.
+   *
+   * @param witnessing binds the stand-ins of the witnesses, for a group that has a result
+   */
+  record Outcome(Register code, Register holds, List<Register> standIns, Body witnessing) {}
 
   public Body after(List<Goal> first) {
     return new Body(Lists.concat(first, goals), aggregates);
@@ -101,6 +106,28 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
       }
     }
     return rest;
+  }
+
+  /** The goals that compute the variable, or an alias of it. */
+  List<Goal.Define> definitionsOf(Register variable) {
+    return Lists.ofKind(Goal.Define.class, goals).stream()
+        .filter(each -> !(each.value() instanceof Register))
+        .filter(each ->
+            each.variable().equals(variable)
+                || goals.contains(new Goal.Define(each.variable(), variable)))
+        .toList();
+  }
+
+  /** All but those that are private to an aggregate. */
+  List<Register> variables() {
+    List<Register> found = new ArrayList<>();
+    goals.forEach(goal -> found.addAll(goal.variables()));
+    for (Aggregate each : aggregates) {
+      found.add(each.result());
+      found.addAll(each.group());
+      found.addAll(each.witnesses().variables());
+    }
+    return found.stream().distinct().toList();
   }
 
   public boolean canFail() {

@@ -29,7 +29,8 @@ public final class ErrorCheck {
     LiteralTranslator.Translated translated = LiteralTranslator.forErrorCheck(rule);
     LoweringScope scope = new LoweringScope(statistics, names, List.of());
     RuleLowering lowering = new RuleLowering(translated, scope, true);
-    List<Clause> clauses = lowering.errors(name, List.of(), lowering.branches(translated.body()));
+    List<Clause> clauses =
+        lowering.errors(name, List.of(), lowering.branches(translated.body(), List.of()));
     scope.define(
         new Definition(name, List.of(Type.NUMBER), Merge.MAX, new Definition.Free(), clauses)
             .stored());

@@ -77,7 +77,9 @@ public final class RuleLowering {
 
   /** Clauses that together derive what the rule does. */
   List<Clause> clauses() {
-    return branches(rule.body()).stream().map(each -> clause(rule.head(), each.goals())).toList();
+    return branches(rule.body(), List.of()).stream()
+        .map(each -> clause(rule.head(), each.goals()))
+        .toList();
   }
 
   /** Derives, for each group in which the branches met an error, that error's code. */
@@ -89,8 +91,9 @@ public final class RuleLowering {
         .toList();
   }
 
-  List<Branch> branches(Body written) {
-    Body body = isCheck ? StandIns.ifMany(written, variables()) : written;
+  /** {@code wanted} has the variables that an enclosing aggregate reads. */
+  List<Branch> branches(Body written, List<Register> wanted) {
+    Body body = isCheck ? StandIns.ifMany(written, wanted, variables()) : written;
     long defaults = body.aggregates().stream().filter(Body.Aggregate::hasDefault).count();
     List<Branch> branches = new ArrayList<>();
     Deque<Partial> waiting = new ArrayDeque<>(List.of(new Partial(Branch.EMPTY, body)));
@@ -115,6 +118,7 @@ public final class RuleLowering {
       return List.of(new Partial(branch.and(body.goals().toArray(Goal[]::new)), Body.EMPTY));
     }
     List<Register> bound = Goal.boundBy(branch.goals());
+    List<Goal.Define> postponed = new ArrayList<>();
     for (Goal goal : body.goals()) {
       if (bound.containsAll(goal.reads())) {
         Body rest = body.without(goal);
@@ -125,6 +129,9 @@ public final class RuleLowering {
           Body readers = rest.withoutAliasesOf(define.variable(), bound);
           if (readers.onlyComputesFrom(define.variable())) {
             return List.of(withoutSplitting(branch, define, readers));
+          } else if (!rest.definitionsOf(define.variable()).isEmpty()) {
+            postponed.add(define);
+            continue;
           }
         }
         return cases(branch, goal, rest).map(each -> new Partial(each, rest)).toList();
@@ -140,7 +147,26 @@ public final class RuleLowering {
             .toList();
       }
     }
-    return List.of();
+    return postponed.isEmpty()
+        ? List.of()
+        : defineOnce(branch, postponed.getFirst(), body.without(postponed.getFirst()), bound);
+  }
+
+  /** Of two definitions of a variable, makes a test and one that fails only if both do. */
+  private List<Partial> defineOnce(
+      Branch branch, Goal.Define first, Body rest, List<Register> bound) {
+    for (Goal.Define second : rest.definitionsOf(first.variable())) {
+      if (bound.containsAll(second.reads())) {
+        List<Goal> both =
+            List.of(
+                new Goal.Test(
+                    Expressions.numeric(ScalarOperator.EQUAL, first.value(), second.value())),
+                new Goal.Define(
+                    first.variable(), new Expression.OrElse(first.value(), second.value())));
+        return List.of(new Partial(branch, rest.without(second).after(both)));
+      }
+    }
+    return cases(branch, first, rest).map(each -> new Partial(each, rest)).toList();
   }
 
   /**

@@ -26,7 +26,8 @@ final class StandIns {
     this.variables = variables;
   }
 
-  static Body ifMany(Body body, Variables variables) {
+  /** {@code wanted} has the variables that are read besides, by an enclosing aggregate. */
+  static Body ifMany(Body body, List<Register> wanted, Variables variables) {
     if (body.aggregates().size() + Lists.ofKind(Goal.Range.class, body.goals()).size()
         <= MOST_SPLITS) {
       return body;
@@ -39,10 +40,10 @@ final class StandIns {
         rewritten.goals.add(goal);
       }
     }
-    // Witnesses have no stand-ins, since a group may have any number of them.
     List<Body.Aggregate> aggregates =
         body.aggregates().stream()
-            .map(each -> each.witnesses().equals(Body.EMPTY) ? rewritten.total(each) : each)
+            .map(
+                each -> rewritten.total(each, Lists.concat(wanted, body.without(each).variables())))
             .toList();
     return new Body(List.copyOf(rewritten.goals), aggregates);
   }
@@ -66,13 +67,31 @@ final class StandIns {
     goals.add(new Goal.Define(range.variable(), new Expression.Raise(code, value)));
   }
 
-  private Body.Aggregate total(Body.Aggregate aggregate) {
+  /** A group that failed has one stand-in for each witness that is read elsewhere. */
+  private Body.Aggregate total(Body.Aggregate aggregate, List<Register> readElsewhere) {
     Register value = variables.fresh(aggregate.result().type());
+    List<Register> given = Lists.plus(aggregate.group(), aggregate.result());
+    List<Register> witnesses =
+        Lists.without(aggregate.witnesses().variables(), given).stream()
+            .filter(readElsewhere::contains)
+            .toList();
+    List<Register> standIns = variables.fresh(witnesses.stream().map(Register::type).toList());
+    List<Goal> copies = new ArrayList<>(List.of(new Goal.Define(aggregate.result(), value)));
+    for (int at = 0; at < witnesses.size(); at++) {
+      copies.add(new Goal.Define(standIns.get(at), witnesses.get(at)));
+    }
     Body.Outcome outcome =
-        new Body.Outcome(variables.fresh(Type.NUMBER), variables.fresh(Type.NUMBER));
+        new Body.Outcome(
+            variables.fresh(Type.NUMBER),
+            variables.fresh(Type.NUMBER),
+            standIns,
+            witnesses.isEmpty() ? Body.EMPTY : aggregate.witnesses().after(copies));
     Register code = worstOf(List.of(outcome.code()), aggregate.group());
     goals.add(new Goal.Test(new Expression.Raise(code, outcome.holds())));
     goals.add(new Goal.Define(aggregate.result(), new Expression.Raise(code, value)));
+    for (int at = 0; at < witnesses.size(); at++) {
+      goals.add(new Goal.Define(witnesses.get(at), new Expression.Raise(code, standIns.get(at))));
+    }
     return aggregate.total(value, outcome);
   }
 
