@@ -4,9 +4,13 @@
 "planning takes more memory than the leader has". Other analysts' runaway and hostile queries were running on the leader.
 
 **Cause.** `PlanningPool` failed any plan that had run for 0.1 s when the heap was nearly full, and any plan that met an `OutOfMemoryError`, whoever had filled the heap.
+A first fix measured the live bytes before and after the plan's stack unwound, and allowed two failed allocations. That still blamed a plan for a third, and for
+whatever others freed between the two measurements, which is just when a runaway query is stopped.
 
-**Fix.** A full heap still stops the plan. The live bytes are measured before and after its stack unwinds, one plan at a time, and the query fails only if the plan kept more than
-the reserve: a twelfth of the heap, or 64 MiB if that is less. Any other plan starts again. From its third stop, it goes twice as far each time before it looks at the heap. A failed allocation counts
-against a plan the third time, so a heap that others exhaust three times during one plan can still fail it. Each stop costs two full collections on a leader whose heap was already full.
+**Fix.** A full heap still stops the plan, which starts again. From its third stop, it goes twice as far each time before it looks at the heap. A plan is repeatable, so it is blamed only for what repeats:
+for keeping more than the reserve (a twelfth of the heap, or 64 MiB) in three runs in a row, or for an allocation that fails three times at the same place, in a heap that otherwise has room for two reserves.
+A plan that has spent a minute on failed allocations gives up, and says that the heap is full. A greedy plan now fills the heap three times before it fails, and each stop costs two full collections.
+The JVM does not say who holds what, so others who fill and free the heap in step with three runs of one plan could still fail it.
 
-**Test.** `PlanningPoolTest`: `aSmallPlanEndsInAHeapThatOthersKeepNearlyFull`, `aPlanWhoseAllocationAlwaysFailsIsBlamed`, and those of [the first fix](bug-plan-fails-beside-a-greedy-one.md).
+**Test.** `PlanningPoolTest`: `aPlanIsNotBlamedForWhatOthersFreeAsItStops`, `aPlanWaitsForRoomInAHeapThatOthersHaveFilled`, `aPlanOutlastsOthersWhoExhaustTheHeapAgainAndAgain`,
+`aSmallPlanEndsInAHeapThatOthersKeepNearlyFull`, `aPlanWhoseAllocationAlwaysFailsIsBlamed`, and those of [the first fix](bug-plan-fails-beside-a-greedy-one.md).

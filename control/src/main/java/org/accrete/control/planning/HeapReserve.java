@@ -62,6 +62,11 @@ final class HeapReserve {
     }
   }
 
+  /** Whether a plan that keeps no more than the reserve would fit now. */
+  static boolean hasRoom() {
+    return Runtime.getRuntime().maxMemory() - liveBytes() > 2L * BYTES;
+  }
+
   private static long liveBytes() {
     System.gc();
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();

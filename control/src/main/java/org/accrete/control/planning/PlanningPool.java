@@ -1,5 +1,6 @@
 package org.accrete.control.planning;
 
+import java.util.HashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A full heap stops every slow task, but fails only one that kept much of it. The others start
  * again. If it stays full, they go twice as far each time before they look at it, and so they end.
+ * Others may fill or free the heap at any moment, so no one run is proof against a task. But a task
+ * is repeatable: if it is to blame, its next runs end in the same way.
  */
 public final class PlanningPool {
   /** The time that a task may have used in each level. After the last, it fails. */
@@ -40,8 +43,7 @@ public final class PlanningPool {
   /** A longer gap between two checks is taken for a pause of the process, and counts as this. */
   private static final long LONGEST_GAP_NANOS = 250_000_000;
 
-  /** One failed allocation may be the fault of whatever else was in the heap at that moment. */
-  private static final int MOST_FAILED_ALLOCATIONS = 3;
+  private static final int RUNS_TO_BLAME = 3;
 
   private static final int FULL_HEAPS_IN_A_LASTING_SHORTAGE = 3;
 
@@ -163,7 +165,14 @@ public final class PlanningPool {
     private long checksInRun;
     private long unwatchedChecks;
     private int fullHeaps;
-    private int failedAllocations;
+    private int greedyRunsInARow;
+
+    /** By the checks that the run had made. */
+    private final Map<Long, Integer> failedAllocations = new HashMap<>();
+
+    /** Of the runs that ended with a failed allocation. */
+    private long wastedNanos;
+
     private long usedNanos;
     private long checkedAtNanos;
 
@@ -177,7 +186,8 @@ public final class PlanningPool {
       checksInRun = 0;
       isHeapFull = null;
       usedNanos = 0;
-      checkedAtNanos = scheduler.nanos();
+      long startNanos = scheduler.nanos();
+      checkedAtNanos = startNanos;
       HeapReserve.Measurement kept = reserve.new Measurement();
       try {
         check(kept);
@@ -186,16 +196,35 @@ public final class PlanningPool {
       } catch (Stopped _) {
         // Nobody wants the result, or a later run will give it.
       } catch (HeapFull _) {
-        unwatchedChecks = ++fullHeaps < FULL_HEAPS_IN_A_LASTING_SHORTAGE ? 0 : 2 * checksInRun;
-        onLackOfMemory(kept.planKeptMoreThanTheReserve());
+        onFullHeap(kept.planKeptMoreThanTheReserve());
       } catch (RuntimeException e) {
         fail(e);
       } catch (OutOfMemoryError _) {
-        onLackOfMemory(++failedAllocations == MOST_FAILED_ALLOCATIONS);
+        onFailedAllocation(startNanos);
       } catch (StackOverflowError _) {
         onLackOfMemory(true);
       } finally {
         kept.close();
+      }
+    }
+
+    private void onFullHeap(boolean wasGreedy) {
+      greedyRunsInARow = wasGreedy ? greedyRunsInARow + 1 : 0;
+      boolean isLasting = !wasGreedy && ++fullHeaps >= FULL_HEAPS_IN_A_LASTING_SHORTAGE;
+      unwatchedChecks = isLasting ? 2 * checksInRun : 0;
+      onLackOfMemory(greedyRunsInARow == RUNS_TO_BLAME);
+    }
+
+    /** It counts only if it keeps failing at one place, in a heap that has room without it. */
+    private void onFailedAllocation(long startNanos) {
+      boolean isToBlame =
+          HeapReserve.hasRoom()
+              && failedAllocations.merge(checksInRun, 1, Integer::sum) == RUNS_TO_BLAME;
+      wastedNanos += scheduler.nanos() - startNanos;
+      if (wastedNanos > LEVEL_NANOS[LEVEL_NANOS.length - 1]) {
+        fail(Refusal.failed("the leader's heap has been full for a minute; submit the query again"));
+      } else {
+        onLackOfMemory(isToBlame);
       }
     }
 

@@ -123,6 +123,31 @@ class PlanningPoolTest implements Scheduler {
   }
 
   @Test
+  void aPlanOutlastsOthersWhoExhaustTheHeapAgainAndAgain() {
+    AtomicInteger runs = new AtomicInteger();
+    Supplier<Integer> unlucky =
+        () -> {
+          if (spend(runs.incrementAndGet() % 3) > 0 || runs.get() < 6) {
+            throw new OutOfMemoryError();
+          }
+          return runs.get();
+        };
+    assertEquals(6, pool.submit("ada", unlucky).join());
+  }
+
+  @Test
+  void aPlanWaitsForRoomInAHeapThatOthersHaveFilled() throws IOException, InterruptedException {
+    String output = runWithASmallHeap(PlanWithoutRoom.class, "-XX:-ExitOnOutOfMemoryError");
+    assertTrue(output.contains("the plan gave 6"), output);
+  }
+
+  @Test
+  void aPlanIsNotBlamedForWhatOthersFreeAsItStops() throws IOException, InterruptedException {
+    String output = runWithASmallHeap(PlanBesideAFallingHeap.class);
+    assertTrue(output.contains("the plan gave 1"), output);
+  }
+
+  @Test
   void aPlanWhoseAllocationAlwaysFailsIsBlamed() {
     CompletableFuture<long[]> huge = pool.submit("eve", () -> new long[Integer.MAX_VALUE]);
     CompletionException failure = assertThrows(CompletionException.class, huge::join);
@@ -189,6 +214,58 @@ class PlanningPoolTest implements Scheduler {
           "the plan gave "
               + test.pool.submit("ada", () -> test.spend(5)).exceptionally(_ -> -1).join());
     }
+  }
+
+  /** The others let go only after the plan's fifth run. */
+  static final class PlanWithoutRoom {
+    private PlanWithoutRoom() {}
+
+    static void main() {
+      PlanningPoolTest test = new PlanningPoolTest();
+      List<byte[]> others = othersFillTheHeap();
+      AtomicInteger runs = new AtomicInteger();
+      Supplier<Integer> plan =
+          () -> {
+            if (runs.incrementAndGet() == 6) {
+              others.clear();
+            }
+            return new byte[20 << 20].length > 0 ? runs.get() : 0;
+          };
+      System.out.println(
+          "the plan gave " + test.pool.submit("ada", plan).exceptionally(_ -> -1).join());
+    }
+  }
+
+  /** The others let go between the two measurements of the plan's first run. */
+  static final class PlanBesideAFallingHeap {
+    private PlanBesideAFallingHeap() {}
+
+    static void main() {
+      PlanningPoolTest test = new PlanningPoolTest();
+      AtomicInteger runs = new AtomicInteger();
+      Supplier<Integer> plan =
+          () -> {
+            test.spend(1);
+            List<byte[]> others = runs.incrementAndGet() == 1 ? othersFillTheHeap() : new ArrayList<>();
+            try {
+              return test.spend(1);
+            } finally {
+              others.clear();
+            }
+          };
+      System.out.println(
+          "the plan gave " + test.pool.submit("ada", plan).exceptionally(_ -> -1).join());
+    }
+  }
+
+  /** Until the collector has cleared every soft reference. */
+  private static List<byte[]> othersFillTheHeap() {
+    List<byte[]> others = new ArrayList<>(100_000);
+    BooleanSupplier isFull = new HeapReserve().watch();
+    while (!isFull.getAsBoolean()) {
+      others.add(new byte[4096]);
+    }
+    return others;
   }
 
   private int fillTheHeap() {
