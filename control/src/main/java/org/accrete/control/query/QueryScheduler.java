@@ -236,7 +236,7 @@ final class QueryScheduler {
 
   private boolean replanIfSkewed(ActiveQuery run, RunningStage stage) {
     Optional<StageProgress> progress = context.progress().apply(stage.id());
-    if (progress.isEmpty() || progress.get().hubs().isEmpty() || stages.isShown(stage)) {
+    if (progress.isEmpty() || progress.get().hubs().isEmpty() || stages.isShownToItsOwner(stage)) {
       return false;
     }
     SealedWork work = state.get(SealedWork.class, run.id());
@@ -257,7 +257,7 @@ final class QueryScheduler {
     Optional<StageProgress> progress = context.progress().apply(stage.id());
     if (progress.isEmpty()
         || run.compiled.state() != Future.State.SUCCESS
-        || stages.isShown(stage)) {
+        || stages.isShownToItsOwner(stage)) {
       return;
     }
     SealedWork work = state.get(SealedWork.class, run.id());

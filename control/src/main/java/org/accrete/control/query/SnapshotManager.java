@@ -39,7 +39,7 @@ import org.accrete.runtime.port.StageDecisions;
  *
  * <p>No snapshot takes anything back, because each shows the query's {@link SnapshotWatermark}, and
  * an entry of that is replaced only by a table merged with it or by the relation's final table. A
- * stage that was planned again cannot merge with its predecessor's snapshots, so it takes none. If
+ * stage that was planned again takes none unless it routes its rows as its predecessor did. If
  * an entry's table is on no live node, snapshots are refused until it is back or the relation is
  * sealed.
  */
@@ -75,7 +75,12 @@ final class SnapshotManager {
     if (state.find(SealedWork.class, query).isPresent()) {
       checkRoom.accept(caller.analyst(), query);
     }
-    Optional<Long> ordered = state.find(RunningStage.class, query).flatMap(this::order);
+    Optional<RunningStage> running = state.find(RunningStage.class, query);
+    Optional<Long> ordered = running.flatMap(this::order);
+    if (ordered.isPresent() && caller.analyst().equals(submission.caller().analyst())) {
+      workingState.put(
+          state.get(SnapshotWatermark.class, query).withOwnersStage(running.orElseThrow().id()));
+    }
     long orderedAtMillis = workingState.millis();
     long served =
         state.find(SnapshotWatermark.class, query).map(SnapshotWatermark::sequence).orElse(0L);
@@ -194,8 +199,7 @@ final class SnapshotManager {
     Store store = stage.plan().stores().get(index);
     return isAtHand(latest.table())
         && (latest.stage() == stage.id()
-            || (store.seal().orElseThrow().role() instanceof Seal.Preview
-                && store.route() instanceof Route.Hashed
+            || (store.route() instanceof Route.Hashed
                 && store.route().equals(state.table(latest.table()).route())));
   }
 
@@ -227,7 +231,7 @@ final class SnapshotManager {
       return answer(submission, false, shared.get().sequence(), tables);
     }
     long sequence = watermark.sequence() + 1;
-    workingState.put(new SnapshotWatermark(query, sequence, watermark.latest()));
+    workingState.put(watermark.withSequence(sequence));
     workingState.put(
         new PublishedSnapshot(query, sequence, workingState.millis(), tables, analyst));
     forgetOldest(newestFirst(analyst, query));

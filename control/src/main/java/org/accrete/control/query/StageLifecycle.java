@@ -92,11 +92,17 @@ final class StageLifecycle {
         .toList();
   }
 
-  /** Whether a snapshot shows its rows, or is about to. A successor could not build on that. */
+  /** Whether a snapshot shows its rows, or is about to. A successor may be unable to build on that. */
   boolean isShown(RunningStage stage) {
     return stage.snapshot().isPresent()
         || state.get(SnapshotWatermark.class, stage.query()).latest().values().stream()
             .anyMatch(latest -> latest.stage() == stage.id());
+  }
+
+  /** Only the owner may choose fresh snapshots over a better plan. */
+  boolean isShownToItsOwner(RunningStage stage) {
+    return isShown(stage)
+        && state.get(SnapshotWatermark.class, stage.query()).ownersStage() == stage.id();
   }
 
   void start(ActiveQuery run, NextAction.Run next, PlanningContext planned) {
@@ -200,14 +206,15 @@ final class StageLifecycle {
     Store store = stage.plan().stores().get(index);
     Seal seal = store.seal().orElseThrow();
 
-    boolean isGathered = store.mayBeGathered() && written.parts().size() == 1;
+    boolean isSealed = table == stage.id() + index;
+    boolean isGathered = isSealed && store.mayBeGathered() && written.parts().size() == 1;
     Route route = isGathered ? new Route.Anywhere() : store.route();
     workingState.putTable(
         new Table(table, store.sealedTypes(), route, seal.key(), kept),
         written.parts().stream().map(DurablePart::part).toList());
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, stage.query());
     // A sealed preview was not merged with its snapshots, and may be behind them.
-    boolean isSealedPreview = seal.role() instanceof Seal.Preview && table == stage.id() + index;
+    boolean isSealedPreview = seal.role() instanceof Seal.Preview && isSealed;
     if (seal.role() instanceof Seal.Visible visible
         && !(isSealedPreview && watermark.latest().containsKey(visible.relation()))) {
       workingState.put(

@@ -1,5 +1,6 @@
 package org.accrete.control.leader;
 
+import org.accrete.control.state.SnapshotWatermark;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -377,10 +378,18 @@ class QueryingTest extends QueryScenario {
     RunningStage first = outputStage(query);
     snapshot(LeaderFixture.BOB, query, List.of());
     showHub(2_000_000, 2_000_000);
-    ExpectedFailure.of(
-        "bug-outsiders-snapshot-pins-a-plan.md",
-        "the stage is kept",
-        () -> assertNotEquals(first.id(), stage(query).id(), "the stage is kept"));
+    assertNotEquals(first.id(), stage(query).id(), "the stage is kept");
+  }
+
+  @Test
+  void aStageThatWasPlannedAgainBuildsOnItsPredecessorsSnapshot() {
+    long query = submit(ADA, request(COUNTING));
+    outputStage(query);
+    snapshot(LeaderFixture.BOB, query, List.of());
+    var shown = cluster.state().get(SnapshotWatermark.class, query).tables().values();
+    showHub(2_000_000, 2_000_000);
+    assertEquals(1, stage(query).plan().hubs());
+    assertEquals(2, snapshot(query, List.copyOf(shown)).sequence());
   }
 
   private void showHub(long rows, long allWork) {
