@@ -177,7 +177,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a node with little memory joined, and answers were deleted](bug-small-node-deletes-answers.md) | fixed |
 | [one analyst's large replies broke the leader's links](bug-large-replies-break-links.md) | fixed |
 | [control characters made a listing larger than its reservation](bug-escapes-swell-listings.md) | fixed |
-| [another analyst's snapshot keeps a stage on a poor plan](bug-outsiders-snapshot-pins-a-plan.md) | open |
+| [another analyst's snapshot kept a stage on a poor plan](bug-outsiders-snapshot-pins-a-plan.md) | fixed |
 | **The compiler and the planner** | |
 | [a second query split the first one's components](bug-components-over-a-rebuilt-view.md) | fixed |
 | [each append started a running components query again](bug-appends-restart-a-query.md) | fixed |
@@ -194,6 +194,10 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [`remove-unused-columns` hid an overflow inside a recursion](bug-error-hidden-by-an-unused-column.md) | fixed |
 | [`match-components` left a failing relation underived](bug-error-hidden-by-components.md) | fixed |
 | [a long formula failed for a row that its rule leaves out](bug-guarded-formula-fails.md) | partly fixed |
+| [some passes were trusted not to hide errors](bug-exempt-passes.md) | narrowed, proved and tested; no hidden error was found |
+| [`views` counted every copy of a row, and `load` gave a bound for a known count](bug-row-counts-in-listings.md) | fixed |
+| [a lost node's joins and bytes dropped out of a query's totals](bug-lost-nodes-usage.md) | fixed, but for work that no surviving node had heard of |
+| [the time left was too low](bug-time-left-too-low.md) | fixed |
 | [an `.input` of a stored relation was ignored](bug-input-ignored.md) | fixed |
 | [the message of an `.error` sometimes had no values](bug-assertion-without-values.md) | fixed |
 | [a `number` took the type of its context](bug-types-from-context.md) | fixed |
@@ -289,7 +293,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Nine doctored records passed every outside checker](bug-checkers-pass-doctored-records.md) | fixed |
 | [The simulator excused too much, and could not see a restart](bug-simulator-excuses.md) | fixed |
 | [A restored data set is unreadable after its holders restart](bug-unreadable-after-two-restarts.md) | fixed |
-| [A small query failed because the leader's heap was full](bug-honest-plan-fails.md) | partly fixed; what is left has no test |
+| [A small query failed because the leader's heap was full](bug-honest-plan-fails.md) | fixed |
 | [A new cluster waited for a node that had joined and died](bug-expected-node-lost.md) | fixed |
 | [More than eight heavy queries ran at once](bug-more-than-eight-heavy-queries.md) | fixed |
 | [A node of 0.1.0 was refused, and logged no reason](bug-old-node-refused-silently.md) | fixed |
@@ -306,10 +310,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [a second loss, before the first is repaired, can cost data](scale-runs.md) | by design |
 | [an analyst who keeps very many results loses some early](bug-others-queries-delete-answers.md) | by design |
 | **Wrong answers and figures** | |
-| [some passes are exempt from the check for hidden errors](optimiser.md) | a risk: [one such bug](bug-error-hidden-by-an-unused-column.md) is fixed, and the exemptions remain |
 | [the reference evaluator shares the parser, checker and digest with the engine](reference-evaluator.md), and [Soufflé was never run](front-end.md) | a blind spot; only [aggregates](bug-witness-doubles-a-sum.md) have gained an independent check |
-| [`views` counts every copy of a row, and `load` says "at most" of a count that is exact](newcomer.md) | open, not tried, no test |
-| [a lost node's joins and bytes drop out of a query's totals](control-plane.md), and [the time left is too low](deep-graph.md) | open, not tried, no test |
 | **Files** | |
 | [a snapshot's order cannot be checked if its catalogue has no `SubhaloIDMostbound`](bug-unordered-snapshot.md) | open, not tried, no test |
 | [a network file system that caches attributes can hide a change during a load](bug-file-changed-during-load.md) | open, not tried, no test |
@@ -323,7 +324,6 @@ None of these has a test that is expected to fail. Each links the page that reco
 | **Crashes, hangs and slow queries** | |
 | [send buffers and inboxes are outside the heap's budget](limits.md) | open, not tried, no test |
 | [a stage that derives a hundred relations may not fit a small node's heap](../docs/limits.md#the-heap) | by design: the query fails alone |
-| other inputs of the cost model may also [bring an earlier plan back](bug-join-planned-for-ever.md) | suspected, never seen; such a query fails, and says why |
 | [a deep recursion whose index exceeds the page cache all but stops](deep-graph.md#still-open) | only slow, by a factor of 40 |
 | [some spellings of a closure, a band join or a maximum](optimiser.md), and [one-way labels on a long path](sharing-runs.md), may not end in any useful time | only slow |
 | [one very slow machine sets everyone's pace](overload.md) | only slow |

@@ -10,4 +10,6 @@ cut. That plan dropped the first table, and so brought the first plan back.
 one table five times over with no new table and no loss in between, and says so. Neither costs time.
 
 **Test.** `PlannerTest.aPlanDoesNotComeBackOnceTheTableThatEndedItIsDropped`, `CachedTablesTest` and `RepeatedStagesTest`.
-`CachedTablesTest.aQueryWhoseIndexIsLostAgainAndAgainIsNotTakenToGoInCircles` shows that losses are no circles.
+`CachedTablesTest.aQueryWhoseIndexIsLostAgainAndAgainIsNotTakenToGoInCircles` shows that losses are no circles, and
+`aQueryWhosePlansDropEachOthersTablesFails` that the leader stops a real one. No other input of the cost model was found to bring a plan back: hubs, observed sizes and errors only
+accumulate, a query holds on to the cached tables that it used, and `PlansAgreeTest` requires of its undisturbed random queries that no table is derived twice.

@@ -67,13 +67,12 @@ public final class TextReports {
   }
 
   /** Repeats are not counted in a large relation, but the same rows appended again are noticed. */
-  private static String rows(DatasetInfo.Stored relation) {
+  static String rows(DatasetInfo.Stored relation) {
     if (relation.exact()) {
       return Long.toString(relation.rows());
     }
-    return relation.rows() == relation.loadedRows()
-        ? relation.rows() + " loaded"
-        : "at most " + relation.rows();
+    long again = relation.loadedRows() - relation.rows();
+    return relation.loadedRows() + " loaded" + (again == 0 ? "" : ", " + again + " of them again");
   }
 
   public static String datasets(List<DatasetInfo> datasets) {
@@ -148,7 +147,7 @@ public final class TextReports {
             + stage.stage()
             + (stage.secondsLeft() == null
                 ? ""
-                : ", about " + Math.round(Math.ceil(stage.secondsLeft())) + " s left");
+                : ", about " + Math.round(Math.ceil(stage.secondsLeft())) + (stage.sealing() ? " s left" : " s before storing"));
   }
 
   public static String outputs(Map<String, OutputInfo> outputs) {

@@ -305,13 +305,14 @@ public final class DatasetManager {
             .filter(stored -> !Collections.disjoint(stored.tables(), cached.sources()))
             .map(stored -> stored.schema().relation())
             .toList();
-    List<Long> table = List.of(cached.table());
+    Table table = state.table(cached.table());
+    boolean isCopied = table.route() instanceof Route.Everywhere;
     return new DatasetStatus.View(
         cached.table(),
-        StageBuilder.describeCached(cached.name()),
+        StageBuilder.describeCached(cached.name()) + (isCopied ? ", in every partition" : ""),
         relations,
-        total(table, Part::rows),
-        total(table, Part::bytes));
+        table.statistics().rows(),
+        total(List.of(table.id()), Part::bytes));
   }
 
   private DatasetStatus.Relation status(DatasetEntry.StoredRelation stored) {

@@ -1,5 +1,16 @@
 package org.accrete.control.leader;
 
+import org.accrete.runtime.port.StageDecisions;
+import org.accrete.core.table.Statistics;
+import org.accrete.core.table.Part;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.query.CirclingPlanner;
+import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -117,6 +128,44 @@ class CachedTablesTest extends QueryScenario {
     assertEquals(QueryState.COMPLETE, report.state());
     assertEquals(
         21, report.stages().stream().filter(each -> each.title().startsWith("index of")).count());
+  }
+
+  @Test
+  void aQueryWhosePlansDropEachOthersTablesFails() {
+    long query = submit(LeaderFixture.ADA, request(REACH));
+    int sealed = 0;
+    for (; sealed < 20 && cluster.status(query).state() == QueryState.RUNNING; sealed++) {
+      RunningStage stage = outputStage(query);
+      var stores = cluster.written(stage, stage.id(), 5, _ -> true);
+      long epoch = cluster.state().epoch().number();
+      cluster.decide(engine -> {
+        engine.sealed(stage.id(), epoch, stores, Set.of());
+        CirclingPlanner.dropTables(engine, stage, List.of("reach"));
+      });
+    }
+    assertEquals(6, sealed);
+    assertTrue(cluster.status(query).reason().contains("the query makes no progress"));
+  }
+
+  @Test
+  void aCopiedIndexIsListedWithTheRowsOfOneCopy() {
+    cluster.load("small", 10);
+    long query = submit(LeaderFixture.ADA, QueryRequest.of("copied", REACH, "small"));
+    RunningStage stage = stage(query);
+    var holders = cluster.state().view().placement().getFirst().holders();
+    List<DurablePart> copies =
+        IntStream.range(0, 4)
+            .mapToObj(at -> new DurablePart(new Part(stage.id(), at, 0, 10, 100, 0), holders))
+            .toList();
+    var index = Map.of(0, new StageDecisions.WrittenTable(copies, Statistics.counted(10)));
+    long epoch = cluster.state().epoch().number();
+    cluster.decide(engine -> engine.sealed(stage.id(), epoch, index, Set.of()));
+
+    var listing = new LeaderRequest.ListDatasets("sky", Long.MAX_VALUE);
+    DatasetStatus.View view =
+        cluster.ask(listing, LeaderReply.Datasets.class).statuses().getFirst().views().getFirst();
+    assertEquals(10, view.rows());
+    assertEquals("index by column 1, in every partition", view.description());
   }
 
   @Test

@@ -1,5 +1,11 @@
 package org.accrete.control.query;
 
+import org.accrete.core.table.Statistics;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Table;
+import org.accrete.runtime.port.PipelineStats;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
@@ -52,6 +58,29 @@ final class RemainingTimeEstimatorTest {
     assertEquals(Optional.of(15.0), timeLeft.secondsOf(deep));
   }
 
+  @Test
+  void aCheapScanSaysNothingOfOneThatHasNotBegun() {
+    Table table = new Table(7, List.of(), new Route.Anywhere(), List.of(), Statistics.counted(500));
+    Pipeline scan = new Pipeline(0, List.of(), new Source.Scan(7, false, List.of()), List.of());
+    StagePlan plan =
+        new StagePlan(
+            "scans", List.of(table), List.of(), List.of(scan, scan), StagePlan.Recovery.RECOMPUTE, Map.of());
+    RunningStage scans = new RunningStage(1, 1, "ada", plan, 0, 0, List.of(), Optional.empty(), 0);
+    timeLeft.observe(scans, scanning(1000, 0), 0);
+    timeLeft.observe(scans, scanning(600, 0), 1_000);
+    assertEquals(Optional.empty(), timeLeft.secondsOf(scans));
+
+    timeLeft.observe(scans, scanning(490, 1), 2_000);
+    timeLeft.observe(scans, scanning(480, 2), 3_000);
+    assertEquals(Optional.of(48.0), timeLeft.secondsOf(scans));
+  }
+
+  private static StageProgress scanning(long pending, long secondScanNanos) {
+    List<PipelineStats> done =
+        List.of(new PipelineStats(0, 0, 1), new PipelineStats(0, 0, secondScanNanos));
+    return progress(1, StageProgress.Phase.RUNNING, pending, 24, done);
+  }
+
   private static RunningStage stage(long id) {
     return stage(id, StagePlan.Recovery.RECOMPUTE);
   }
@@ -67,6 +96,11 @@ final class RemainingTimeEstimatorTest {
 
   private static StageProgress progress(
       long epoch, StageProgress.Phase phase, long pending, int unsealed) {
+    return progress(epoch, phase, pending, unsealed, List.of());
+  }
+
+  private static StageProgress progress(
+      long epoch, StageProgress.Phase phase, long pending, int unsealed, List<PipelineStats> done) {
     return new StageProgress(
         epoch,
         phase,
@@ -76,7 +110,7 @@ final class RemainingTimeEstimatorTest {
         0,
         0,
         0,
-        List.of(),
+        done,
         List.of(),
         List.of(),
         StageUsage.NONE,

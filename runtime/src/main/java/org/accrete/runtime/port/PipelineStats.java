@@ -12,4 +12,12 @@ public record PipelineStats(long joined, long derived, long nanos) {
   public PipelineStats plus(PipelineStats other) {
     return new PipelineStats(joined + other.joined, derived + other.derived, nanos + other.nanos);
   }
+
+  /** No figure falls below zero. */
+  public PipelineStats less(PipelineStats other) {
+    return new PipelineStats(
+        Math.max(0, joined - other.joined),
+        Math.max(0, derived - other.derived),
+        Math.max(0, nanos - other.nanos));
+  }
 }

@@ -1,5 +1,6 @@
 package org.accrete.runtime.progress;
 
+import java.util.Objects;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,11 +12,18 @@ import org.accrete.runtime.progress.WaveReport.NodeUsage;
 
 /** What the leader has heard of one stage over all its epochs, kept for those who watch it. */
 final class StageMetrics {
+  /** Stands for all the nodes that are not handed on one by one. */
+  private static final NodeId THE_REST = new NodeId("the-rest:0");
+
   final long startNanos;
   private final Map<NodeId, NodeUsage> usage = new TreeMap<>();
   private NodeUsage total = NodeUsage.NONE;
   private List<StageProgress.NodeLoad> nodes = List.of();
   private NodeUsage beforeRestarts = NodeUsage.NONE;
+
+  /** Of what the last leader had counted, the part that no node has reported again. */
+  private NodeUsage unclaimed;
+
   private long peakBytes;
   private boolean changed;
 
@@ -23,9 +31,13 @@ final class StageMetrics {
   StageMetrics(long startNanos, Map<NodeId, NodeUsage> inherited) {
     this.startNanos = startNanos;
     usage.putAll(inherited);
+    unclaimed = Objects.requireNonNullElse(usage.remove(THE_REST), NodeUsage.NONE);
   }
 
-  /** The work of the leader and of former owners, if there is news of it since the last call. */
+  /**
+   * The work of the leader and of each former owner, and the sum of the rest, if there is news of it
+   * since the last call.
+   */
   Map<NodeId, NodeUsage> usageForNextLeader(ClusterOrders orders) {
     if (!changed) {
       return Map.of();
@@ -35,6 +47,7 @@ final class StageMetrics {
     orders.owners().stream()
         .filter(node -> !node.equals(orders.leader()))
         .forEach(handedOn::remove);
+    handedOn.put(THE_REST, handedOn.values().stream().reduce(total, NodeUsage::less));
     return handedOn;
   }
 
@@ -42,7 +55,7 @@ final class StageMetrics {
     if (!report.usage().isEmpty()) {
       report.usage().forEach(this::note);
       changed = true;
-      total = usage.values().stream().reduce(beforeRestarts, NodeUsage::plus);
+      total = usage.values().stream().reduce(beforeRestarts.plus(unclaimed), NodeUsage::plus);
       nodes = usage.entrySet().stream().map(each -> load(each.getKey(), each.getValue())).toList();
     }
     WaveReport.Workload workload = report.workload();
@@ -68,7 +81,9 @@ final class StageMetrics {
   /** A node that left and has joined again counts from nothing. */
   private void note(NodeId node, NodeUsage latest) {
     NodeUsage before = usage.put(node, latest);
-    if (before != null && latest.busyNanos() < before.busyNanos()) {
+    if (before == null) {
+      unclaimed = unclaimed.less(latest);
+    } else if (latest.busyNanos() < before.busyNanos()) {
       beforeRestarts = beforeRestarts.plus(before);
     }
   }

@@ -166,6 +166,18 @@ public record WaveReport(
               .limit(Hub.MOST_IN_QUERY)
               .toList());
     }
+
+    /** Only the sums, and none below zero. */
+    NodeUsage less(NodeUsage other) {
+      return new NodeUsage(
+          pipelines.isEmpty() ? pipelines : add(pipelines, other.pipelines, PipelineStats::less),
+          Math.max(0, merged - other.merged),
+          0,
+          Math.max(0, busyNanos - other.busyNanos),
+          Math.max(0, bytesSent - other.bytesSent),
+          0,
+          List.of());
+    }
   }
 
   public static WaveReport of(PartitionCounts counts, StageOutput output) {

@@ -45,6 +45,30 @@ class StageMetricsTest {
     assertEquals(123, joined(metrics, Map.of(LEADER, did(100), LOST, did(3))));
   }
 
+  @Test
+  void aSuccessorCountsAnOwnerThatWasLostWithTheLeaderOnce() {
+    joined(metrics, Map.of(LEADER, did(100), LOST, did(20), SUCCESSOR, did(3)));
+    StageMetrics next = successor();
+
+    assertEquals(123, joined(next, Map.of(SUCCESSOR, did(3))));
+    assertEquals(133, joined(next, Map.of(SUCCESSOR, did(13))));
+    assertEquals(134, joined(next, Map.of(SUCCESSOR, did(13), LOST, did(21))));
+  }
+
+  @Test
+  void aSuccessorCountsWhatANodeDidBeforeItRestarted() {
+    joined(metrics, Map.of(LEADER, did(100), LOST, did(20)));
+    joined(metrics, Map.of(LEADER, did(100), LOST, did(3)));
+    assertEquals(123, joined(successor(), Map.of(LOST, did(3))));
+  }
+
+  private StageMetrics successor() {
+    List<NodeId> live = List.of(LEADER, LOST, SUCCESSOR);
+    List<Replicas> placement = live.stream().map(node -> new Replicas(node, List.of())).toList();
+    ClusterOrders orders = new ClusterOrders(2, LEADER, live, placement, List.of());
+    return new StageMetrics(0, metrics.usageForNextLeader(orders));
+  }
+
   private static NodeUsage did(long joins) {
     return new NodeUsage(List.of(new PipelineStats(joins, 0, 0)), 0, joins, joins, 0, 0, List.of());
   }
