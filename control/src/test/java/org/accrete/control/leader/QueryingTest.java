@@ -29,7 +29,6 @@ import org.accrete.control.state.TableParts;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.rows.RelationSchema;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageUsage;
 import org.junit.jupiter.api.Test;

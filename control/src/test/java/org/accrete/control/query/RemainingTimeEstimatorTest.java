@@ -65,7 +65,7 @@ final class RemainingTimeEstimatorTest {
     StagePlan plan =
         new StagePlan(
             "scans", List.of(table), List.of(), List.of(scan, scan), StagePlan.Recovery.RECOMPUTE, Map.of());
-    RunningStage scans = new RunningStage(1, 1, "ada", plan, 0, 0, List.of(), Optional.empty(), 0);
+    RunningStage scans = stage(1, plan);
     timeLeft.observe(scans, scanning(1000, 0), 0);
     timeLeft.observe(scans, scanning(600, 0), 1_000);
     assertEquals(Optional.empty(), timeLeft.secondsOf(scans));
@@ -86,7 +86,10 @@ final class RemainingTimeEstimatorTest {
   }
 
   private static RunningStage stage(long id, StagePlan.Recovery recovery) {
-    StagePlan plan = new StagePlan("scan", List.of(), List.of(), List.of(), recovery, Map.of());
+    return stage(id, new StagePlan("scan", List.of(), List.of(), List.of(), recovery, Map.of()));
+  }
+
+  private static RunningStage stage(long id, StagePlan plan) {
     return new RunningStage(1, id, "ada", plan, 0, 0, List.of(), Optional.empty(), 0, false, false);
   }
 
