@@ -21,4 +21,5 @@ clause keeps its *failing bindings*: those that match every atom, and pass every
 | `remove-unused-columns` | It narrows no relation that may fail. A column that any goal reads is kept, so projecting a set loses no binding of those goals. Projecting a merged relation loses values, and is done only if no clause that may fail reads the value, or if the reader only passes it to its head. An implied atom is only removed. |
 
 **Test.** `InjectedErrorsTest` gives each exempt pass programs that it rewrites. It plants an error at each variable and value in turn, in five forms, and compares
-with the reference evaluator. It also requires that some of those errors were met with no check, and that every exempt pass has programs. It found no hidden error.
+with the reference evaluator. It also requires that some of those errors were met with no check, and that every exempt pass has programs. It found no hidden error,
+and fails if `magic-sets` is allowed to restrict a stratum that may fail. Merged values within a recursion cannot be tested so, and are left to `PlannedErrorsTest.inAValueThatIsNotTheBestOverAnUnusedColumn`.

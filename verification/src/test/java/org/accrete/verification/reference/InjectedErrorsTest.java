@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.accrete.compiler.planner.Planner;
@@ -94,7 +95,7 @@ final class InjectedErrorsTest {
               """));
 
   static Set<String> exemptPasses() {
-    return Set.copyOf(
+    return new TreeSet<>(
         Optimizer.PASSES.stream().filter(Pass::preservesErrors).map(Pass::name).toList());
   }
 

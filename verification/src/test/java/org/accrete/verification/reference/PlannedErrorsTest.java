@@ -1,6 +1,5 @@
 package org.accrete.verification.reference;
 
-import org.accrete.core.testing.ExpectedFailure;
 import static java.util.stream.Collectors.toCollection;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -17,6 +16,7 @@ import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 
