@@ -218,9 +218,9 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Without TLS, frames and loaded blocks had only TCP's checksum](bug-unchecked-frames.md) | fixed |
 | [A stage was given up although the holders of its input were back in two seconds](bug-stage-given-up-at-once.md) | fixed |
 | **Recovery** | |
-| [a crash repeated all of a long firing](bug-long-firing-redone.md) | partly fixed |
+| [a crash repeated all of a long firing](bug-long-firing-redone.md) | fixed |
 | [`lost_seconds` left out an interrupted firing](bug-lost-seconds-understated.md) | fixed |
-| [parked rows were never freed](bug-parked-rows.md) | partly fixed |
+| [parked rows were never freed](bug-parked-rows.md) | fixed |
 | [an owner and its backup that restarted together lost the whole stage](bug-both-holders-restarted.md) | fixed |
 | [nodes that returned were given other partitions than before](bug-another-even-placement.md) | fixed |
 | [handovers waited for checkpoints that never came](bug-handovers-starved.md) | fixed |

@@ -2,10 +2,12 @@
 
 **How it showed.** A recursion of nine rows failed its memory quota.
 
-**Cause.** A firing of over a second parked all the rest of its first join, in a set that only grows.
+**Cause.** A firing of over a second parked all the rest of its first join, in a set that only grows. Cursors first replaced that for
+tables, sets, ranges and aggregates. It remained for a join with a `min`, `max` or `count` store that was followed by another join, since
+the join's vector could not be made again once its values had improved.
 
-**Fix.** Joins with tables and sets, ranges and aggregates now leave a cursor, and park nothing. **Still open:** a long firing that joins with values that still improve, and multiplies rows after that, still parks rows until the stage ends. Discarding them as backlogs are discarded would send
-more rewinds to the start of the stage, and was not tried.
+**Fix.** The cursor now holds that one vector of values, and the resumed join goes on with them. That is sound because a value that has improved
+fires by itself. Long firings park nothing, and the code for it is gone. Such a mark has up to 1,024 numbers more, and a checkpoint holds up to 48 marks.
 
-**Test.** `PartitionTest.aJoinWithATableHasNowhereToParkItsRows`. `parkedRowsAreFreedOnceEveryCheckpointIsPastTheirFiring` is expected to
-fail.
+**Test.** `InterruptedQueriesTest.aLongJoinWithImprovingValuesKeepsNoneOfItsRows` failed its quota before. It replaces three tests of the set
+of parked rows in `PartitionTest`. `StoreJoinTest` resumes such a join after each step, with values that have improved.

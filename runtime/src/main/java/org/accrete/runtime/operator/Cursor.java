@@ -1,22 +1,12 @@
 package org.accrete.runtime.operator;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
-import org.accrete.core.columns.SymbolDictionary;
+import java.util.stream.IntStream;
 import org.accrete.runtime.state.FiringMarks;
 
 /** How far some operators have got through their input: values that are read back in order. */
 final class Cursor {
-  /** A firing that would need more text than this to be saved is not saved. */
-  private static final int MOST_SYMBOL_BYTES = 4096;
-
   private long[] values = new long[0];
   private boolean[] isSymbol = new boolean[0];
   private int size;
@@ -53,30 +43,16 @@ final class Cursor {
     return Math.toIntExact(next());
   }
 
-  /** The values in a form that means the same on any node, unless their symbols are too long. */
-  Optional<FiringMarks.Values> export(SymbolDictionary symbols) {
-    List<Long> numbers = new ArrayList<>();
-    Map<Integer, String> texts = new TreeMap<>();
-    long bytes = 0;
-    for (int at = 0; at < size; at++) {
-      numbers.add(isSymbol[at] ? 0 : values[at]);
-      if (isSymbol[at]) {
-        bytes += symbols.length(values[at]);
-        if (bytes > MOST_SYMBOL_BYTES) {
-          return Optional.empty();
-        }
-        texts.put(at, new String(symbols.bytes(values[at]), ISO_8859_1));
-      }
-    }
-    return Optional.of(new FiringMarks.Values(numbers, texts));
+  FiringMarks.Values export() {
+    return new FiringMarks.Values(
+        Arrays.stream(values, 0, size).boxed().toList(),
+        IntStream.range(0, size).filter(at -> isSymbol[at]).boxed().toList());
   }
 
-  static Cursor of(FiringMarks.Values exported, SymbolDictionary symbols) {
+  static Cursor of(FiringMarks.Values exported) {
     Cursor cursor = new Cursor();
-    for (long number : exported.numbers()) {
-      String text = exported.symbols().get(cursor.size);
-      cursor.put(text == null ? number : symbols.intern(text.getBytes(ISO_8859_1)), text != null);
-    }
+    exported.numbers().forEach(cursor::put);
+    exported.symbols().forEach(at -> cursor.isSymbol[at] = true);
     return cursor;
   }
 }

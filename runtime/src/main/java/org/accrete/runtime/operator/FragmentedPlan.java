@@ -21,7 +21,6 @@ import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
 import org.accrete.runtime.exchange.Channel;
-import org.accrete.runtime.operator.PlanFragment.MaterializationPoint;
 
 /**
  * A stage's plan, cut at its exchanges into fragments that channels join. Every node works out the
@@ -43,7 +42,6 @@ public final class FragmentedPlan {
   private final Set<Long> probedTables;
   private final List<Channel> channels = new ArrayList<>();
   private final Map<Integer, PlanFragment> fragmentsByExchange = new LinkedHashMap<>();
-  private final Map<Integer, PlanFragment> fragmentsByParkingChannel = new LinkedHashMap<>();
   private final List<FiringSource> firingSources = new ArrayList<>();
 
   public FragmentedPlan(StagePlan plan) {
@@ -62,7 +60,6 @@ public final class FragmentedPlan {
       }
     }
     fragmentsByExchange.forEach(this::addIntermediateSource);
-    fragmentsByParkingChannel.forEach(this::addIntermediateSource);
   }
 
   private Pipeline withAntiSeekForEachLayer(Pipeline pipeline) {
@@ -86,26 +83,17 @@ public final class FragmentedPlan {
     return plan;
   }
 
-  /**
-   * The stores' channels, under the stores' numbers, and then those of exchanges and
-   * materialization points.
-   */
+  /** The stores' channels, under the stores' numbers, and then those of exchanges. */
   public List<Channel> channels() {
     return channels;
   }
 
   /**
-   * Whether this channel is an exchange's or a materialization point's. Its rows normally pass
-   * straight through, but it has a backlog, in which rows that would take too long are parked as
-   * facts.
+   * Whether this channel is an exchange's. Its rows normally pass straight through, but it has a
+   * backlog, in which rows that would take too long are parked as facts.
    */
   public boolean isIntermediate(int channel) {
     return channel >= plan.stores().size();
-  }
-
-  /** The channels under which long firings park their rows. Nothing is sent on them. */
-  public Set<Integer> parkingChannels() {
-    return fragmentsByParkingChannel.keySet();
   }
 
   /** The fragment that each exchange's channel leads to, those nearest to a store first. */
@@ -259,7 +247,10 @@ public final class FragmentedPlan {
     return source instanceof Source.Fired fired && fired.store() == store;
   }
 
-  /** Works from the last step back, and returns the first fragment. */
+  /**
+   * Works from the last step back, and returns the first fragment. What follows from a row of an
+   * exchange must not depend on when it came, since one copy's marks serve for the next.
+   */
   private PlanFragment splitAtExchanges(int number, Pipeline pipeline, boolean hubsOnly) {
     List<Step> steps = pipeline.steps();
     List<NavigableSet<Integer>> live = RegisterLiveness.liveAfterEach(steps, List.of());
@@ -273,19 +264,19 @@ public final class FragmentedPlan {
       List<Integer> carried = at < 0 ? List.of() : List.copyOf(live.get(at));
       List<Binding> entry = at < 0 ? pipeline.source().bindings() : PlanFragment.inOrder(carried);
       PlanFragment fragment =
-          withParking(
-              new PlanFragment(
-                  number,
-                  pipeline,
-                  at < 0,
-                  entry,
-                  steps.subList(at + 1, end),
-                  live.subList(at + 1, end),
-                  exit,
-                  level,
-                  Optional.empty()));
+          new PlanFragment(
+              number,
+              pipeline,
+              at < 0,
+              entry,
+              steps.subList(at + 1, end),
+              live.subList(at + 1, end),
+              exit,
+              level);
       if (at < 0) {
         return fragment;
+      } else if (fragment.steps().stream().anyMatch(Step.ProbeStore.class::isInstance)) {
+        throw new IllegalArgumentException("a join with a store must come before any exchange");
       }
       exit = channels.size();
       end = at + 1;
@@ -301,43 +292,10 @@ public final class FragmentedPlan {
     }
   }
 
-  /** A join with a store does not count, since its result depends on when the row came. */
   private boolean staysInPartition(Step step) {
     return step instanceof Step.Emit emit
         ? plan.stores().get(emit.store()).route() instanceof Route.Anywhere
-        : !(step instanceof Step.Exchange || step instanceof Step.ProbeStore);
-  }
-
-  /**
-   * Gives a fragment that joins with improving values the place where a long firing parks its rows,
-   * since no cursor goes past that join: before it if earlier steps multiply rows, or else before
-   * the next step that does.
-   */
-  private PlanFragment withParking(PlanFragment whole) {
-    List<Step> steps = whole.steps();
-    int join = whole.firstUnresumable(plan.stores());
-    int at =
-        whole.resumableSteps(plan.stores()) > 0
-            ? join
-            : IntStream.range(join + 1, steps.size())
-                .filter(step -> OperatorChain.expands(steps.get(step)))
-                .findFirst()
-                .orElse(steps.size());
-    if (!whole.expandsFrom(at)) {
-      return whole;
-    }
-    int channel = channels.size();
-    PlanFragment rest =
-        whole.from(at, PlanFragment.inOrder(List.copyOf(whole.liveAfter().get(at - 1))));
-    // Entered before the channels further on, whose rows must fire first.
-    addParkingChannel(rest);
-    fragmentsByParkingChannel.put(channel, withParking(rest));
-    return whole.with(new MaterializationPoint(at, channel));
-  }
-
-  private void addParkingChannel(PlanFragment fragment) {
-    fragmentsByParkingChannel.put(channels.size(), fragment);
-    channels.add(new Channel(fragment.entryTypes(), new Route.Anywhere(), Store.Merge.COLLECT));
+        : !(step instanceof Step.Exchange);
   }
 
   /** Restates a route over registers as one over the columns that carry them. */

@@ -48,9 +48,6 @@ public final class OperatorChain {
 
   private @Nullable PartitionContext partition;
 
-  /** The step before which rows are materialized, if they are; otherwise past the last. */
-  private int materializeBefore;
-
   /** {@code beforeGrowth} hears roughly how much heap each operator is about to take. */
   public OperatorChain(
       StagePlan plan,
@@ -105,12 +102,11 @@ public final class OperatorChain {
     }
     entry.rows = count;
     partition = where;
-    materializeBefore = joins.length;
     stack.open(where);
   }
 
-  /** All that a source's chains read of the one fact last taken, unless that is too long. */
-  public static Optional<FiringMarks.Values> describe(
+  /** All that a source's chains read of the one fact last taken. */
+  public static FiringMarks.Values describe(
       List<OperatorChain> chains, long[][] fact, PendingFacts source) {
     Cursor values = new Cursor();
     Set<Integer> columns = new HashSet<>();
@@ -125,7 +121,7 @@ public final class OperatorChain {
         }
       }
     }
-    return values.export(chains.getFirst().symbols);
+    return values.export();
   }
 
   /** How far the batch has got, if it could be resumed from there. */
@@ -135,13 +131,13 @@ public final class OperatorChain {
     }
     Cursor cursor = new Cursor();
     stack.save(cursor, resumable);
-    return cursor.export(symbols);
+    return Optional.of(cursor.export());
   }
 
   /** Directly after a start with the same rows: skips what came before the {@link #cursor}. */
   public void resume(FiringMarks.Values cursor, int generation) {
     stack.restore(
-        Cursor.of(cursor, symbols),
+        Cursor.of(cursor),
         requireNonNull(partition),
         generation,
         () -> deferred.fillAfter(stack.depth(), stack.output()));
@@ -159,27 +155,7 @@ public final class OperatorChain {
 
   /** Gives up the rest of the batch. */
   public void abandon() {
-    stack.unwindTo(-1);
-  }
-
-  /**
-   * Parks the vector that has passed the materialization point, if there is one; what it had
-   * already led to is done twice. A join with improving values has no cursor, so all its further
-   * rows are parked too.
-   */
-  public void park() {
-    fragment
-        .materializationPoint()
-        .ifPresent(point -> {
-          if (resumable == 0) {
-            materializeBefore = point.step();
-          }
-          if (stack.depth() >= point.step()) {
-            stack.unwindTo(point.step() - 1);
-            materialize();
-            stack.backtrack();
-          }
-        });
+    stack.abandon();
   }
 
   public boolean isDone() {
@@ -209,26 +185,14 @@ public final class OperatorChain {
         counters.derived[fragment.number()] += rows;
       }
       work += 1 + rows / 2 + stack.operator().effort();
-      if (rows > 0 && depth + 1 < materializeBefore) {
+      if (rows > 0 && !stack.isAtLast()) {
         stack.descend(here);
       } else {
-        if (rows > 0 && !stack.isAtLast()) {
-          materialize();
-        }
         stack.backtrack();
       }
     }
     counters.nanos[fragment.number()] += counters.clock.getAsLong() - startNanos;
     return work;
-  }
-
-  private void materialize() {
-    RowVector rows = stack.output();
-    requireNonNull(partition)
-        .park(
-            fragment.materializationPoint().orElseThrow().channel(),
-            rows.select(fragment.liveAfter().get(stack.depth())),
-            rows.rows);
   }
 
   private VectorOperator operator(
@@ -266,7 +230,8 @@ public final class OperatorChain {
       case Step.Count count ->
           count(lookups(count.table(), count.key(), input).toList(), input, count);
       case Step.Select select -> select(select, input);
-      case Step.ProbeStore probe -> new StoreJoin(input, output, carried, probe);
+      case Step.ProbeStore probe ->
+          new StoreJoin(input, output, carried, probe, plan.stores().get(probe.store()));
       case Step.Range range ->
           new RangeOperator(input, output, carried, range, types.get(range.register()));
       case Step.Exists exists ->

@@ -6,10 +6,10 @@ import java.util.stream.Stream;
 /**
  * Operators that pass vectors on depth first, and the cursor from which each made its last output.
  *
- * <p>Invariant: from the same input and cursor, an operator that reads no improving values makes
- * the same vectors. So those cursors, down to the operator that is to advance next, say exactly
- * which rows are still to come. The vectors between them need not be saved, since they can be made
- * again.
+ * <p>Invariant: from the same input and cursor, an operator makes the same vectors, except for
+ * values that have improved since. So those cursors and those values, down to the operator that is
+ * to advance next, say exactly which rows are still to come. The rest of the vectors between them
+ * need not be saved, since it can be made again.
  */
 final class OperatorStack {
   private final VectorOperator[] operators;
@@ -69,9 +69,8 @@ final class OperatorStack {
     }
   }
 
-  /** Gives up what the operators after this one were doing. */
-  void unwindTo(int operator) {
-    depth = operator;
+  void abandon() {
+    depth = -1;
   }
 
   /** Saves the first {@code count} operators. What later ones made of their input is left out. */
@@ -83,6 +82,9 @@ final class OperatorStack {
         operators[at].save(out);
       } else {
         out.putAll(lastCursors[at]);
+      }
+      if (at < last) {
+        operators[at].saveImprovingValues(out);
       }
     }
   }
@@ -99,6 +101,7 @@ final class OperatorStack {
       if (rows == 0) {
         throw new IllegalStateException("a saved firing did not come to the same rows again");
       }
+      operators[depth].restoreImprovingValues(in);
       madeAgain.run();
       descend(partition);
       operators[depth].restore(in, partition, generation);

@@ -26,10 +26,4 @@ public interface PartitionContext {
   NativeArray newWorkArray();
 
   void record(EvaluationError error);
-
-  /**
-   * Keeps rows that are half way through a pipeline as facts, to be fired later. They form a set,
-   * so a firing that is repeated after a rewind does not add its work again.
-   */
-  void park(int channel, long[][] columns, int count);
 }

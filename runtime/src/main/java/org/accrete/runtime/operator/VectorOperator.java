@@ -17,6 +17,12 @@ interface VectorOperator {
   /** Directly after {@link #open}, on the same input: goes to where {@link #save} found it. */
   default void restore(Cursor in, PartitionContext partition, int generation) {}
 
+  /** Gives the values in its last output that could be different if that were made again. */
+  default void saveImprovingValues(Cursor out) {}
+
+  /** Puts those back into the output that has just been made again. */
+  default void restoreImprovingValues(Cursor in) {}
+
   /** False if the last advance left its input half done, so that the output vector is not ready. */
   default boolean hasOutput() {
     return true;

@@ -1,18 +1,14 @@
 package org.accrete.runtime.partition;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
-import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.Rows;
@@ -56,15 +52,11 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private final List<StoreState> stores = new ArrayList<>();
 
   private final PartitionBacklogs backlogs;
-
-  /** By channel, the rows that long firings have left for later. */
-  private final Map<Integer, StoreState> parked = new TreeMap<>();
-
   private final List<List<StoreIndex>> indexes = new ArrayList<>();
   private final List<Optional<HeavyHitterSketch>> sketches = new ArrayList<>();
   private final List<PendingFacts> firingSources = new ArrayList<>();
   private final List<SpanningForestSource> forests = new ArrayList<>();
-  private final FiringMarks firingMarks = new FiringMarks();
+  private final FiringMarks firingMarks;
   private final Set<EvaluationError> errors = new LinkedHashSet<>();
   private final List<NativeArray> arrays = new ArrayList<>();
   private final Memory memory;
@@ -103,17 +95,12 @@ public final class Partition implements PartitionContext, AutoCloseable {
               .toList());
     }
     backlogs = new PartitionBacklogs(fragmentedPlan, backlogMemory, scratch);
-    for (int channel : fragmentedPlan.parkingChannels()) {
-      List<Type> types = fragmentedPlan.channels().get(channel).types();
-      parked.put(channel, StoreState.of(Store.Merge.SET, types, true, scratch));
-    }
+    firingMarks = new FiringMarks(scratch);
     for (FragmentedPlan.FiringSource firingSource : fragmentedPlan.firingSources()) {
       firingSources.add(
           switch (firingSource.source()) {
             case Source.Fired(int store, _) when store < stores.size() ->
                 stores.get(store).pending();
-            case Source.Fired(int channel, _) when parked.containsKey(channel) ->
-                parked.get(channel).pending();
             case Source other ->
                 new SequentialPending(factSource(other, firingSource.deferred(), scratch, symbols));
           });
@@ -161,13 +148,6 @@ public final class Partition implements PartitionContext, AutoCloseable {
   public void merge(int store, long[][] columns, int count) {
     sketches.get(store).ifPresent(sketch -> sketch.merging(columns, count));
     stores.get(store).merge(columns, count);
-  }
-
-  @Override
-  public void park(int channel, long[][] columns, int count) {
-    if (count > 0) {
-      requireNonNull(parked.get(channel)).merge(columns, count);
-    }
   }
 
   public PartitionBacklogs backlogs() {
@@ -354,7 +334,9 @@ public final class Partition implements PartitionContext, AutoCloseable {
    * must be saved by its store.
    */
   public List<Checkpointed> checkpointed() {
-    return Stream.<Checkpointed>concat(backlogs.byChannel().stream(), storesAndParked()).toList();
+    return Stream.of(backlogs.byChannel(), stores, List.of(firingMarks.symbols()))
+        .<Checkpointed>flatMap(List::stream)
+        .toList();
   }
 
   /** Whether most of the rows in its checkpoint have been merged, and would be restored in vain. */
@@ -373,7 +355,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
         new LinkedHashSet<>(errors),
         cursors().stream().map(SequentialPending::marks).toList(),
         backlogs.mergedSinceSaved(),
-        firingMarks.all());
+        firingMarks.save());
   }
 
   public void restore(CheckpointMetadata metadata) {
@@ -392,11 +374,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
 
   /** The size of the facts and backlogs alone. */
   public long factBytes() {
-    return storesAndParked().mapToLong(store -> store.facts().bytes()).sum() + backlogs.bytes();
-  }
-
-  private Stream<StoreState> storesAndParked() {
-    return Stream.concat(stores.stream(), parked.values().stream());
+    return stores.stream().mapToLong(store -> store.facts().bytes()).sum() + backlogs.bytes();
   }
 
   private List<SequentialPending> cursors() {
@@ -417,7 +395,8 @@ public final class Partition implements PartitionContext, AutoCloseable {
   @Override
   public void close() {
     arrays.forEach(NativeArray::close);
-    storesAndParked().forEach(StoreState::close);
+    stores.forEach(StoreState::close);
+    firingMarks.close();
     backlogs.close();
     probedTables.close();
     forests.forEach(SpanningForestSource::close);

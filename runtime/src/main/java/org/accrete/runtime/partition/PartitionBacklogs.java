@@ -11,8 +11,7 @@ import org.accrete.runtime.state.ScratchBuffers;
 
 /**
  * A partition's {@link Backlog}s, one for each channel. The first are its stores', whose rows wait
- * to be merged. The rest belong to exchanges, and their rows wait to be fired. Those of the
- * channels for parking stay empty.
+ * to be merged. The rest belong to exchanges, and their rows wait to be fired.
  */
 public final class PartitionBacklogs implements AutoCloseable {
   /** Takes at most a vector of rows for one of the partition's stores. */

@@ -100,9 +100,9 @@ public final class DeltaScheduler {
     }
 
     /** Only for a firing of one fact. */
-    Optional<FiringMarks.Firing> name() {
-      return OperatorChain.describe(source.chains, source.facts, pending())
-          .map(fact -> new FiringMarks.Firing(source.number, fact));
+    FiringMarks.Firing name() {
+      return new FiringMarks.Firing(
+          source.number, OperatorChain.describe(source.chains, source.facts, pending()));
     }
 
     PendingFacts pending() {
@@ -304,10 +304,7 @@ public final class DeltaScheduler {
       firing = null;
       return;
     }
-    if (!current.partition.isFinished()) {
-      current.chain().park();
-    }
-    int fragment = current.chain().isDone() ? current.started : current.started - 1;
+    int fragment = current.started - 1;
     Optional<FiringMarks.Values> cursor = current.chain().cursor();
     if (fragment > 0 || cursor.isPresent()) {
       mark(current, fragment, cursor);
@@ -316,14 +313,10 @@ public final class DeltaScheduler {
   }
 
   private void mark(Firing current, int fragment, Optional<FiringMarks.Values> cursor) {
-    FiringMarks marks = current.partition.firingMarks();
-    current
-        .name()
-        .ifPresent(name -> {
-          current.marked = true;
-          fired +=
-              marks.add(new FiringMarks.Mark(name, outbox.generation(), fragment, cursor)) ? 1 : 0;
-        });
+    FiringMarks.Mark mark =
+        new FiringMarks.Mark(current.name(), outbox.generation(), fragment, cursor);
+    current.marked = true;
+    fired += current.partition.firingMarks().add(mark) ? 1 : 0;
   }
 
   private void resumeFromLastMark(Firing current) {
@@ -331,9 +324,8 @@ public final class DeltaScheduler {
     if (current.facts != 1 || marks.isEmpty()) {
       return;
     }
-    current
-        .name()
-        .flatMap(marks::last)
+    marks
+        .last(current.name())
         .ifPresent(mark -> {
           current.marked = true;
           current.started = Math.min(mark.fragment(), current.source.chains.size());

@@ -2,8 +2,10 @@ package org.accrete.runtime.state;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Store;
 
 /**
  * How far one partition's long firings had got in each generation. A fact is stamped only when its
@@ -13,7 +15,7 @@ import java.util.Optional;
  * cursor was sent in its generation or an earlier one, and a rewind to an earlier point removes it.
  * A fact that fires again may therefore begin at its last mark. A missing mark only costs time.
  */
-public final class FiringMarks {
+public final class FiringMarks implements AutoCloseable {
   /** The {@link Mark#fragment} of a firing that has ended. */
   public static final int ENDED = Integer.MAX_VALUE;
 
@@ -23,16 +25,39 @@ public final class FiringMarks {
   /** A power cut takes the last checkpoints, so marks are kept for a while beyond those. */
   private static final int GENERATIONS_KEPT = 64;
 
-  /** Values that mean the same on any node: by place, the symbols replace some of the numbers. */
-  public record Values(List<Long> numbers, Map<Integer, String> symbols) {}
+  /** Some numbers, and the places of those that stand for symbols. */
+  public record Values(List<Long> numbers, List<Integer> symbols) {
+    private Values withSymbols(LongUnaryOperator translation) {
+      List<Long> translated = new ArrayList<>(numbers);
+      symbols.forEach(at -> translated.set(at, translation.applyAsLong(numbers.get(at))));
+      return new Values(translated, symbols);
+    }
+  }
 
   /** A fact of a firing source, by the columns that the source's fragments read. */
   public record Firing(int source, Values fact) {}
 
   /** The firing is through the earlier fragments, and in this one at the cursor or the start. */
-  public record Mark(Firing firing, int generation, int fragment, Optional<Values> cursor) {}
+  public record Mark(Firing firing, int generation, int fragment, Optional<Values> cursor) {
+    private Mark withSymbols(LongUnaryOperator translation) {
+      return new Mark(
+          new Firing(firing.source(), firing.fact().withSymbols(translation)),
+          generation,
+          fragment,
+          cursor.map(values -> values.withSymbols(translation)));
+    }
+  }
 
   private final List<Mark> marks = new ArrayList<>();
+  private final ScratchBuffers scratch;
+
+  /** Saved marks name a symbol by its row in here, so a stream holds its text only once. */
+  private final RowStore symbols;
+
+  public FiringMarks(ScratchBuffers scratch) {
+    this.scratch = scratch;
+    symbols = new RowStore(List.of(Type.SYMBOL), Store.Merge.SET, scratch);
+  }
 
   public boolean isEmpty() {
     return marks.isEmpty();
@@ -81,19 +106,35 @@ public final class FiringMarks {
    * covers. A row that reaches an exchange twice is then still fired only once.
    */
   public void forgetEnded(int checkpointed) {
-    for (Mark end : all()) {
+    for (Mark end : List.copyOf(marks)) {
       if (end.fragment() == ENDED && end.generation() < checkpointed - GENERATIONS_KEPT) {
         marks.removeIf(mark -> mark.firing().equals(end.firing()) && mark.fragment() != ENDED);
       }
     }
   }
 
-  public List<Mark> all() {
-    return List.copyOf(marks);
+  /** The marks, for a checkpoint that then saves the {@link #symbols}. */
+  public List<Mark> save() {
+    return marks.stream().map(mark -> mark.withSymbols(this::rowOf)).toList();
   }
 
+  public Checkpointed symbols() {
+    return symbols;
+  }
+
+  /** Only after the {@link #symbols} have been restored. */
   public void restore(List<Mark> saved) {
     marks.clear();
-    marks.addAll(saved);
+    saved.forEach(mark -> marks.add(mark.withSymbols(row -> symbols.facts().get((int) row, 0))));
+  }
+
+  private long rowOf(long symbol) {
+    symbols.merge(new long[][] {{symbol}}, 1);
+    return scratch.rows[0];
+  }
+
+  @Override
+  public void close() {
+    symbols.close();
   }
 }

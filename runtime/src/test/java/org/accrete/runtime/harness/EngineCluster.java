@@ -13,6 +13,7 @@ import java.util.logging.Logger;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.RuntimeLimits;
 
 /**
  * The nodes, and the clock. In each millisecond every worker takes one step, and whatever is not
@@ -40,12 +41,20 @@ final class EngineCluster {
   /** Of each node that is started from now on. */
   long heapBytes = FakeNode.LIMITS.heapBytes();
 
+  final RuntimeLimits limits;
+
   private final Map<NodeId, FakeNode> nodes = new TreeMap<>();
   private final int workers;
   private final Observer observer;
   private long nanos;
 
   EngineCluster(int nodeCount, int workers, int partitions, Observer observer) {
+    this(nodeCount, workers, partitions, FakeNode.LIMITS, observer);
+  }
+
+  EngineCluster(
+      int nodeCount, int workers, int partitions, RuntimeLimits limits, Observer observer) {
+    this.limits = limits;
     this.workers = workers;
     this.observer = observer;
     coordinators = new FakeCoordinators(nodeCount, partitions, tables, this::broadcast);

@@ -3,10 +3,12 @@ package org.accrete.runtime.harness;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import org.accrete.core.storage.CheckpointStorage;
 
@@ -14,11 +16,21 @@ import org.accrete.core.storage.CheckpointStorage;
 final class FakeCheckpointStorage implements CheckpointStorage {
   private final Map<Stream, List<byte[]>> streams = new LinkedHashMap<>();
 
+  private final Set<Stream> cutShort = new HashSet<>();
+
   boolean isFull;
+
+  /** As a power cut does. Such a stream takes no more chunks. */
+  void loseTheEnds(Random random) {
+    streams.forEach((stream, chunks) -> {
+      chunks.subList(Math.max(0, chunks.size() - random.nextInt(4)), chunks.size()).clear();
+      cutShort.add(stream);
+    });
+  }
 
   @Override
   public void append(Stream stream, byte[] chunk) throws IOException {
-    if (isFull) {
+    if (isFull || cutShort.contains(stream)) {
       throw new IOException("no space left");
     }
     streams.computeIfAbsent(stream, _ -> new ArrayList<>()).add(chunk);

@@ -1,9 +1,16 @@
 package org.accrete.runtime.harness;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.Pager;
 
 /** Memory that is short when a test says so. It fills what is freed with rubbish. */
@@ -21,18 +28,43 @@ final class FakeMemory implements Memory, Pager {
   int blocksPagedIn;
   Runnable whilePagingIn = () -> {};
 
+  private final List<MemoryBlock> spilled = new ArrayList<>();
+
+  /** Flips a bit in one of the blocks that are on disk. */
+  void damageASpill(Random random) {
+    if (!spilled.isEmpty()) {
+      MemorySegment bytes = spilled.get(random.nextInt(spilled.size())).unverified();
+      // Blocks fill from the start.
+      long at = random.nextLong(Math.min(bytes.byteSize(), 64));
+      bytes.set(JAVA_BYTE, at, (byte) (bytes.get(JAVA_BYTE, at) ^ 1 << random.nextInt(Byte.SIZE)));
+    }
+  }
+
+  private void spill(MemoryBlock block) {
+    if (isShort && block.size() > 0 && !block.hasChecksums()) {
+      block.addChecksums(new NativeMemory().allocate(block.checksumBytes()), false);
+      spilled.add(block);
+    }
+  }
+
   @Override
   public MemoryBlock allocate(long bytes) {
     if (isExhausted) {
       throw new MemoryExhausted("no memory left");
     }
     blocksInUse++;
-    return new MemoryBlock(Arena.ofAuto().allocate(bytes, Long.BYTES));
+    long lines = Math.ceilDiv(bytes, MemoryBlock.LINE_BYTES);
+    MemoryBlock block =
+        new MemoryBlock(
+            Arena.ofAuto().allocate(lines * MemoryBlock.LINE_BYTES, Long.BYTES).asSlice(0, bytes));
+    spill(block);
+    return block;
   }
 
   @Override
   public void free(MemoryBlock block) {
     blocksInUse--;
+    spilled.remove(block);
     block.unverified().fill(RUBBISH);
   }
 
@@ -59,12 +91,16 @@ final class FakeMemory implements Memory, Pager {
   @Override
   public void pageIn(MemoryBlock block) {
     blocksPagedIn++;
+    block.verify();
+    block.removeChecksums();
+    spilled.remove(block);
     whilePagingIn.run();
   }
 
   @Override
   public void pageOut(MemoryBlock block) {
     blocksPagedOut++;
+    spill(block);
   }
 
   @Override

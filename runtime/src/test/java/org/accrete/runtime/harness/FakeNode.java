@@ -46,7 +46,7 @@ final class FakeNode implements Scheduler, Network, PartStorage {
         new Engine(
             id,
             workers,
-            LIMITS,
+            cluster.limits,
             new HeapBudget(cluster.heapBytes),
             this,
             this,

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
@@ -22,18 +21,12 @@ import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Store.Merge;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.runtime.harness.Batches;
 import org.accrete.runtime.operator.FragmentedPlan;
-import org.accrete.runtime.state.PendingFacts;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.junit.jupiter.api.Test;
 
 class PartitionTest {
-  private static final int PARKING_CHANNEL = 1;
-  private static final Step JOIN_WITH_A_STORE =
-      new Step.ProbeStore(0, 0, List.of(0), List.of(new Binding(1, 1)));
-
   @Test
   void aPartitionThatSealsTheOnlyFixpointNeedsNothingMore() {
     try (Partition partition = partition(Merge.MIN)) {
@@ -70,54 +63,17 @@ class PartitionTest {
     }
   }
 
+  /** A parked row's marks would pass over the facts that came between two copies of it. */
   @Test
-  void aRowThatIsParkedAgainIsKeptOnce() {
-    try (Partition partition = partition(joinAndRange(JOIN_WITH_A_STORE), Merge.MIN)) {
-      partition.park(PARKING_CHANNEL, new long[][] {{1}, {2}}, 1);
-      partition.park(PARKING_CHANNEL, new long[][] {{1}, {2}}, 1);
-
-      assertEquals(1, partition.pending());
-    }
-  }
-
-  @Test
-  void aJoinWithATableHasNowhereToParkItsRows() {
-    Step join = new Step.Probe(7, List.of(0), List.of(new Binding(1, 1)));
-
-    assertEquals(Set.of(), plan(joinAndRange(join), Merge.SET).parkingChannels());
-  }
-
-  @Test
-  void parkedRowsAreFreedOnceEveryCheckpointIsPastTheirFiring() {
-    try (Partition partition = partition(joinAndRange(JOIN_WITH_A_STORE), Merge.MIN)) {
-      PendingFacts parked = partition.firingSources().getLast();
-      for (long row = 0; row < 100_000; row++) {
-        partition.park(PARKING_CHANNEL, new long[][] {{row}, {row}}, 1);
-        parked.take(1, new long[2][1]);
-        parked.fired(1);
-      }
-      long before = partition.factBytes();
-
-      partition.allHaveCheckpointed(1_000);
-      partition.discardFiredRows();
-
-      ExpectedFailure.of(
-          "bug-parked-rows.md",
-          "still held",
-          () -> assertTrue(partition.factBytes() < before / 2, "the rows are still held"));
-    }
-  }
-
-  private static List<Pipeline> joinAndRange(Step join) {
-    return List.of(
-        new Pipeline(
-            0,
-            Collections.nCopies(3, Type.NUMBER),
-            new Source.Fired(0, List.of(new Binding(0, 0))),
-            List.of(
-                join,
-                new Step.Range(2, 0, 1, Step.Range.TOWARDS),
-                new Step.Emit(0, List.of(1, 2)))));
+  void aJoinWithAStoreCannotFollowAnExchange() {
+    List<Step> steps =
+        List.of(
+            new Step.Exchange(new Route.Hashed(List.of(0))),
+            new Step.ProbeStore(0, 0, List.of(0), List.of(new Binding(1, 1))),
+            new Step.Emit(0, List.of(0, 1)));
+    Source source = new Source.Fired(0, List.of(new Binding(0, 0)));
+    Pipeline pipeline = new Pipeline(0, Collections.nCopies(2, Type.NUMBER), source, steps);
+    assertThrows(IllegalArgumentException.class, () -> plan(List.of(pipeline), Merge.SET));
   }
 
   private static FragmentedPlan plan(List<Pipeline> pipelines, Merge... merges) {
@@ -131,15 +87,11 @@ class PartitionTest {
   }
 
   private static Partition partition(Merge... merges) {
-    return partition(List.of(), merges);
-  }
-
-  private static Partition partition(List<Pipeline> pipelines, Merge... merges) {
     SymbolDictionary symbols = new SymbolDictionary();
     Partition partition =
         new Partition(
             0,
-            plan(pipelines, merges),
+            plan(List.of(), merges),
             Map.of(),
             new ScratchBuffers(new NativeMemory(), symbols, 8),
             new NativeMemory(),

@@ -157,7 +157,7 @@ class StoreRecoveryTest {
       List<Long> before = keysInOrder();
       store = emptyStore();
       sections.forEach(section -> store.restore(ColumnCodec.reader(section)));
-      if (Set.of(Merge.SET, Merge.MIN, Merge.MAX, Merge.COUNT).contains(merge)) {
+      if (merge != Merge.COLLECT) {
         // The cursor of a join counts on this.
         assertEquals(before.subList(0, store.facts().size()), keysInOrder());
       }

@@ -35,7 +35,7 @@ final class FiringDrills {
     crashOfTheBusiest(cluster, withAnswer(text, Map.of(), "found", 1));
   }
 
-  /** The fact is too long to be named in a mark. */
+  /** The fact is too long to be repeated in every mark. */
   static void inTheRangeOfALongSymbol(DrillCluster cluster) {
     String text =
         """
@@ -119,7 +119,7 @@ final class FiringDrills {
     inAJoinWithAStore(cluster, "length");
   }
 
-  /** Values that improve have no cursor, so the rows that are joined with them are parked. */
+  /** The same with values that improve, which the cursor must then hold. */
   static void inAJoinWithAMinimum(DrillCluster cluster) {
     inAJoinWithAStore(cluster, "min length");
   }

@@ -119,12 +119,9 @@ enum Flaw {
           "Rewind",
           "List.copyOf(everRestored)",
           "everRestored.stream().filter(each -> covers.get(each) < leastOfOthers).toList()")),
-  MATERIALIZED_ROWS_ARE_DROPPED(
-      drill(Drill.LONG_JOIN_WITH_A_MINIMUM),
-      edit(
-          "OperatorChain",
-          "stack.unwindTo(point.step() - 1); materialize();",
-          "stack.unwindTo(point.step() - 1);")),
+  A_RESUMED_JOIN_READS_NEW_VALUES(
+      test("StoreJoinTest", "aResumedJoinGivesTheRestOfItsVectorAsIfNothingHadImproved"),
+      edit("StoreJoin", "values[row] = in.next();", "in.next();")),
 
   REWIND_NEEDS_DISCARDED_ROWS(
       drill(Drill.DISCARDED_ROWS),
@@ -338,10 +335,6 @@ enum Flaw {
   MARKS_ARE_NOT_CHECKPOINTED(
       drill(Drill.LONG_RANGE),
       edit("Partition", "firingMarks.restore(metadata.firingMarks());", "")),
-
-  PARKED_ROWS_ARE_ADDED_AGAIN(
-      test("PartitionTest", "aRowThatIsParkedAgainIsKeptOnce"),
-      edit("Partition", "Store.Merge.SET, types", "Store.Merge.COLLECT, types")),
 
   HANDOVERS_WAIT_FOR_EVERY_CHECKPOINT(
       drill(Drill.PARTITIONS_RETURN_UNDER_LOAD),
