@@ -67,6 +67,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [transcripts](transcripts.md) | The runtime's own tests and coverage, and each module's size before and after the redesign |
 | [runs of crashes](runs-of-crashes.md) | Why partitions went unprotected; splitting long ranges; power cuts; what `lost_seconds` overstated |
 | [strict checks](strict-checks.md) | Taking back every easing of a test, and mending what then failed |
+| [interrupted firings](interrupted-firings.md) | A second attack on marks, cursors, spills and components |
 | [outside checks](outside-checks.md), [and on one machine](checks-on-one-machine.md) | Earlier runs on real machines, and the bugs that they found |
 | [workloads](workloads.md) | Synthetic data, and the opponents that run on it |
 | [raw output](raw-output.md) | Reading what simulation codes write, and what the library checks of its data |
@@ -221,6 +222,8 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a crash repeated all of a long firing](bug-long-firing-redone.md) | fixed |
 | [`lost_seconds` left out an interrupted firing](bug-lost-seconds-understated.md) | fixed |
 | [parked rows were never freed](bug-parked-rows.md) | fixed |
+| [inboxes and send buffers could exhaust a node's heap](bug-buffers-outside-the-budget.md) | fixed |
+| [the watchdog had never met a real stuck thread](bug-watchdog-untested.md) | fixed |
 | [an owner and its backup that restarted together lost the whole stage](bug-both-holders-restarted.md) | fixed |
 | [nodes that returned were given other partitions than before](bug-another-even-placement.md) | fixed |
 | [handovers waited for checkpoints that never came](bug-handovers-starved.md) | fixed |
@@ -239,7 +242,8 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a sealed table was dropped while its holders restarted](bug-sealed-table-not-awaited.md) | fixed |
 | [two disks that are lost at once cost the whole stage](bug-two-disks-lost-at-once.md) | open |
 | [crashes cost over a minute when memory or processors are short](bug-crashes-under-overload.md) | open |
-| [a crash can fail a query that holds many symbols](bug-inherited-symbols.md) | open |
+| [a crash could fail a query that holds many symbols](bug-inherited-symbols.md) | fixed |
+| [a checkpoint that had lost a few seconds cost the whole stage](bug-discarded-rows.md) | fixed |
 | [vectors that were given up made a query 96 seconds late](bug-node-away-for-minutes.md) | fixed |
 | [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | open |
 | **Backups and the nodes' files** | |
@@ -322,7 +326,6 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [a node that is cut off gives its own metrics to a revoked token](bug-revoked-token-on-exempt-routes.md) | by design |
 | [two analysts together can take all of a node's places for loads](bug-one-analyst-takes-every-load-slot.md) | open, not tried, no test |
 | **Crashes, hangs and slow queries** | |
-| [send buffers and inboxes are outside the heap's budget](limits.md) | open, not tried, no test |
 | [a stage that derives a hundred relations may not fit a small node's heap](../docs/limits.md#the-heap) | by design: the query fails alone |
 | [a deep recursion whose index exceeds the page cache all but stops](deep-graph.md#still-open) | only slow, by a factor of 40 |
 | [some spellings of a closure, a band join or a maximum](optimiser.md), and [one-way labels on a long path](sharing-runs.md), may not end in any useful time | only slow |
@@ -332,7 +335,6 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [the clients of a refused node of 0.1.0 are given no reason](bug-old-node-refused-silently.md) | no fix is possible |
 | **Promise 4** | |
 | [small queries lost 84 s after a kill of all nodes with one disk emptied](checks-on-one-machine.md) | seen once, [on starved processors](bug-crashes-under-overload.md); not traced |
-| [a rewind that needs discarded backlog rows goes to the start of the stage](strict-checks.md) | open, not tried; the drill `DISCARDED_ROWS` checks only the answer |
 | [`lost_seconds` is only an estimate](runs-of-crashes.md); [`seconds` counts at most 30 s of an outage](control-plane.md) | open; only [two causes](bug-lost-seconds-understated.md) are fixed |
 | [an upgrade starts unfinished queries again](cluster-identity.md), and [a query that yields memory or disk repeats its work](disk-space.md) | by design |
 | **Changed, but not shown to be the cure** | |
@@ -357,6 +359,5 @@ None of these has a test that is expected to fail. Each links the page that reco
 | a restart beside a paused leader, and a second kill during a recovery, count as several machines at once | [each still excuses a minute](../docs/promises.md#how-promise-4-is-judged) |
 | [the simulator has no real log, paging or processors](../docs/simulator.md#what-it-cannot-see) | by design |
 | the systemd unit, the Slurm script and ARM64; [files that AREPO itself wrote](raw-output.md); [backups on a network file system](release.md) | no test |
-| [the watchdog for stuck threads](deep-graph.md) | tested only with a fake clock |
 | repartitioning at size, billions of rows from files, and eight analysts at full size | never run to the end |
 | the outside check on separate machines, with these fixes, or for a whole hour | never run |

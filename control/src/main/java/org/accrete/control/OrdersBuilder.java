@@ -10,6 +10,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Epoch;
 import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
@@ -79,7 +80,8 @@ final class OrdersBuilder {
         stage.rewinds(),
         stage.quotaBytes(),
         stage.snapshot().map(pendingSnapshot -> snapshot(state, pendingSnapshot)),
-        stage.suspended());
+        stage.suspended(),
+ stage.afterFault());
   }
 
   private static StageOrder.Snapshot snapshot(

@@ -19,6 +19,7 @@ import org.accrete.core.storage.PartStorage;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
+import org.accrete.runtime.exchange.ArrivalSpace;
 import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.exchange.Inbox;
 import org.accrete.runtime.memory.MemoryAdmission;
@@ -48,12 +49,18 @@ public final class Engine implements Network.Receiver {
   /** Older early frames are dropped: they are for a stage that has ended, or will make it stuck. */
   private static final long EARLY_NANOS = 10_000_000_000L;
 
+  /** The inboxes may take this fraction of the heap, and so may the early frames. */
+  private static final int ARRIVALS_PER_HEAP = 8;
+
   private record EarlyFrame(
-      long stage, long epoch, long arrivedNanos, Consumer<StageAssignment> delivery) {}
+      long stage, long epoch, long arrivedNanos, int bytes, Consumer<StageAssignment> delivery) {}
 
   private final NodeId self;
   private final Scheduler scheduler;
   private final HeapBudget heapBudget;
+  private final Memory memory;
+  private final ArrivalSpace arrivals;
+  private final long mostEarlyBytes;
   private final List<Worker> workers = new ArrayList<>();
   private final List<Runnable> workerWakers = new ArrayList<>();
   private final WaveAgent waves;
@@ -61,10 +68,11 @@ public final class Engine implements Network.Receiver {
   private final CheckpointReceiver checkpointReceiver;
   private final Runnable receiverWaker;
 
-  /** Bounded by the senders' credits, which this node does not return until it knows the stage. */
+  /** The oldest are dropped if they take too much. No facts come early in the epoch that follows. */
   private final Deque<EarlyFrame> earlyFrames = new ArrayDeque<>();
 
   private volatile Map<Long, StageAssignment> assignments = Map.of();
+  private long earlyBytes;
   private long epoch = Long.MIN_VALUE;
 
   /** Starts the engine's agents. They do nothing until the first {@link #update}. */
@@ -82,6 +90,9 @@ public final class Engine implements Network.Receiver {
     this.self = self;
     this.scheduler = scheduler;
     this.heapBudget = heapBudget;
+    this.memory = memory;
+    arrivals = new ArrivalSpace(memory, limits.heapBytes() / ARRIVALS_PER_HEAP);
+    mostEarlyBytes = limits.heapBytes() / ARRIVALS_PER_HEAP;
     WorkerContext context =
         new WorkerContext(
             self,
@@ -134,17 +145,19 @@ public final class Engine implements Network.Receiver {
       for (StageOrder stage : orders.stages()) {
         StageAssignment before = assignments.get(stage.id());
         next.put(
-            stage.id(), new StageAssignment(self, orders, stage, workerWakers, heapBudget, before));
+            stage.id(), new StageAssignment(self, orders, stage, workerWakers, heapBudget, memory, arrivals, before));
       }
     }
     heapBudget.retain(next.values().stream().map(each -> each.heap).toList());
     workers.forEach(worker -> worker.update(next));
     waves.update(orders);
     checkpointReceiver.update(orders);
+    assignments.forEach((stage, old) -> old.giveWayTo(next.get(stage), scheduler::blocking));
     epoch = orders.epoch();
     assignments = next;
     List<EarlyFrame> waiting = List.copyOf(earlyFrames);
     earlyFrames.clear();
+    earlyBytes = 0;
     waiting.forEach(this::deliverOrHold);
     workerWakers.forEach(Runnable::run);
     wavesWaker.run();
@@ -156,23 +169,20 @@ public final class Engine implements Network.Receiver {
     switch (traffic) {
       case FACTS -> {
         FrameCodec.Header header = FrameCodec.Header.of(frame);
-        deliver(header.stage(), header.epoch(), assignment -> assignment.deliver(frame));
+        deliver(header.stage(), header.epoch(), frame.length, assignment -> assignment.deliver(frame));
       }
       case WAVES -> {
         WaveMessage message = Codec.decode(WaveMessage.class, frame);
-        deliver(message.id().stage(), message.id().epoch(), _ -> toWaves(message));
+        deliver(message.id().stage(), message.id().epoch(), frame.length, _ -> toWaves(message));
       }
       case CHECKPOINTS -> receive(from, Codec.decode(CheckpointMessage.class, frame));
       default -> throw new IllegalArgumentException(traffic + " is not for the engine");
     }
   }
 
-  /** Of the rows that have arrived for all stages, and wait to be merged. */
+  /** Of the heap, for the rows that have arrived for all stages and wait to be merged. */
   public long arrivedBytes() {
-    return assignments.values().stream()
-        .flatMap(assignment -> assignment.inboxes.stream())
-        .mapToLong(Inbox::bytes)
-        .sum();
+    return arrivals.heapBytes();
   }
 
   /** On the leader, how a running stage is doing. */
@@ -211,12 +221,12 @@ public final class Engine implements Network.Receiver {
     wavesWaker.run();
   }
 
-  private void deliver(long stage, long frameEpoch, Consumer<StageAssignment> delivery) {
+  private void deliver(long stage, long frameEpoch, int bytes, Consumer<StageAssignment> delivery) {
     StageAssignment assignment = assignments.get(stage);
     if (assignment != null && assignment.epoch() == frameEpoch) {
       delivery.accept(assignment);
     } else {
-      deliverOrHold(new EarlyFrame(stage, frameEpoch, scheduler.nanos(), delivery));
+      deliverOrHold(new EarlyFrame(stage, frameEpoch, scheduler.nanos(), bytes, delivery));
     }
   }
 
@@ -226,10 +236,11 @@ public final class Engine implements Network.Receiver {
       frame.delivery().accept(assignment);
     } else if (frame.epoch() >= epoch) {
       earlyFrames.add(frame);
+      earlyBytes += frame.bytes();
     }
     while (!earlyFrames.isEmpty()
-        && scheduler.nanos() - earlyFrames.peek().arrivedNanos() > EARLY_NANOS) {
-      earlyFrames.remove();
+        && (earlyBytes > mostEarlyBytes || scheduler.nanos() - earlyFrames.peek().arrivedNanos() > EARLY_NANOS)) {
+      earlyBytes -= earlyFrames.remove().bytes();
     }
   }
 }

@@ -14,6 +14,7 @@ import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SnapshotWatermark;
@@ -126,7 +127,8 @@ final class StageLifecycle {
             Optional.empty(),
             state.history().terms().getLast().id(),
             run.heavy,
-            false));
+ false,
+ !state.get(QueryHistoryEntry.class, run.id()).recoveries().isEmpty()));
   }
 
   /** Those that the stage reads or that its plan rests on, unless they have gone since. */

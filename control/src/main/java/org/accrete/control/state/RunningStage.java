@@ -18,6 +18,7 @@ import org.accrete.runtime.port.Rewind;
  *     the same ids again, but never in the same term
  * @param heavy whether it has one of the few places for heavy queries
  * @param suspended whether it waits for such a place: it keeps its state, and fires nothing
+ * @param afterFault whether its query had met a fault before the stage began
  */
 @Tag(6)
 public record RunningStage(
@@ -31,7 +32,8 @@ public record RunningStage(
     @Tag(8) Optional<PendingSnapshot> snapshot,
     @Tag(20) long term,
     @Tag(21) boolean heavy,
-    @Tag(22) boolean suspended)
+    @Tag(22) boolean suspended,
+    @Tag(23) boolean afterFault)
     implements CatalogueEntry {
 
   /**
@@ -61,7 +63,8 @@ public record RunningStage(
         snapshot,
         term,
         heavy,
-        suspended);
+        suspended,
+ afterFault);
   }
 
   public RunningStage withSnapshot(Optional<PendingSnapshot> pendingSnapshot) {
@@ -76,7 +79,8 @@ public record RunningStage(
         pendingSnapshot,
         term,
         heavy,
-        suspended);
+        suspended,
+ afterFault);
   }
 
   public RunningStage withHeavyPlace() {
@@ -91,7 +95,8 @@ public record RunningStage(
         snapshot,
         term,
         true,
-        false);
+        false,
+ afterFault);
   }
 
   public RunningStage withSuspended(boolean value) {
@@ -106,7 +111,8 @@ public record RunningStage(
         snapshot,
         term,
         heavy,
-        value);
+        value,
+ afterFault);
   }
 
   public List<Long> inputs() {

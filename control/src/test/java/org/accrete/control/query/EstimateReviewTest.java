@@ -38,8 +38,7 @@ class EstimateReviewTest {
           List.of(),
           Optional.empty(),
           0,
-          false,
-          false);
+          false, false, false);
   private final EstimateReview review = new EstimateReview();
 
   @Test

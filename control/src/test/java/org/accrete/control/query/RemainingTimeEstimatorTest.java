@@ -90,7 +90,8 @@ final class RemainingTimeEstimatorTest {
   }
 
   private static RunningStage stage(long id, StagePlan plan) {
-    return new RunningStage(1, id, "ada", plan, 0, 0, List.of(), Optional.empty(), 0, false, false);
+    return new RunningStage(
+        1, id, "ada", plan, 0, 0, List.of(), Optional.empty(), 0, false, false, false);
   }
 
   private static StageProgress progress(long epoch, long pending) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A dictionary that lets symbols travel through primitive columns. Safe for any thread.
@@ -19,6 +21,8 @@ public final class SymbolDictionary {
 
   private final SymbolPages pages;
   private final LongConsumer beforeGrowth;
+  private final LongPredicate mustLeaveHeap;
+  private boolean hasLeftHeap;
   private volatile int longest;
 
   /**
@@ -39,8 +43,18 @@ public final class SymbolDictionary {
 
   /** {@code beforeGrowth} hears of each allocation, in bytes, and may refuse it by throwing. */
   public SymbolDictionary(LongConsumer beforeGrowth) {
+    this(beforeGrowth, _ -> false, null);
+  }
+
+  /**
+   * Before it takes so many more bytes of the heap, it asks whether it {@code mustLeaveHeap}. From
+   * the first time that it must, all new symbols are {@code offHeap}.
+   */
+  public SymbolDictionary(
+      LongConsumer beforeGrowth, LongPredicate mustLeaveHeap, @Nullable OffHeapSymbols offHeap) {
     this.beforeGrowth = beforeGrowth;
-    pages = new SymbolPages(beforeGrowth);
+    this.mustLeaveHeap = mustLeaveHeap;
+    pages = new SymbolPages(beforeGrowth, offHeap);
   }
 
   public long intern(byte[] bytes) {
@@ -97,14 +111,15 @@ public final class SymbolDictionary {
     }
   }
 
-  /** Appends each symbol's length and bytes, which is how they lie in their pages. */
+  /** Appends each symbol's length and bytes. */
   void write(long[] symbols, int count, ByteSink out) {
     int at = out.claim(Math.toIntExact(lengthOf(symbols, count) + (long) count * Integer.BYTES));
     for (int i = 0; i < count; i++) {
       int address = (int) symbols[i];
-      int from = SymbolPages.start(address) - Integer.BYTES;
-      int length = pages.end(address) - from;
-      System.arraycopy(pages.page(address), from, out.array(), at, length);
+      int length = length(symbols[i]);
+      out.patchInt(at, length);
+      at += Integer.BYTES;
+      System.arraycopy(pages.page(address), SymbolPages.start(address), out.array(), at, length);
       at += length;
     }
   }
@@ -166,13 +181,24 @@ public final class SymbolDictionary {
 
   private synchronized long add(long hash, byte[] source, int from, int to) {
     long entry = find(hash, source, from, to);
-    if (entry == NONE) {
-      if (size >= entries.length() / 2) {
-        grow();
-      }
-      entry = withAddress(hash, pages.add(source, from, to));
+    if (entry != NONE) {
+      return entry;
+    }
+    boolean isFull = size >= entries.length() / 2;
+    long growth = pages.growthFor(to - from) + (isFull ? (long) entries.length() * Long.BYTES : 0);
+    hasLeftHeap = hasLeftHeap || (growth > 0 && mustLeaveHeap.test(growth));
+    if (isFull && !hasLeftHeap) {
+      grow();
+    }
+    entry =
+        withAddress(
+            hash,
+            hasLeftHeap
+                ? pages.internOffHeap(hash, source, from, to)
+                : pages.add(source, from, to));
+    longest = Math.max(longest, to - from);
+    if (!hasLeftHeap) {
       size++;
-      longest = Math.max(longest, to - from);
       place(entry, entries);
     }
     return entry;

@@ -166,6 +166,11 @@ public final class HeapBudget {
       check();
     }
 
+    /** Whether all stages would still leave a quarter of their limit free, after so many more. */
+    public boolean hasRoomToSpare(long more) {
+      return stageBytes() + more <= stageLimitBytes() * 3 / 4;
+    }
+
     public void release(long less) {
       bytes.addAndGet(-less);
     }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.accrete.core.memory.NativeMemory;
 import org.junit.jupiter.api.Test;
 
 class SymbolDictionaryTest {
@@ -25,6 +26,36 @@ class SymbolDictionaryTest {
     IntStream.range(0, MANY).forEach(i -> assertEquals("halo" + i, symbols.text(ids[i])));
     assertTrue(
         Arrays.stream(ids).map(id -> id & SymbolDictionary.CONTENT_BITS).distinct().count() < MANY);
+  }
+
+  @Test
+  void symbolsThatLeaveTheHeapAreLikeAnyOthers() {
+    SymbolDictionary crowded =
+        new SymbolDictionary(
+            heapBytes::addAndGet,
+            more -> heapBytes.get() + more > 1 << 20,
+            new OffHeapSymbols(new NativeMemory(), Long.MAX_VALUE));
+    List<long[]> byThread =
+        IntStream.range(0, 4)
+            .parallel()
+            .mapToObj(
+                _ -> IntStream.range(0, MANY).mapToLong(i -> crowded.intern("halo" + i)).toArray())
+            .toList();
+    long[] ids = byThread.getFirst();
+    assertTrue(heapBytes.get() <= 1 << 20);
+    byThread.forEach(others -> assertArrayEquals(ids, others));
+    IntStream.range(0, MANY).forEach(i -> assertEquals("halo" + i, crowded.text(ids[i])));
+    long[] last = {ids[0], ids[MANY - 1], crowded.intern(""), crowded.intern(new byte[1 << 20])};
+    assertTrue(crowded.compare(last[0], last[1]) < 0);
+    assertEquals(symbols.prefix(symbols.intern("halo" + (MANY - 1))), crowded.prefix(last[1]));
+    ByteSink packed = new ByteSink();
+    crowded.write(last, last.length, packed);
+    ByteSink expected = new ByteSink();
+    symbols.write(
+        Arrays.stream(last).map(id -> symbols.intern(crowded.bytes(id))).toArray(),
+        last.length,
+        expected);
+    assertArrayEquals(expected.take(), packed.take());
   }
 
   @Test

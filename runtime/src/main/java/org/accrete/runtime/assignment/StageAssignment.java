@@ -8,11 +8,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.concurrent.Executor;
+import org.accrete.core.memory.Memory;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.storage.Replicas;
+import org.accrete.runtime.exchange.ArrivalSpace;
 import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.exchange.Inbox;
 import org.accrete.runtime.operator.FragmentedPlan;
@@ -36,6 +39,7 @@ public final class StageAssignment {
   public final HeapBudget.Account heap;
   public final SymbolDictionary symbols;
   public final List<Inbox> inboxes;
+  private final StageSymbols stageSymbols;
   private final int[] workerOf;
 
   /** For the partitions that are about to move to this node. */
@@ -57,21 +61,27 @@ public final class StageAssignment {
       StageOrder order,
       List<Runnable> wakers,
       HeapBudget heapBudget,
+      Memory memory,
+      ArrivalSpace arrivals,
       @Nullable StageAssignment before) {
     this.orders = orders;
     this.order = order;
     orders.members().forEach(member -> places.put(member, places.size()));
     fragmentedPlan = before == null ? new FragmentedPlan(order.plan()) : before.fragmentedPlan;
-    heap = before == null ? heapBudget.open(order.analyst()) : before.heap;
-    symbols = before == null ? new SymbolDictionary(heap::charge) : before.symbols;
     warm = before == null ? ConcurrentHashMap.newKeySet() : before.warm;
 
+    stageSymbols =
+        before == null || (before.epoch() != orders.epoch() && before.stageSymbols.isDamaged())
+            ? new StageSymbols(heapBudget, order.analyst(), memory, orders.members().size())
+            : before.stageSymbols;
+    heap = stageSymbols.heap;
+    symbols = stageSymbols.dictionary;
     if (before != null && before.epoch() == orders.epoch()) {
       inboxes = before.inboxes;
       workerOf = before.workerOf;
       owners = before.owners;
     } else {
-      inboxes = wakers.stream().map(wake -> new Inbox(fragmentedPlan.channels(), wake)).toList();
+      inboxes = wakers.stream().map(wake -> new Inbox(fragmentedPlan.channels(), arrivals, wake)).toList();
       workerOf =
           assignToWorkers(
               replicas -> replicas.owner().equals(self), new int[inboxes.size()], before);
@@ -80,6 +90,11 @@ public final class StageAssignment {
     standbyWorkerOf =
         assignToWorkers(
             replicas -> replicas.successor().equals(Optional.of(self)), loadsThatStay(), before);
+    if (order.afterFault()
+        || orders.epoch() > order.rewinds().getFirst().epoch()
+        || Arrays.stream(standbyWorkerOf).anyMatch(worker -> worker != ELSEWHERE)) {
+      stageSymbols.allowInheritance();
+    }
     mayFire =
         order.rewinds().getLast().epoch() == orders.epoch()
             && Arrays.stream(owners).noneMatch(owner -> owner == ELSEWHERE);
@@ -87,11 +102,21 @@ public final class StageAssignment {
 
   /**
    * A node that leaves the members forgets its stages, and begins them with new symbols when it is
-   * back. A busy worker may see only that second assignment, and must not mix its own symbols with
+   * back, as does one whose symbols were damaged on disk. A busy worker may see only that second assignment, and must not mix its own symbols with
    * those.
    */
   public boolean isContinuedBy(@Nullable StageAssignment next) {
     return next != null && next.symbols == symbols;
+  }
+
+  /** Frees what the stage's next assignment, if it has one, does not share with this one. */
+  public void giveWayTo(@Nullable StageAssignment next, Executor freeing) {
+    if (next == null || next.epoch() != epoch()) {
+      inboxes.forEach(Inbox::close);
+    }
+    if (!isContinuedBy(next)) {
+      stageSymbols.close(freeing);
+    }
   }
 
   public long epoch() {

@@ -1,6 +1,7 @@
 package org.accrete.runtime.exchange;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
@@ -51,7 +52,7 @@ public final class FrameCodec {
     out.putInt(CREDIT).putInt(worker).putInt(level).putInt(bytes);
   }
 
-  /** Hands each thing in a frame to the inbox that it is for, without copying. */
+  /** Hands each thing in a frame to the inbox that it is for. A batch is copied, or it would keep the whole frame on the heap. */
   public static void deliver(
       byte[] frame, IntFunction<Inbox> byPartition, IntFunction<Inbox> byWorker) {
     ByteBuffer in = ColumnCodec.reader(frame);
@@ -67,7 +68,7 @@ public final class FrameCodec {
       int channel = in.getInt();
       int generation = in.getInt();
       int rows = in.getInt();
-      ByteBuffer columns = ColumnCodec.reader(frame).position(in.position()).limit(start + bytes);
+      ByteBuffer columns = ColumnCodec.reader(Arrays.copyOfRange(frame, in.position(), start + bytes));
       in.position(start + bytes);
       byPartition
           .apply(partition)

@@ -24,7 +24,8 @@ import org.accrete.runtime.progress.termination.BatchCounter;
  * and nothing more is produced for that level meanwhile, which bounds them.
  */
 final class FrameWriter {
-  private static final int FRAME_BYTES = 64 << 10;
+  private static final int LEAST_FRAME_BYTES = 1 << 10;
+  private static final int MOST_FRAME_BYTES = 64 << 10;
 
   /**
    * One vector of long symbols can exceed its credit many times. A step writes this much of the
@@ -42,6 +43,7 @@ final class FrameWriter {
   private final BatchCounter batchCounter;
   final SymbolDictionary symbols;
   private final ByteSink[] frames;
+  private final int frameBytes;
   private final BitSet started = new BitSet();
   private final long[] column;
   private final long mostTextBytesPerStep;
@@ -49,17 +51,20 @@ final class FrameWriter {
   private long bytesSent;
   private long textBytesInStep;
 
+  /** The frames that it has started hold about {@code shareBytes} at most. */
   FrameWriter(
       RoutingTable routes,
       CreditWindows credits,
       BatchCounter batchCounter,
       SymbolDictionary symbols,
-      RuntimeLimits limits) {
+      RuntimeLimits limits,
+      long shareBytes) {
     this.routes = routes;
     this.credits = credits;
     this.batchCounter = batchCounter;
     this.symbols = symbols;
     frames = new ByteSink[routes.members()];
+    frameBytes = Math.clamp(shareBytes / routes.members(), LEAST_FRAME_BYTES, MOST_FRAME_BYTES);
     column = new long[limits.vectorRows()];
     mostTextBytesPerStep = limits.heapBytes() / TEXT_PER_HEAP;
   }
@@ -134,7 +139,7 @@ final class FrameWriter {
     }
     textBytesInStep += hasLongSymbols(channel) ? frame.size() - start : 0;
     credits.spend(member, channel.level(), FrameCodec.endBatch(frame, start));
-    if (frame.size() >= FRAME_BYTES) {
+    if (frame.size() >= frameBytes) {
       post(member);
     }
   }
@@ -185,6 +190,10 @@ final class FrameWriter {
   private void post(int member) {
     started.clear(member);
     byte[] frame = frames[member].take();
+    if (frame.length > 2 * frameBytes) {
+      // One batch of wide rows would leave a large buffer for every node.
+      frames[member] = null;
+    }
     bytesSent += member == routes.sender().member() ? 0 : frame.length;
     routes.post().accept(frame, member);
   }

@@ -4,59 +4,53 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What has arrived for one worker, stage and epoch. Any thread adds to it. It never refuses,
- * because the senders' {@link CreditWindows} bound it.
+ * What has arrived for one worker, stage and epoch. Any thread adds to it. It never refuses: the
+ * senders' {@link CreditWindows} bound it, and the {@link ArrivalSpace} its part of the heap.
  */
-public final class Inbox {
+public final class Inbox implements AutoCloseable {
   /** The queue that all the stores' channels share. Each exchange's channel has one of its own. */
   public static final int STORES = -1;
 
-  private final Queue<Batch> forStores = new ConcurrentLinkedQueue<>();
-  private final Queue<Batch> forRelay = new ConcurrentLinkedQueue<>();
-  private final List<Queue<Batch>> byChannel = new ArrayList<>();
+  private final BatchQueue forStores;
+  private final BatchQueue forRelay;
+  private final List<BatchQueue> byChannel = new ArrayList<>();
   private final Queue<FrameCodec.Credit> credits = new ConcurrentLinkedQueue<>();
-  private final AtomicLong bytes = new AtomicLong();
   private final Runnable wake;
 
-  public Inbox(List<Channel> channels, Runnable wake) {
+  public Inbox(List<Channel> channels, ArrivalSpace space, Runnable wake) {
     this.wake = wake;
+    forStores = new BatchQueue(space);
+    forRelay = new BatchQueue(space);
     for (Channel channel : channels) {
-      byChannel.add(channel.level() == 0 ? forStores : new ConcurrentLinkedQueue<>());
+      byChannel.add(channel.level() == 0 ? forStores : new BatchQueue(space));
     }
   }
 
   /** The next batch for the {@link #STORES}, or of an exchange's channel. */
   public @Nullable Batch poll(int channel) {
-    return take(channel == STORES ? forStores : byChannel.get(channel));
+    return (channel == STORES ? forStores : byChannel.get(channel)).poll();
   }
 
   /** The next batch that is only passing, to be merged with others and sent on. */
   public @Nullable Batch pollForRelay() {
-    return take(forRelay);
-  }
-
-  /** Of the batches that are waiting. */
-  public long bytes() {
-    return bytes.get();
-  }
-
-  private @Nullable Batch take(Queue<Batch> queue) {
-    Batch batch = queue.poll();
-    if (batch != null) {
-      bytes.addAndGet(-batch.bytes());
-    }
-    return batch;
+    return forRelay.poll();
   }
 
   public boolean isEmpty() {
     return credits.isEmpty()
         && forStores.isEmpty()
         && forRelay.isEmpty()
-        && byChannel.stream().allMatch(Queue::isEmpty);
+        && byChannel.stream().allMatch(BatchQueue::isEmpty);
+  }
+
+  /** Its epoch or its stage is over. */
+  @Override
+  public void close() {
+    forRelay.close();
+    byChannel.forEach(BatchQueue::close);
   }
 
   FrameCodec.@Nullable Credit pollCredit() {
@@ -64,7 +58,6 @@ public final class Inbox {
   }
 
   void offer(Batch batch) {
-    bytes.addAndGet(batch.bytes());
     (batch.channel() < byChannel.size() ? byChannel.get(batch.channel()) : forRelay).add(batch);
     wake.run();
   }

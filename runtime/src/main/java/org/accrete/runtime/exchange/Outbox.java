@@ -18,11 +18,17 @@ public final class Outbox implements AutoCloseable {
   /** A stage of very many channels has shorter buffers, which take this fraction of the heap. */
   private static final int BUFFERS_PER_HEAP = 32;
 
+  /** A node's further workers share what so many would get. */
+  private static final int FULL_SHARES = 4;
+
   /** Running stages share that fraction. Beyond so many, the rest are small or idle. */
   private static final int MOST_SHARERS = 8;
 
   /** An ordinary stage has no more senders than this, and must never fail for their sake. */
   private static final int UNCHARGED_SENDERS = 16;
+
+  /** A sender of wider rows counts as several. */
+  private static final int COLUMNS_PER_SENDER = 8;
 
   /** The least buffer and the working arrays of a sender, its partitioner and its combiners. */
   private static final int VECTORS_PER_SENDER = 5;
@@ -73,7 +79,8 @@ public final class Outbox implements AutoCloseable {
             .toList();
     long rowBytes = channels.stream().mapToLong(ChannelSender::bytesPerRow).sum();
     int sharers = Math.clamp(sharedCredit.runningStages(), 1, MOST_SHARERS);
-    mostBufferedRows = limits.heapBytes() / BUFFERS_PER_HEAP / sharers / Math.max(1, rowBytes);
+    long shareBytes = limits.heapBytes() / BUFFERS_PER_HEAP / sharers * FULL_SHARES / Math.max(FULL_SHARES, routes.workers());
+    mostBufferedRows = shareBytes / Math.max(1, rowBytes);
     relays = new RelayPartitions(routes);
     firstHopChannel = new int[channels.size()];
     Arrays.setAll(
@@ -85,7 +92,7 @@ public final class Outbox implements AutoCloseable {
     if (Arrays.stream(firstHopChannel).anyMatch(number -> number >= firstHopChannel.length)) {
       credits.widen(routes.neighbours());
     }
-    frameWriter = new FrameWriter(routes, credits, batchCounter, symbols, limits);
+    frameWriter = new FrameWriter(routes, credits, batchCounter, symbols, limits, shareBytes);
     senders = new ChannelSender[this.channels.size()];
     behind = new boolean[partitions];
     rewind.behind().forEach(partition -> behind[partition] = true);
@@ -143,7 +150,8 @@ public final class Outbox implements AutoCloseable {
 
   private void sendOn(int channel, long[][] columns, int count, int cause, int from) {
     if (senders[channel] == null) {
-      if (++senderCount > UNCHARGED_SENDERS) {
+      senderCount += Math.max(1, channels.get(channel).types().size() / COLUMNS_PER_SENDER);
+      if (senderCount > UNCHARGED_SENDERS) {
         beforeGrowth.accept(
             VECTORS_PER_SENDER
                 * ChannelSender.bytesPerRow(channels.get(channel))

@@ -267,7 +267,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
     return isFinished() ? covers : Math.min(covers, earliestMissedRewind(rewinds));
   }
 
-  /** No single crash can now rewind past this generation. */
+  /** Neither a crash nor a power cut can now rewind past this generation. */
   public void allHaveCheckpointed(int generation) {
     checkpointedEverywhere = Math.max(checkpointedEverywhere, generation);
     firingMarks.forgetEnded(generation);

@@ -18,6 +18,7 @@ import org.accrete.core.table.Part;
  *     Rewind#start}; it fires only while the last one's epoch is the current one
  * @param quotaBytes the most that its stores may hold on all nodes together
  * @param suspended whether it must fire nothing for now. Merges, checkpoints and snapshots go on
+ * @param afterFault whether its query had met a fault before the stage began
  */
 public record StageOrder(
     long id,
@@ -28,7 +29,8 @@ public record StageOrder(
     List<Rewind> rewinds,
     long quotaBytes,
     Optional<Snapshot> snapshot,
-    boolean suspended) {
+    boolean suspended,
+    boolean afterFault) {
 
   /**
    * A request to write what the {@code Seal.Shown} stores hold now, each merged with its previous

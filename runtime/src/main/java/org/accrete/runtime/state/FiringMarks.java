@@ -22,9 +22,6 @@ public final class FiringMarks implements AutoCloseable {
   private static final int MOST_FIRINGS = 16;
   private static final int MOST_EARLIER_MARKS = 32;
 
-  /** A power cut takes the last checkpoints, so marks are kept for a while beyond those. */
-  private static final int GENERATIONS_KEPT = 64;
-
   /** Some numbers, and the places of those that stand for symbols. */
   public record Values(List<Long> numbers, List<Integer> symbols) {
     private Values withSymbols(LongUnaryOperator translation) {
@@ -102,12 +99,12 @@ public final class FiringMarks implements AutoCloseable {
   }
 
   /**
-   * Keeps only the end of the firings that ended long before the generation that every checkpoint
-   * covers. A row that reaches an exchange twice is then still fired only once.
+   * Keeps only the end of the firings that ended before a generation that no rewind will pass.
+   * A row that reaches an exchange twice is then still fired only once.
    */
   public void forgetEnded(int checkpointed) {
     for (Mark end : List.copyOf(marks)) {
-      if (end.fragment() == ENDED && end.generation() < checkpointed - GENERATIONS_KEPT) {
+      if (end.fragment() == ENDED && end.generation() < checkpointed) {
         marks.removeIf(mark -> mark.firing().equals(end.firing()) && mark.fragment() != ENDED);
       }
     }

@@ -1,7 +1,9 @@
 package org.accrete.runtime.worker;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
+import org.accrete.runtime.port.Rewind;
 import org.accrete.core.memory.CorruptSpill;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.table.CorruptBlock;
@@ -47,7 +49,7 @@ final class WaveHandler {
         assignment.order.snapshot().filter(request -> request.firstTable() == wave.snapshot());
     WaveReport problems = WaveReport.NONE;
     for (OwnedPartition owned : partitions) {
-      advanceCheckpoints(owned, wave);
+      advanceCheckpoints(owned, wave, assignment.order.rewinds());
       if (sealing) {
         problems = problems.plus(seal(owned, inTurn, assignment));
       }
@@ -61,14 +63,14 @@ final class WaveHandler {
     return problems;
   }
 
-  private void advanceCheckpoints(OwnedPartition owned, Wave wave) {
+  private void advanceCheckpoints(OwnedPartition owned, Wave wave, List<Rewind> rewinds) {
     if (owned.checkpointSender.isDisabled() && wave.drained() > owned.partition.covers()) {
       // With no checkpoint a rewind goes back to the start, so parked rows need not outlast firing.
       owned.partition.discardRowsFiredUpTo(wave.drained());
     }
     owned.partition.drained(wave.drained());
-    owned.partition.allHaveCheckpointed(wave.checkpointed());
     owned.savedHistory.observe(wave.checkpointed(), context.scheduler().nanos());
+    owned.partition.allHaveCheckpointed(owned.savedHistory.longSaved(rewinds));
     if (wave.wantsCheckpoints()) {
       owned.checkpointSender.enable();
     }

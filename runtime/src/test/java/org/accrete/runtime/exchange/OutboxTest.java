@@ -23,7 +23,8 @@ class OutboxTest {
   private static final List<Channel> CHANNELS =
       List.of(new Channel(List.of(Type.NUMBER), new Route.Hashed(List.of(0)), Store.Merge.SET));
 
-  private final Inbox inbox = new Inbox(CHANNELS, () -> {});
+  private final ArrivalSpace space = new ArrivalSpace(new NativeMemory(), Long.MAX_VALUE);
+  private final Inbox inbox = new Inbox(CHANNELS, space, () -> {});
 
   @Test
   void aRowOfTheCurrentGenerationIsSentOnce() {
@@ -62,7 +63,7 @@ class OutboxTest {
         List.of(
             new Channel(
                 List.of(Type.NUMBER, Type.SYMBOL), new Route.Hashed(List.of(0)), Store.Merge.SET));
-    Inbox arrived = new Inbox(channels, () -> {});
+    Inbox arrived = new Inbox(channels, space, () -> {});
     SymbolDictionary symbols = new SymbolDictionary();
     long[][] rows = {LongStream.range(0, 1024).toArray(), new long[1024]};
     Arrays.fill(rows[1], symbols.intern(new byte[1 << 20]));
@@ -75,7 +76,7 @@ class OutboxTest {
       int rowsArrived = 0;
       for (int step = 0; step < 1000 && rowsArrived < 1024; step++) {
         assertFalse(outbox.hasCredit(0));
-        assertTrue(arrived.bytes() < limits.heapBytes() / 4);
+        assertTrue(space.heapBytes() < limits.heapBytes() / 4);
         for (Batch batch; (batch = arrived.poll(Inbox.STORES)) != null; ) {
           rowsArrived += batch.rows();
           outbox.consumed(batch);

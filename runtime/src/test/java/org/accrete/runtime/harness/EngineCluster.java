@@ -107,6 +107,11 @@ final class EngineCluster {
     coordinators.takeOverFrom(id, true);
   }
 
+  /** Between stages: starts the node afresh, and leaves it its partitions. */
+  void reboot(NodeId id) {
+    boot(id, node(id).disk);
+  }
+
   /** Once a stage has ended, its workers must give back all that it took. */
   void requireNoMemoryInUse() {
     for (int ticks = 0; ticks < 100; ticks++) {

@@ -5,6 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import org.accrete.core.memory.Memory;
@@ -33,7 +35,8 @@ final class FakeMemory implements Memory, Pager {
   /** Flips a bit in one of the blocks that are on disk. */
   void damageASpill(Random random) {
     if (!spilled.isEmpty()) {
-      MemorySegment bytes = spilled.get(random.nextInt(spilled.size())).unverified();
+      MemoryBlock largest = Collections.max(spilled, Comparator.comparingLong(MemoryBlock::size));
+      MemorySegment bytes = (random.nextBoolean() ? largest : spilled.get(random.nextInt(spilled.size()))).unverified();
       // Blocks fill from the start.
       long at = random.nextLong(Math.min(bytes.byteSize(), 64));
       bytes.set(JAVA_BYTE, at, (byte) (bytes.get(JAVA_BYTE, at) ^ 1 << random.nextInt(Byte.SIZE)));

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.accrete.core.table.Checksums;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
@@ -124,6 +125,8 @@ final class FakeNode implements Scheduler, Network, PartStorage {
         () -> {
           if (disk.isFull) {
             written.completeExceptionally(new IOException("no space left"));
+          } else if (Checksums.of(bytes) != part.checksum()) {
+            written.completeExceptionally(new IOException("it was damaged in a spill"));
           } else {
             cluster.tables.write(part, bytes);
             written.complete(new DurablePart(part, List.of(id)));

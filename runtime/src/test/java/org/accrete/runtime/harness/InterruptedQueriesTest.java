@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.function.IntConsumer;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
@@ -75,10 +77,55 @@ final class InterruptedQueriesTest {
     assertEquals("found(0)\nfound(1)\n", query.run(program, PlannerThresholds.DEFAULT, _ -> {}));
   }
 
+  /** The symbols fit three heaps, and crashes leave them all to one, where some are damaged. */
+  @Test
+  void noInterruptionFailsAQueryWhoseSymbolsFillTheHeaps() {
+    String text =
+        """
+        .pragma "disable-passes" "inline-relations"
+        .decl name(id: number, text: symbol)
+        .decl found(id: number, length: number) .output found
+        name(0, "0").
+        name(i + 1, cat(to_string(i), "%s")) :- name(i, _), i < 100.
+        found(i, strlen(s)) :- name(i, s).
+        name(i, "") :- found(i, _), i < 0.
+        """
+            .formatted("x".repeat(20_000));
+    Program program = Compiler.compile("names.dl", text);
+    String expected = null;
+    for (int seed = 0; seed <= SEEDS; seed++) {
+      Random random = new Random(seed);
+      EngineCluster cluster = cluster(2, 8, 0);
+      cluster.heapBytes = 4 << 20;
+      for (int node = 0; node < NODES; node++) {
+        cluster.reboot(Names.node(node));
+        cluster.node(Names.node(node)).memory.isShort = seed % 2 == 1;
+      }
+      IntConsumer trouble = seed == 0 ? _ -> {} : _ -> { crashAndDamage(cluster, random); interrupt(cluster, random); };
+      String answer = new PlannedQuery(cluster).run(program, PlannerThresholds.DEFAULT, trouble);
+      expected = Objects.requireNonNullElse(expected, answer);
+      assertEquals(expected, answer, "seed " + seed);
+      cluster.requireNoMemoryInUse();
+    }
+  }
+
+  private static void crashAndDamage(EngineCluster cluster, Random random) {
+    cluster.restart(Names.node(1));
+    cluster.restart(Names.node(2));
+    for (int tick = 0; tick < 100; tick++) {
+      cluster.tick();
+    }
+    for (int flip = 0; flip < 5; flip++) {
+      cluster.node(Names.node(0)).memory.damageASpill(random);
+    }
+  }
+
   private static EngineCluster cluster(int vectorRows, int stepRows, long firingNanos) {
+    // With odd vectors, inboxes have room for only a few batches on the heap.
+    long heapBytes = vectorRows % 2 == 0 ? 1L << 30 : 1 << 13;
     RuntimeLimits limits =
         new RuntimeLimits(
-            vectorRows, stepRows, 4096, 4, 1024, 512, GENERATION_NANOS, firingNanos, 1L << 30);
+            vectorRows, stepRows, 4096, 4, 1024, 512, GENERATION_NANOS, firingNanos, heapBytes);
     return new EngineCluster(NODES, 2, PARTITIONS, limits, (_, _, _, _) -> List.of());
   }
 

@@ -32,7 +32,7 @@ class CheckpointPolicyTest {
 
     CheckpointPolicy policy = new CheckpointPolicy(orders, plan, RuntimeLimits.standard(), 0);
     policy.observe(
-        new StageOrder(1, "", plan, Map.of(), 1, rewinds, 0, Optional.empty(), false),
+        new StageOrder(1, "", plan, Map.of(), 1, rewinds, 0, Optional.empty(), false, false),
         bytes,
         seconds * SECOND);
     return policy.checkpoints();

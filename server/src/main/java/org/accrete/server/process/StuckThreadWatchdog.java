@@ -25,8 +25,11 @@ final class StuckThreadWatchdog {
 
   private static final Logger LOG = Logger.getLogger(StuckThreadWatchdog.class.getName());
   private static final int LOG_AFTER_LOOKS = 10;
-  private static final Duration TELL_AFTER_COMPUTING = Duration.ofSeconds(60);
-  private static final Duration END_AFTER_COMPUTING = Duration.ofSeconds(90);
+
+  /** In the time between looks, as is the next. */
+  private static final int TELL_AFTER_COMPUTING = 60;
+
+  private static final int END_AFTER_COMPUTING = 90;
 
   /** For a thread that waits, for a lock or a disk, and uses no processor time. */
   private static final int END_AFTER_LOOKS = 600;
@@ -44,22 +47,28 @@ final class StuckThreadWatchdog {
   private record ProgressSample(long step, long cpuNanos, int looks) {}
 
   private final Map<Watched, ProgressSample> sightings = new HashMap<>();
+  private final Duration betweenLooks;
   private final ToLongFunction<Thread> cpuNanos;
   private final BiConsumer<String, Throwable> onDefect;
   private volatile int longestStepLooks;
 
-  StuckThreadWatchdog(ToLongFunction<Thread> cpuNanos, BiConsumer<String, Throwable> onDefect) {
+  StuckThreadWatchdog(Duration betweenLooks, ToLongFunction<Thread> cpuNanos, BiConsumer<String, Throwable> onDefect) {
+    this.betweenLooks = betweenLooks;
     this.cpuNanos = cpuNanos;
     this.onDefect = onDefect;
   }
 
   /** For how long the oldest step now in hand has run. Safe for any thread. */
   Duration longestStep() {
-    return BETWEEN_LOOKS.multipliedBy(longestStepLooks);
+    return betweenLooks.multipliedBy(longestStepLooks);
   }
 
   void look(List<? extends Watched> threads) {
-    longestStepLooks = threads.stream().mapToInt(this::lookAt).max().orElse(0);
+    try {
+      longestStepLooks = threads.stream().mapToInt(this::lookAt).max().orElse(0);
+    } catch (OutOfMemoryError heapIsFull) {
+      // A timer never runs a task again once it has thrown, and the node may outlive this.
+    }
   }
 
   private int lookAt(Watched watched) {
@@ -73,11 +82,12 @@ final class StuckThreadWatchdog {
     }
     int looks = first.looks + 1;
     sightings.put(watched, new ProgressSample(step, first.cpuNanos, looks));
-    Duration computing = Duration.ofNanos(cpuNanos.applyAsLong(watched.thread()) - first.cpuNanos);
-    if (computing.compareTo(END_AFTER_COMPUTING) >= 0 || looks >= END_AFTER_LOOKS) {
-      onDefect.accept(watched.thread().getName(), stackOf(watched, looks));
-    } else if (computing.compareTo(TELL_AFTER_COMPUTING) >= 0) {
+    long computing = (cpuNanos.applyAsLong(watched.thread()) - first.cpuNanos) / betweenLooks.toNanos();
+    if (computing >= TELL_AFTER_COMPUTING) {
       watched.agent().onStuck();
+    }
+    if (computing >= END_AFTER_COMPUTING || looks >= END_AFTER_LOOKS) {
+      onDefect.accept(watched.thread().getName(), stackOf(watched, looks));
     } else if (looks == LOG_AFTER_LOOKS) {
       LOG.log(
           Level.WARNING,
@@ -87,10 +97,10 @@ final class StuckThreadWatchdog {
     return looks;
   }
 
-  private static Throwable stackOf(Watched watched, int looks) {
+  private Throwable stackOf(Watched watched, int looks) {
     Throwable stack =
         new IllegalStateException(
-            "one step has taken " + BETWEEN_LOOKS.multipliedBy(looks).toSeconds() + " s so far");
+            "one step has taken " + betweenLooks.multipliedBy(looks).toSeconds() + " s so far");
     stack.setStackTrace(watched.thread().getStackTrace());
     return stack;
   }

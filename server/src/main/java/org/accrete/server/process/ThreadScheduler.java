@@ -24,6 +24,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private final BiConsumer<String, Throwable> onDefect;
   private final ExecutorService computing;
   private final ExecutorService waiting;
+  private final Duration betweenLooks;
   private final StuckThreadWatchdog watchdog;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -34,6 +35,11 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
 
   /** {@code onDefect} hears of anything that an agent or a task throws, and where. */
   public ThreadScheduler(int workers, BiConsumer<String, Throwable> onDefect) {
+    this(workers, StuckThreadWatchdog.BETWEEN_LOOKS, onDefect);
+  }
+
+  ThreadScheduler(int workers, Duration betweenLooks, BiConsumer<String, Throwable> onDefect) {
+    this.betweenLooks = betweenLooks;
     this.onDefect =
         (where, failure) -> {
           if (!closed) {
@@ -42,6 +48,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
         };
     watchdog =
         new StuckThreadWatchdog(
+ betweenLooks,
             thread -> ManagementFactory.getThreadMXBean().getThreadUserTime(thread.threadId()),
             this.onDefect);
     computing = pool("compute-", workers);
@@ -62,7 +69,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   public synchronized void startAgents() {
     running = true;
     agents.forEach(AgentThread::start);
-    long millis = StuckThreadWatchdog.BETWEEN_LOOKS.toMillis();
+    long millis = betweenLooks.toMillis();
     var _ =
         timer.scheduleWithFixedDelay(
             () -> watchdog.look(agents), millis, millis, TimeUnit.MILLISECONDS);

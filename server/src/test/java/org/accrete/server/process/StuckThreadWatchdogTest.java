@@ -2,7 +2,15 @@ package org.accrete.server.process;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -14,7 +22,7 @@ class StuckThreadWatchdogTest implements StuckThreadWatchdog.Watched {
   private long cpuNanos;
   private long step = 1;
   private final StuckThreadWatchdog watchdog =
-      new StuckThreadWatchdog(_ -> cpuNanos, (_, _) -> events.add("ended"));
+      new StuckThreadWatchdog(StuckThreadWatchdog.BETWEEN_LOOKS, _ -> cpuNanos, (_, _) -> events.add("ended"));
 
   @Test
   void anAgentIsToldBeforeTheProcessEnds() {
@@ -55,6 +63,65 @@ class StuckThreadWatchdogTest implements StuckThreadWatchdog.Watched {
     assertEquals(List.of(), events);
     look(101, 0);
     assertEquals(List.of("ended"), events);
+  }
+
+  @Test
+  void aFullHeapDoesNotStopTheWatchdog() {
+    StuckThreadWatchdog starved =
+        new StuckThreadWatchdog(
+            StuckThreadWatchdog.BETWEEN_LOOKS,
+            _ -> {
+              throw new OutOfMemoryError();
+            },
+            (_, _) -> events.add("ended"));
+    starved.look(List.of(this));
+    assertEquals(List.of(), events);
+  }
+
+  @Test
+  void aRealThreadThatComputesIsToldAndEndsTheProcess() throws Exception {
+    assertEquals(List.of("told", "ended stuck"), watchRealThread(Thread::onSpinWait));
+  }
+
+  @Test
+  void aRealThreadThatWaitsIsNotTold() throws Exception {
+    assertEquals(List.of("ended stuck"), watchRealThread(() -> LockSupport.parkNanos(50_000_000)));
+  }
+
+  /** With the real timer and the real processor time, but 200 times as fast. */
+  private static List<String> watchRealThread(Runnable whileStuck) throws Exception {
+    Set<String> seen = new CopyOnWriteArraySet<>();
+    CompletableFuture<Throwable> ended = new CompletableFuture<>();
+    Agent stuck =
+        new Agent() {
+          @Override
+          public int step() {
+            while (!ended.isDone()) {
+              whileStuck.run();
+            }
+            return 0;
+          }
+
+          @Override
+          public void onStuck() {
+            seen.add("told");
+          }
+        };
+    try (ThreadScheduler scheduler =
+        new ThreadScheduler(1, Duration.ofMillis(5), (thread, stack) -> {
+          seen.add("ended " + thread);
+          ended.complete(stack);
+        })) {
+      scheduler.start("stuck", stuck);
+      scheduler.startAgents();
+      try {
+        StackTraceElement[] stack = ended.get(2, TimeUnit.MINUTES).getStackTrace();
+        assertTrue(Stream.of(stack).anyMatch(frame -> frame.getMethodName().equals("step")));
+      } finally {
+        ended.cancel(false);
+      }
+    }
+    return List.copyOf(seen);
   }
 
   private void look(int times, int cpuSecondsEach) {

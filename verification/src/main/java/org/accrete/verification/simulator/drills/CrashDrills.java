@@ -335,4 +335,30 @@ final class CrashDrills {
     cluster.inject(FaultType.KILL, cluster.workers().getFirst(), 30 * SECOND);
     cluster.finish(query);
   }
+
+  /** The same, where the node is lost in an earlier stage and stays away. */
+  static void beforeSymbolsFillTheHeaps(DrillCluster cluster) {
+    String text =
+        DrillPrograms.EDGES
+            + """
+            .pragma "disable-passes" "inline-relations"
+            .decl step(id: number)
+            .decl name(text: symbol)
+            .decl found(id: number) .output found
+            step(0).
+            step(i + 1) :- step(i), i < 300.
+            name(cat(to_string(i), "%s")) :- edge(_, i, _), !step(i + 1000).
+            found(1) :- name(s), strlen(s) > 1.
+            """
+                .formatted("x".repeat(8_000));
+    Example job =
+        FiringDrills.withAnswer(
+            text, Map.of("edge", DrillPrograms.tree(cluster.random(), 1_500, 100)), "found", 1);
+    long first = cluster.submit(job);
+    double seconds = cluster.finish(first).stages().getFirst().seconds();
+    long query = cluster.submitAgain(first);
+    cluster.advance((long) (seconds / 2 * SECOND));
+    cluster.inject(FaultType.KILL, cluster.workers().getFirst(), 600 * SECOND);
+    cluster.finish(query);
+  }
 }

@@ -124,7 +124,7 @@ enum Flaw {
       edit("StoreJoin", "values[row] = in.next();", "in.next();")),
 
   REWIND_NEEDS_DISCARDED_ROWS(
-      drill(Drill.DISCARDED_ROWS),
+      drill(Drill.CHECKPOINT_FROM_BEFORE_DISCARDED_ROWS),
       edit("StageCoordinator", "next.point() < counts.earliestRewind()", "false")),
 
   OWNER_AND_BACKUP_NEVER_SWAP(

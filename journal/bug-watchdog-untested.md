@@ -1,0 +1,10 @@
+# The watchdog had never met a real stuck thread
+
+**How it showed.** Its tests gave it a fake clock, and called it themselves. Reading it found two faults.
+
+**Cause.** An `OutOfMemoryError` during one look would have cancelled its timer for good, on a node that went on running. A look that came
+30 seconds late would have ended the process without telling the worker.
+
+**Fix.** A look that finds the heap full is skipped, and the agent is always told first. There is no cost.
+
+**Test.** `StuckThreadWatchdogTest` now also runs a thread that spins and one that waits under the real scheduler, timer and processor time, 200 times as fast.
