@@ -6,10 +6,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Epoch;
 import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.Member;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableParts;
@@ -29,9 +31,11 @@ final class OrdersBuilder {
   /** Good for as long as the state has this view. */
   OrdersBuilder(ClusterView view) {
     this.view = view;
+    Set<NodeId> draining =
+        view.live().stream().filter(Member::draining).map(Member::id).collect(Collectors.toSet());
     this.placement =
         view.placement().stream()
-            .map(each -> new Replicas(each.owner(), each.backups(), each.successor()))
+            .map(each -> new Replicas(each.owner(), each.backups(), each.successor(), each.holders().stream().anyMatch(draining::contains)))
             .toList();
     view.live().forEach(member -> hosts.put(member.id(), member.host()));
   }

@@ -13,6 +13,7 @@ import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.plan.StagePlan;
+import org.accrete.core.storage.Replicas;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.wire.Codec;
@@ -189,9 +190,11 @@ public final class OwnedPartition implements AutoCloseable {
       }
     }
     assignment = latest;
+    Replicas replicas = latest.orders.placement().get(partition.number());
+    checkpointSender.setFurtherBackupsAwaited(replicas.movesSoon());
     checkpointSender.setBackups(
         latest.epoch(),
-        latest.orders.placement().get(partition.number()).backups(),
+        replicas.backups(),
         latest.epoch() > latest.order.rewinds().getFirst().epoch());
   }
 

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * A new main backup or a refusal leads from any state back to {@code NO_STREAM}. A further backup
  * only prepares a handover. It needs a new stream too, but waits for {@code CONFIRMED}, so that the
- * main backup is never left with half of a checkpoint for its sake.
+ * main backup is never left with half of a checkpoint for its sake. A new stream costs the whole
+ * partition's time to write, so one that is not awaited joins only a stream that begins anyway.
  */
 public final class CheckpointSender {
   private static final long RETRY_NANOS = 2_000_000_000L;
@@ -68,6 +69,8 @@ public final class CheckpointSender {
 
   /** The main one first. Those that are not in the window wait for the next stream. */
   private List<NodeId> backups = List.of();
+
+  private boolean furtherBackupsAreAwaited = true;
 
   /** The present stream, or in {@code NO_STREAM} the last. */
   private Stream stream;
@@ -122,6 +125,10 @@ public final class CheckpointSender {
       abandonStream();
     }
     noteConfirmation();
+  }
+
+  public void setFurtherBackupsAwaited(boolean awaited) {
+    furtherBackupsAreAwaited = awaited;
   }
 
   public void receive(NodeId from, CheckpointMessage message, long nowNanos) {
@@ -252,7 +259,9 @@ public final class CheckpointSender {
   }
 
   private boolean hasNewBackup() {
-    return state == State.CONFIRMED && window.backups().size() < backups.size();
+    return state == State.CONFIRMED
+        && furtherBackupsAreAwaited
+        && window.backups().size() < backups.size();
   }
 
   private boolean changesAreDue(long nowNanos) {

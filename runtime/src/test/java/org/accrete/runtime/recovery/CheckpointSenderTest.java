@@ -2,6 +2,7 @@ package org.accrete.runtime.recovery;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -135,6 +136,19 @@ class CheckpointSenderTest {
         sentOf(Chunk.class).stream()
             .filter(chunk -> !chunk.stream().equals(first.stream()))
             .count());
+  }
+
+  @Test
+  void noStreamIsBegunForAFurtherBackupUntilItIsAwaited() {
+    Chunk first = lastChunk();
+    checkpointSender.setFurtherBackupsAwaited(false);
+    checkpointSender.setBackups(2, List.of(BACKUP, REPLACEMENT), true);
+    confirmAndCheckpointAgain(BACKUP);
+    assertEquals(first.stream(), lastChunk().stream());
+
+    checkpointSender.setFurtherBackupsAwaited(true);
+    confirmAndCheckpointAgain(BACKUP);
+    assertNotEquals(first.stream(), lastChunk().stream());
   }
 
   @Test
