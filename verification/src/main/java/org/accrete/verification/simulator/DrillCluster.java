@@ -300,6 +300,12 @@ public final class DrillCluster {
         .forEach(backup -> injector.rollBackCheckpoints(cluster.machine(backup)));
   }
 
+  /** Some partition's holders come back empty a second later, so no checkpoint of it is left. */
+  public void emptyBothHolders() {
+    monitor.observe(new Observation.FaultInjected(Observation.FaultSeverity.LOST_CHECKPOINTS, 0));
+    twoHolders().forEach(holder -> inject(FaultType.EMPTY_DISK, holder, SECOND));
+  }
+
   /** Repeats the request at random nodes until it is answered. */
   public <T> T ask(Function<ClusterService, CompletableFuture<T>> request) {
     return await(client.call("a request", request));

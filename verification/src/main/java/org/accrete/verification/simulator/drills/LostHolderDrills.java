@@ -5,6 +5,7 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.accrete.control.api.QueryReport;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.DrillCluster;
@@ -59,6 +60,20 @@ final class LostHolderDrills {
     cluster.advance(110 * SECOND);
     cluster.twoHolders().forEach(holder -> cluster.inject(FaultType.EMPTY_DISK, holder, SECOND));
     cluster.assertAtMost("seconds lost", CrashDrills.mostLost(cluster.finish(query)), MINUTE);
+  }
+
+  /** The same fault. All firings must be repeated, but nothing else. */
+  static void bothEmptiedLateCostsOnlyTheStage(DrillCluster cluster) {
+    Example job = DrillPrograms.withRepeatedWork(DEPTHS_INLINED, Map.of(), 200);
+    double undisturbed = cluster.finish(cluster.submit(job)).seconds();
+    long query = cluster.submit(job);
+    int age = 110;
+    cluster.advance(age * SECOND);
+    cluster.emptyBothHolders();
+    QueryReport ended = cluster.finish(query);
+    cluster.assertAtMost("stages besides the recursion", ended.stages().size() - 1, 0);
+    cluster.assertAtMost(
+        "seconds lost beyond the stage's age", ended.seconds() - undisturbed - age, MINUTE);
   }
 
   /** Both come back after a second, with their disks as they were. */

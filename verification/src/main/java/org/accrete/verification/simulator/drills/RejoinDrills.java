@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
@@ -105,12 +106,40 @@ final class RejoinDrills {
 
   /** Its node is back after five seconds. */
   static void inAnIndexBuild(DrillCluster cluster) {
+    FiringDrills.crashHalfWay(cluster, longIndexBuild(cluster));
+  }
+
+  /** The build lasts four minutes. Neither the drain nor the node's return may wait for its end. */
+  static void drainInAnIndexBuild(DrillCluster cluster) {
+    long query = cluster.submit(longIndexBuild(cluster));
+    NodeId node = cluster.random().pick(cluster.workers());
+    cluster.advance(25 * SECOND);
+    cluster.ask(service -> service.drain(Caller.OPERATOR, node, true));
+    for (int seconds = 0; holdsAnything(cluster, node); seconds++) {
+      cluster.assertAtMost("seconds that the drain takes", seconds, 100);
+      cluster.advance(SECOND);
+    }
+    cluster.ask(service -> service.drain(Caller.OPERATOR, node, false));
+    for (int seconds = 0; !ownsAnything(cluster, node); seconds++) {
+      cluster.assertAtMost("seconds that a node is back and idle", seconds, 100);
+      cluster.advance(SECOND);
+    }
+    cluster.assertAtMost("stages after the build", cluster.status(query).stages().size() - 1, 0);
+    cluster.finish(query);
+  }
+
+  private static boolean holdsAnything(DrillCluster cluster, NodeId node) {
+    return cluster.state().view().placement().stream()
+        .anyMatch(replicas -> replicas.holders().contains(node));
+  }
+
+  private static Example longIndexBuild(DrillCluster cluster) {
     String text =
         DrillPrograms.EDGES
             + ".decl up(id: number) .output up  up(0).  up(x) :- up(y), edge(x, y, _).";
     Map<String, List<List<Value>>> edges =
         Map.of("edge", DrillPrograms.tree(cluster.random(), 150_000, 2_000));
-    FiringDrills.crashHalfWay(cluster, FiringDrills.withAnswer(text, edges, "up", 0));
+    return FiringDrills.withAnswer(text, edges, "up", 0);
   }
 
   /** {@code INSTANT_RESTART}, for which there is no third host to hold a checkpoint. */
