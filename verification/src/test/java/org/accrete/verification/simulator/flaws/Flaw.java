@@ -342,7 +342,7 @@ enum Flaw {
 
   ANY_SPILL_BEGINS_TURNS(
       transcript("spills-of-the-stage-before"),
-      edit("OutOfCoreRecovery", "pager.isThrashing() || hasMuchToWrite()", "true")),
+      edit("OutOfCoreRecovery", "pager.isThrashing() || hasMuchToWrite(pager, sets)", "true")),
 
   REPLAY_GOES_TO_EVERY_PARTITION(
       transcript("crash-narrows-what-is-sent-again"),
