@@ -4,6 +4,6 @@
 
 **Cause.** jHDF parses the reference to the type as if it were a type.
 
-**Fix.** `HeaderMessages.elementType` follows the reference.
+**Fix.** `Hdf5Header.elementType` follows the reference.
 
 **Test.** `Hdf5Test.readsADatasetOfANamedType`.

@@ -5,7 +5,10 @@ particles landed in the wrong haloes.
 
 **Cause.** The ordered series was ignored, and lengths fit any snapshot that is long enough.
 
-**Fix.** The ordered series replaces the original. `GroupOrderCheck` also finds the first 256 subhaloes' most bound particles
-among their own. A catalogue with no `SubhaloIDMostbound` cannot be checked in that way.
+**Fix.** The ordered series replaces the original. `GroupOrderCheck` also finds the first 256 subhaloes' most bound particles among
+their own. Where that cannot be done, as with `fof_tab`, `PositionCheck` demands that most sampled particles lie nearest to their
+own group. On a real GADGET-4 run it passed all 22 snapshots that have groups, and refused all of them once they were sorted by id,
+or by cell. Files that were stripped of both the ids and the positions are read on trust: every order of their particles is then a
+valid input, so no check is possible.
 
-**Test.** `SimulationTest.onlyASnapshotInGroupOrderIsRead`.
+**Test.** `SimulationTest.onlyASnapshotInGroupOrderIsRead` and `withoutMostBoundParticlesTheOrderIsCheckedByPositions`.

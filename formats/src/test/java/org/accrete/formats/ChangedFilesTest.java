@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.FileOpener;
+import org.accrete.formats.common.FileVersion;
 import org.accrete.formats.common.InputVersions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -54,6 +55,41 @@ class ChangedFilesTest {
         source.readAll(_ -> {
           try {
             Files.writeString(file, "2\n", StandardOpenOption.APPEND);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        }));
+  }
+
+  /** As NFS does, the opener learns of a change only when the file is opened. */
+  @Test
+  void cachedAttributesDoNotHideAChange() throws IOException {
+    Path file = Files.writeString(folder.resolve("r.facts"), "1\n");
+    FileOpener caching =
+        new FileOpener() {
+          private FileVersion cached = ANY_FILE.versionOf(file);
+
+          @Override
+          public <T> T with(Path name, Use<T> use) throws IOException {
+            return use.of(name);
+          }
+
+          @Override
+          public FileVersion versionOf(Path found) {
+            return cached;
+          }
+
+          @Override
+          public void refresh(Path found) throws IOException {
+            cached = ANY_FILE.versionOf(found);
+          }
+        };
+    InputVersions versions = new InputVersions(List.of(file), caching);
+    assertChanged(() ->
+        versions.call(() -> {
+          try {
+            InputVersions.open(file).close();
+            return Files.writeString(file, "2\n3\n");
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

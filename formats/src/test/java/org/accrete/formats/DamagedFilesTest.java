@@ -2,12 +2,15 @@ package org.accrete.formats;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RowSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,10 +18,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Fuzzes the readers with damaged copies of good files. Each must be read, or refused with an
- * {@link InputError} that names it. Set the property {@code mutants} for a longer run.
+ * {@link InputError} that names it, and take little more heap than it asked for. Set the property
+ * {@code mutants} for a longer run.
  */
 class DamagedFilesTest {
   private static final int MUTANTS = Integer.getInteger("mutants", 400);
+  private static final long SPARE_BYTES = 24 << 20;
   private static final byte[] TELLING_BYTES = {
     0, -1, 127, -128, '\n', '\r', '\t', ',', '"', '#', '-'
   };
@@ -51,10 +56,32 @@ class DamagedFilesTest {
   @ParameterizedTest
   @CsvSource({"tree.0.hdf5", "tree_extended.0.hdf5"})
   void hdf5(String name) throws Exception {
-    fuzz(
-        Files.copy(TestInputs.sample(name), folder.resolve(name)),
-        "halo mass:float",
-        "format=sublink");
+    fuzz(copy(name), "halo mass:float", "format=sublink");
+  }
+
+  @Test
+  void parquetWithoutChecksums() throws Exception {
+    fuzz(copy("encodings.parquet"), ParquetTest.ENCODINGS, "format=parquet");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "narrow_old.hdf5, a b text:symbol c,"
+        + " columns=many/plain[0]:many/down[1]:many/text:@many/attribute_9",
+    "narrow_new.hdf5, a b text:symbol c,"
+        + " columns=many/plain[0]:many/down[1]:many/text:@many/attribute_9",
+    "packed.hdf5, a b, columns=shuffled_lz4:lz4"
+  })
+  void hdf5Layouts(String name, String columns, String option) throws Exception {
+    fuzz(copy(name), columns, option);
+  }
+
+  private Path copy(String sample) throws Exception {
+    return Files.copy(TestInputs.sample(sample), folder.resolve(sample));
+  }
+
+  private static long allocatedBytes() {
+    return ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
   }
 
   private static void fuzz(Path file, String columns, String option) throws IOException {
@@ -64,14 +91,22 @@ class DamagedFilesTest {
     int refused = 0;
     for (int seed = 0; seed < MUTANTS; seed++) {
       Files.write(file, mutate(original, new Random(seed)));
+      long allowed = allocatedBytes() + SPARE_BYTES;
       try {
-        testInputs.rows();
+        RowSource source = testInputs.source();
+        for (int split = 0; split < source.splits(); split++) {
+          // What is counted includes garbage.
+          allowed += SPARE_BYTES + 8 * source.heapBytes(split);
+          source.read(split, _ -> {});
+        }
       } catch (InputError error) {
+
         assertTrue(error.file().equals(file.toString()), error::getMessage);
         refused++;
       } catch (RuntimeException | Error escaped) {
         throw new AssertionError("mutant " + seed + " of " + file, escaped);
       }
+      assertTrue(allocatedBytes() < allowed, "mutant " + seed + " took heap that was not reserved");
     }
     assertTrue(refused > MUTANTS / 20, "the damage should often show");
   }

@@ -1,10 +1,13 @@
 package org.accrete.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.accrete.formats.TestInputs.sample;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -193,5 +196,50 @@ class Hdf5Test {
   @Test
   void aSplitSaysHowMuchHeapItsChunksTake() throws Exception {
     assertEquals(3 * 8000, chunks("number", "lzf_second").source().heapBytes(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"narrow_old.hdf5", "narrow_new.hdf5"})
+  void addressesAndLengthsMayHaveFourBytes(String name) throws Exception {
+    Path file = sample(name);
+    assertEquals(
+        IntStream.range(0, 70)
+            .mapToObj(row -> (3 * row + 1 + "|").repeat(5) + "s" + row + "|7|39|1099")
+            .toList(),
+        TestInputs.of(
+                file,
+                "a b c d e text:symbol few last large",
+                "group=many",
+                "columns=another_name_39[1]:fixed[1]:down[1]:across[1]:both[1]:text:"
+                    + "@/few:@/many/attribute_39:@/many/large[1099]")
+            .rows());
+    TestInputs.of(file, "gap", "group=many").fails("never written");
+    TestInputs.of(file, "unwritten", "group=many").fails("never written");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shuffled", "shuffled_lz4", "lz4"})
+  void theShortLastBlockOfAChunkIsUnpackedToo(String dataset) throws Exception {
+    assertEquals(
+        IntStream.range(0, 3003).mapToObj(row -> "" + row % 7).toList(),
+        TestInputs.of(sample("packed.hdf5"), dataset).rows());
+  }
+
+  /** Each compound claims 65,535 members, of which the first is the next compound. */
+  @Test
+  void compoundsThatClaimVeryManyMembersAreRefused(@TempDir Path folder) throws Exception {
+    byte[] bytes = Files.readAllBytes(sample("narrow_old.hdf5"));
+    // The attribute's message has its name, a type of 16 bytes, a shape of 16 and 4,400 of data.
+    int name = new String(bytes, ISO_8859_1).indexOf("large");
+    ByteBuffer type =
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putShort(name - 4, (short) 4000);
+    for (type.position(name + 8); type.position() < name + 3900; ) {
+      type.put(new byte[] {0x36, -1, -1, 0, 1, 0, 0, 0, 'a', 0, 0});
+    }
+    TestInputs.of(
+            Files.write(folder.resolve("r.hdf5"), bytes),
+            "x y",
+            "columns=many/plain[0]:@many/large[0]")
+        .fails("too many members");
   }
 }

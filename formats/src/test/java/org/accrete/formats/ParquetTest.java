@@ -27,6 +27,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** DuckDB stands at the other end of each file. */
 class ParquetTest {
+  static final String ENCODINGS =
+      "delta split:float plain:symbol lengths:symbol prefixes:symbol listed:symbol snappy:symbol"
+          + " flag";
+
   @TempDir Path folder;
 
   private Path export(String query, String name, String settings) throws SQLException {
@@ -152,5 +156,14 @@ class ParquetTest {
                 source.readAll(_ -> {
                   throw full;
                 })));
+  }
+
+  @Test
+  void readsTheEncodingsThatOnlyArrowWrites() throws Exception {
+    assertEquals(
+        IntStream.range(-20, 20)
+            .mapToObj(i -> i + "|" + i + ("|halo" + i).repeat(5) + "|" + (i & 1))
+            .toList(),
+        TestInputs.of(TestInputs.sample("encodings.parquet"), ENCODINGS).rows());
   }
 }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.rows.RowSource;
-import org.accrete.core.testing.ExpectedFailure;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -62,8 +61,7 @@ class PrefixedStringsTest {
   @Test
   void aDamagedLengthIsNotAllocated() throws IOException {
     TestInputs damaged = file(1, 3, 0, Integer.MAX_VALUE);
-    ExpectedFailure.of(
-        "bug-lengths-are-trusted.md", "the heap is too small", () -> damaged.fails("damaged"));
+    damaged.fails("damaged");
   }
 
   private TestInputs file(int version, int strings, int nulls) throws IOException {

@@ -1,6 +1,7 @@
 package org.accrete.formats.common;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /** Finds the file that a name leads to. A node's opener refuses files that it may not read. */
@@ -20,4 +21,14 @@ public interface FileOpener {
   }
 
   <T> T with(Path name, Use<T> use) throws IOException;
+
+  /** The file's version, as far as this machine knows. */
+  default FileVersion versionOf(Path found) throws IOException {
+    return FileVersion.of(found);
+  }
+
+  /** Brings that up to date, which opening a file does ("close-to-open" consistency). */
+  default void refresh(Path found) throws IOException {
+    FileChannel.open(found).close();
+  }
 }

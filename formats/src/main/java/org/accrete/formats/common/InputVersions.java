@@ -50,7 +50,7 @@ public final class InputVersions {
     return reading.input.opener.with(
         file,
         found -> {
-          reading.input.requireSame(file, found);
+          reading.input.requireSameOnceOpened(file, found);
           return FileChannel.open(found);
         });
   }
@@ -78,10 +78,10 @@ public final class InputVersions {
       result = ScopedValue.where(READING, reading).call(work::get);
     } catch (InputError error) {
       // A file that changes while it is read looks damaged.
-      reading.opened.forEach(this::requireUnchanged);
+      reading.opened.forEach(file -> check(file, found -> requireSameOnceOpened(file, found)));
       throw error;
     }
-    reading.opened.forEach(this::requireUnchanged);
+    reading.opened.forEach(file -> check(file, found -> requireSameOnceOpened(file, found)));
     return result;
   }
 
@@ -119,15 +119,29 @@ public final class InputVersions {
   }
 
   private void requireUnchanged(Path file) {
+    check(file, found -> requireSame(file, found));
+  }
+
+  private void check(Path file, FileOpener.Use<FileVersion> test) {
     try {
-      opener.with(file, found -> requireSame(file, found));
+      opener.with(file, test);
     } catch (IOException e) {
       throw FileErrors.unreadable(file, e);
     }
   }
 
+  /**
+   * A network file system answers from its cache, and asks its server only when the file is opened.
+   * The first look is for a pipe, which would be waited for.
+   */
+  private FileVersion requireSameOnceOpened(Path file, Path found) throws IOException {
+    requireSame(file, found);
+    opener.refresh(found);
+    return requireSame(file, found);
+  }
+
   private FileVersion requireSame(Path file, Path found) throws IOException {
-    FileVersion now = FileVersion.of(found);
+    FileVersion now = opener.versionOf(found);
     if (!Files.isRegularFile(found)) {
       throw new InputError(
           file.toString(),

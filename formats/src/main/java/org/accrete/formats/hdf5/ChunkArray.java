@@ -156,7 +156,7 @@ final class ChunkArray {
   }
 
   private ByteBuffer verified(long address, long bytes) {
-    if (bytes > MOST_BLOCK_BYTES) {
+    if (bytes < 0 || bytes > MOST_BLOCK_BYTES) {
       throw new HdfException("its index has a block of " + bytes + " bytes");
     }
     ByteBuffer block = file.readBufferFromAddress(address, (int) bytes + CHECKSUM_BYTES);
@@ -169,7 +169,8 @@ final class ChunkArray {
   }
 
   private long address(ByteBuffer block) {
-    return Utils.readBytesAsUnsignedLong(block, addressBytes);
+    long address = Utils.readBytesAsUnsignedLong(block, addressBytes);
+    return BoundedStorage.isUndefined(address, file) ? Constants.UNDEFINED_ADDRESS : address;
   }
 
   private static boolean isSet(ByteBuffer block, int bitmap, long bit) {

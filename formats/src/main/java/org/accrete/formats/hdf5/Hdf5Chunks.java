@@ -6,13 +6,9 @@ import static io.jhdf.object.message.DataLayoutMessage.ChunkedDataLayoutMessageV
 import static io.jhdf.object.message.DataLayoutMessage.ChunkedDataLayoutMessageV4.IMPLICIT_INDEX;
 import static io.jhdf.object.message.DataLayoutMessage.ChunkedDataLayoutMessageV4.SINGLE_CHUNK_INDEX;
 
-import io.jhdf.Constants;
-import io.jhdf.ObjectHeader;
-import io.jhdf.api.dataset.ChunkedDataset;
-import io.jhdf.btree.BTreeV1;
+import io.jhdf.Utils;
 import io.jhdf.dataset.chunked.Chunk;
 import io.jhdf.dataset.chunked.DatasetInfo;
-import io.jhdf.dataset.chunked.indexing.BTreeIndex;
 import io.jhdf.dataset.chunked.indexing.ChunkImpl;
 import io.jhdf.dataset.chunked.indexing.SingleChunkIndex;
 import io.jhdf.exceptions.HdfException;
@@ -21,6 +17,7 @@ import io.jhdf.object.message.FilterPipelineMessage;
 import io.jhdf.storage.HdfBackingStorage;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -32,14 +29,18 @@ import java.util.stream.Collectors;
  * was never written, and undo filters that a chunk has skipped.
  */
 final class Hdf5Chunks {
-  private static final long UNLIMITED = -1;
+
+  /**
+   * A flag of the layout: chunks that reach past the edge skip every filter, whatever their masks.
+   */
+  private static final int UNFILTERED_EDGES = 1;
 
   /** Finds a chunk by its place in the grid of chunks. */
   private interface Index {
     Optional<Chunk> find(long down, long across);
   }
 
-  private final ChunkedDataset dataset;
+  private final Hdf5Dataset dataset;
   private final HdfBackingStorage file;
   private final int elementBytes;
   private final int height;
@@ -49,27 +50,28 @@ final class Hdf5Chunks {
   private final boolean unfilteredEdges;
   private final Index index;
 
-  Hdf5Chunks(ChunkedDataset dataset, int elementBytes, ObjectHeader header) {
+  Hdf5Chunks(Hdf5Dataset dataset, int elementBytes) {
     this.dataset = dataset;
     this.elementBytes = elementBytes;
-    file = dataset.getHdfFile().getHdfBackingStorage();
-    int[] shape = dataset.getChunkDimensions();
+    file = dataset.file();
+    int[] shape = dataset.chunkShape().orElseThrow();
     height = shape[0];
     width = shape.length == 1 ? 1 : shape[1];
     chunkBytes = Math.toIntExact(unpackedBytes(dataset, elementBytes));
     filters =
-        header.getMessagesOfType(FilterPipelineMessage.class).stream()
+        dataset.header().parsed(Hdf5Header.FILTERS, FilterPipelineMessage.class).stream()
             .flatMap(pipeline -> pipeline.getFilters().stream())
             .toList();
-    DataLayoutMessage layout = header.getMessageOfType(DataLayoutMessage.class);
+    DataLayoutMessage layout = dataset.layout();
     unfilteredEdges =
         layout instanceof DataLayoutMessage.ChunkedDataLayoutMessageV4
-            && HeaderMessages.leaveEdgesUnfiltered(file, header);
+            && (dataset.header().bodies(Hdf5Header.LAYOUT).getFirst().get(2) & UNFILTERED_EDGES)
+                != 0;
     index = index(layout);
   }
 
-  static long unpackedBytes(ChunkedDataset dataset, int elementBytes) {
-    return Arrays.stream(dataset.getChunkDimensions())
+  static long unpackedBytes(Hdf5Dataset dataset, int elementBytes) {
+    return Arrays.stream(dataset.chunkShape().orElseThrow())
         .asLongStream()
         .reduce(elementBytes, Math::multiplyExact);
   }
@@ -90,12 +92,12 @@ final class Hdf5Chunks {
     } catch (HdfException e) {
       throw new HdfException(
           "the chunk of %s at row %d was never written, or cannot be unpacked (%s)"
-              .formatted(dataset.getPath(), first, e.getMessage()));
+              .formatted(dataset.path(), first, e.getMessage()));
     }
   }
 
   private boolean skipsFilters(long firstRow, int firstComponent) {
-    long[] shape = dataset.getDimensionsAsLong();
+    long[] shape = dataset.shape();
     return unfilteredEdges
         && (firstRow + height > shape[0]
             || (shape.length > 1 && firstComponent + width > shape[1]));
@@ -123,23 +125,28 @@ final class Hdf5Chunks {
   }
 
   private Index index(DataLayoutMessage message) {
-    long[] shape = dataset.getDimensionsAsLong();
+    long[] shape = dataset.shape();
     if (message instanceof DataLayoutMessage.ChunkedDataLayoutMessage old) {
-      return listed(
-          old.getBTreeAddress() == Constants.UNDEFINED_ADDRESS
-              ? List.of()
-              : BTreeV1.createDataBTree(file, old.getBTreeAddress(), shape.length).getChunks());
+      ChunkTree tree = new ChunkTree(file, old.getBTreeAddress());
+      return BoundedStorage.isUndefined(tree.root(), file)
+          ? listed(List.of())
+          : (down, across) ->
+              tree.find(Arrays.copyOf(new long[] {down * height, across * width}, shape.length));
     }
     var layout = (DataLayoutMessage.ChunkedDataLayoutMessageV4) message;
     long address = layout.getAddress();
-    if (address == Constants.UNDEFINED_ADDRESS) {
+    if (BoundedStorage.isUndefined(address, file)) {
       return listed(List.of());
     }
-    DatasetInfo info = new DatasetInfo(chunkBytes, shape, dataset.getChunkDimensions());
+    DatasetInfo info = new DatasetInfo(chunkBytes, shape, dataset.chunkShape().orElseThrow());
     ChunkArray array = new ChunkArray(file, address, chunkBytes);
     return switch (layout.getIndexingType()) {
       case SINGLE_CHUNK_INDEX -> listed(new SingleChunkIndex(layout, info).getAllChunks());
-      case B_TREE_V2_INDEX -> listed(new BTreeIndex(file, address, info).getAllChunks());
+      case B_TREE_V2_INDEX ->
+          listed(
+              RecordTree.records(new BoundedStorage(file), address).stream()
+                  .map(this::chunkOf)
+                  .toList());
       case FIXED_ARRAY_INDEX -> (down, across) -> array.inFixedArray(number(down, across));
       case EXTENSIBLE_ARRAY_INDEX ->
           (down, across) -> array.inExtensibleArray(number(down, across));
@@ -152,13 +159,27 @@ final class Hdf5Chunks {
     };
   }
 
+  /** An address, for a filtered chunk its size and the filters that it skipped, and its place. */
+  private Chunk chunkOf(ByteBuffer entry) {
+    long address = Utils.readBytesAsUnsignedLong(entry, file.getSizeOfOffsets());
+    long[] corner = new long[dataset.shape().length];
+    int extraBytes = entry.remaining() - corner.length * Long.BYTES;
+    int size =
+        extraBytes == 0
+            ? chunkBytes
+            : Utils.readBytesAsUnsignedInt(entry, extraBytes - Integer.BYTES);
+    BitSet skipped = BitSet.valueOf(Hdf5Header.take(entry, extraBytes == 0 ? 0 : Integer.BYTES));
+    Arrays.setAll(corner, axis -> entry.getLong() * (axis == 0 ? height : width));
+    return new ChunkImpl(address, size, corner, skipped);
+  }
+
   /** Arrays number chunks by the largest shape, and an unlimited dimension varies slowest. */
   private long number(long down, long across) {
-    long[] largest = dataset.getMaxSize();
+    long[] largest = dataset.space().getMaxSizes();
     if (largest.length == 1) {
       return down;
     }
-    return largest[1] == UNLIMITED
+    return BoundedStorage.isUnset(largest[1], file.getSizeOfLengths())
         ? across * Math.ceilDiv(largest[0], height) + down
         : down * Math.ceilDiv(largest[1], width) + across;
   }

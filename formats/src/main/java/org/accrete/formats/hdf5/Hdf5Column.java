@@ -1,8 +1,5 @@
 package org.accrete.formats.hdf5;
 
-import io.jhdf.ObjectHeader;
-import io.jhdf.api.Dataset;
-import io.jhdf.api.dataset.ChunkedDataset;
 import io.jhdf.object.datatype.CompoundDataType.CompoundDataMember;
 import io.jhdf.object.datatype.DataType;
 import java.util.Arrays;
@@ -24,8 +21,7 @@ public final class Hdf5Column {
   public static final int WHOLE = -1;
 
   private final ReaderGuard guard;
-  private final Dataset dataset;
-  private final ObjectHeader header;
+  private final Hdf5Dataset dataset;
   private final DataType type;
   private final Hdf5String strings;
   private final @Nullable Hdf5Number number;
@@ -47,11 +43,10 @@ public final class Hdf5Column {
       DeclaredColumn declared) {
     guard = object.guard();
     dataset = object.dataset();
-    header = object.header();
     type = object.elementType();
-    strings = new Hdf5String(type, dataset.getHdfFile().getHdfBackingStorage());
+    strings = new Hdf5String(type, dataset.file());
     String place = object.path() + member.map(each -> "/" + each.getName()).orElse("");
-    long[] shape = dataset.getDimensionsAsLong();
+    long[] shape = dataset.shape();
     if (component == WHOLE ? shape.length != 1 : (shape.length != 2 || component >= shape[1])) {
       throw object.error(
           place + " has the shape " + Arrays.toString(shape),
@@ -79,7 +74,7 @@ public final class Hdf5Column {
   }
 
   public long rows() {
-    return dataset.getDimensionsAsLong()[0];
+    return dataset.shape()[0];
   }
 
   /** The heap that reading these together takes: a slice of each, and two more for unpacking. */
@@ -91,11 +86,11 @@ public final class Hdf5Column {
 
   /** No real slice is near the limit, which keeps sums from overflowing. */
   private long sliceBytes() {
-    long[] shape = dataset.getDimensionsAsLong();
+    long[] shape = dataset.shape();
     long rowBytes = type.getSize() * Math.min(Integer.MAX_VALUE, shape.length == 1 ? 1 : shape[1]);
     long bytes =
-        dataset instanceof ChunkedDataset chunked
-            ? guard.call(place(), () -> Hdf5Chunks.unpackedBytes(chunked, type.getSize()))
+        dataset.chunkShape().isPresent()
+            ? guard.call(place(), () -> Hdf5Chunks.unpackedBytes(dataset, type.getSize()))
             : Hdf5Slice.CONTIGUOUS_BYTES + rowBytes;
     return Math.clamp(bytes, 0, Integer.MAX_VALUE);
   }
@@ -131,8 +126,8 @@ public final class Hdf5Column {
     return guard.call(
         place(),
         () -> {
-          if (chunks == null && dataset instanceof ChunkedDataset chunked) {
-            chunks = new Hdf5Chunks(chunked, type.getSize(), header);
+          if (chunks == null && dataset.chunkShape().isPresent()) {
+            chunks = new Hdf5Chunks(dataset, type.getSize());
           }
           return chunks == null
               ? Hdf5Slice.containing(dataset, type.getSize(), row, component)

@@ -1,10 +1,14 @@
 package org.accrete.formats.hdf5;
 
-import io.jhdf.HdfFile;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.jhdf.Superblock;
 import io.jhdf.filter.FilterManager;
-import io.jhdf.nio.FileChannelFromSeekableByteChannel;
+import io.jhdf.storage.HdfBackingStorage;
+import io.jhdf.storage.HdfFileChannel;
 import java.io.IOException;
-import java.nio.channels.SeekableByteChannel;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.FileErrors;
@@ -18,6 +22,8 @@ public final class Hdf5File implements AutoCloseable {
           + " and load the copy. If not, it is damaged. "
           + FileErrors.COPY_AGAIN;
 
+  private static final ByteBuffer SIGNATURE = ISO_8859_1.encode("\211HDF\r\n\032\n");
+
   static {
     ReaderGuard.silenceLibraries();
     FilterManager.addFilter(new Fletcher32Filter());
@@ -26,9 +32,9 @@ public final class Hdf5File implements AutoCloseable {
   }
 
   private final ReaderGuard guard;
-  private final HdfFile file;
+  private final HdfBackingStorage file;
 
-  private Hdf5File(ReaderGuard guard, HdfFile file) {
+  private Hdf5File(ReaderGuard guard, HdfBackingStorage file) {
     this.guard = guard;
     this.file = file;
   }
@@ -38,23 +44,38 @@ public final class Hdf5File implements AutoCloseable {
     return new Hdf5File(guard, guard.call("the file", () -> openWhole(path)));
   }
 
-  /** Given a path, jHDF would map each chunk into memory, and run the process out of mappings. */
-  private static HdfFile openWhole(Path path) throws IOException {
-    SeekableByteChannel channel = InputVersions.open(path);
+  private static HdfBackingStorage openWhole(Path path) throws IOException {
+    FileChannel channel = InputVersions.open(path);
     try {
-      HdfFile file = new HdfFile(new FileChannelFromSeekableByteChannel(channel));
-      long promised = file.getHdfBackingStorage().getSuperblock().getEndOfFileAddress();
+      Superblock superblock = superblock(channel);
+      long promised = superblock.getEndOfFileAddress();
       if (channel.size() < promised) {
         throw new InputError(
             path.toString(),
             "the file is cut short: it has " + channel.size() + " of its " + promised + " bytes",
             FileErrors.COPY_AGAIN);
       }
-      return file;
+      return new HdfFileChannel(channel, superblock);
     } catch (IOException | RuntimeException e) {
       channel.close();
       throw e;
     }
+  }
+
+  /** It comes first, or after 512 bytes of the user's own, or 1,024, and so on. */
+  private static Superblock superblock(FileChannel channel) throws IOException {
+    for (long at = 0; at < channel.size(); at = Math.max(512, 2 * at)) {
+      ByteBuffer start = ByteBuffer.allocate(SIGNATURE.limit());
+      channel.read(start, at);
+      if (start.flip().equals(SIGNATURE)) {
+        Superblock superblock = Superblock.readSuperblock(channel, at);
+        if (superblock.getBaseAddressByte() != at) {
+          throw new IOException("its superblock is damaged");
+        }
+        return superblock;
+      }
+    }
+    throw new IOException("it has no HDF5 signature");
   }
 
   public Hdf5Object root() {
@@ -63,7 +84,6 @@ public final class Hdf5File implements AutoCloseable {
 
   @Override
   public void close() {
-    // The file's own close() fails unless it was opened by its path.
-    file.getHdfBackingStorage().close();
+    file.close();
   }
 }

@@ -1,35 +1,22 @@
 package org.accrete.formats.hdf5;
 
-import io.jhdf.AbstractNode;
-import io.jhdf.Constants;
-import io.jhdf.FractalHeap;
-import io.jhdf.GroupSymbolTableNode;
-import io.jhdf.HdfFile;
 import io.jhdf.LocalHeap;
-import io.jhdf.ObjectHeader;
-import io.jhdf.SymbolTableEntry;
+import io.jhdf.Superblock;
 import io.jhdf.Utils;
-import io.jhdf.api.Attribute;
-import io.jhdf.api.Dataset;
-import io.jhdf.api.NodeType;
-import io.jhdf.btree.BTreeV1;
-import io.jhdf.btree.BTreeV2;
-import io.jhdf.btree.record.LinkNameForIndexedGroupRecord;
-import io.jhdf.dataset.DatasetLoader;
 import io.jhdf.object.datatype.DataType;
-import io.jhdf.object.message.DataSpaceMessage;
+import io.jhdf.object.message.AttributeInfoMessage;
 import io.jhdf.object.message.LinkInfoMessage;
 import io.jhdf.object.message.LinkMessage;
 import io.jhdf.object.message.SymbolTableMessage;
 import io.jhdf.storage.HdfBackingStorage;
-import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.ReaderGuard;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Hdf5Object {
   private static final int MOST_LINKS = 16;
-  private static final int SOFT_LINK_ENTRY = 2;
 
   /** What a name in a group leads to. */
   private sealed interface Target {}
@@ -52,35 +38,33 @@ public final class Hdf5Object {
 
   private record External() implements Target {}
 
-  /** Borrows jHDF's parsing of an object's header and attributes. */
-  private final class Parsed extends AbstractNode {
-    Parsed() {
-      super(file.getHdfBackingStorage(), headerAddress, path, file);
-    }
-
-    @Override
-    public NodeType getType() {
-      return NodeType.GROUP;
-    }
-  }
-
   private final ReaderGuard guard;
-  private final HdfFile file;
+  private final HdfBackingStorage file;
   private final String path;
   private final long headerAddress;
-  private final Parsed parsed;
+  private @Nullable Hdf5Header parsedHeader;
+  private @Nullable Map<String, Hdf5Attribute> attributes;
   private @Nullable Map<String, Target> links;
 
-  private Hdf5Object(ReaderGuard guard, HdfFile file, String path, long headerAddress) {
+  private Hdf5Object(ReaderGuard guard, HdfBackingStorage file, String path, long headerAddress) {
     this.guard = guard;
     this.file = file;
     this.path = path;
     this.headerAddress = headerAddress;
-    parsed = new Parsed();
   }
 
-  static Hdf5Object root(ReaderGuard guard, HdfFile file) {
-    return new Hdf5Object(guard, file, "", file.getAddress());
+  static Hdf5Object root(ReaderGuard guard, HdfBackingStorage file) {
+    long address =
+        guard.call(
+            "the file",
+            () ->
+                file.getSuperblock() instanceof Superblock.SuperblockV0V1 old
+                    ? SymbolTable.entryAt(
+                            file, old.getRootGroupSymbolTableAddress() - old.getBaseAddressByte())
+                        .header()
+                    : ((Superblock.SuperblockV2V3) file.getSuperblock())
+                        .getRootGroupObjectHeaderAddress());
+    return new Hdf5Object(guard, file, "", address);
   }
 
   /** The path from the root, such as {@code /PartType1/ParticleIDs}. */
@@ -102,32 +86,36 @@ public final class Hdf5Object {
   public Optional<List<Object>> attribute(String name) {
     return guard.call(
         "the attribute " + name + " of " + path(),
-        () -> Optional.ofNullable(parsed.getAttribute(name)).map(this::values));
+        () ->
+            Optional.ofNullable(attributes().get(name)).map(found -> found.values(file, header())));
   }
 
   List<String> attributeNames() {
-    return guard.call(
-        "the attributes of " + path(),
-        () -> parsed.getAttributes().keySet().stream().sorted().toList());
+    return guard.call("the attributes of " + path(), () -> List.copyOf(attributes().keySet()));
   }
 
   boolean isDataset() {
-    return header().hasMessageOfType(DataSpaceMessage.class);
+    return header().has(Hdf5Header.DATASPACE);
   }
 
-  Dataset dataset() {
+  Hdf5Dataset dataset() {
     if (!isDataset()) {
       throw error(path() + " is not a dataset", "Name a dataset in it, as Group/Dataset.");
     }
-    return guard.call(
-        path(),
-        () -> DatasetLoader.createDataset(file.getHdfBackingStorage(), header(), path, file));
+    try {
+      return guard.call(path(), () -> Hdf5Dataset.of(path(), file, header()));
+    } catch (InputError unreadable) {
+      if (String.valueOf(unreadable.getMessage()).contains("Virtual storage")) {
+        throw error(
+            path() + " is a virtual dataset, whose rows are in other files",
+            "Load those files instead, with a pattern such as snap_0001.*.hdf5.");
+      }
+      throw unreadable;
+    }
   }
 
-  /** The dataset's own method is wrong for a named type. */
   DataType elementType() {
-    return guard.call(
-        path(), () -> HeaderMessages.elementType(file.getHdfBackingStorage(), header()));
+    return guard.call(path(), header()::elementType);
   }
 
   ReaderGuard guard() {
@@ -159,28 +147,53 @@ public final class Hdf5Object {
     };
   }
 
-  ObjectHeader header() {
-    try {
-      return guard.call(path(), parsed::getHeader);
-    } catch (InputError unreadable) {
-      if (String.valueOf(unreadable.getMessage()).contains("Virtual storage")) {
-        throw error(
-            path() + " is a virtual dataset, whose rows are in other files",
-            "Load those files instead, with a pattern such as snap_0001.*.hdf5.");
-      }
-      throw unreadable;
+  private Hdf5Header header() {
+    if (parsedHeader == null) {
+      parsedHeader = guard.call(path(), () -> new Hdf5Header(file, headerAddress));
     }
+    return parsedHeader;
+  }
+
+  /** Attributes are in the header, or in a heap if there are many. */
+  private Map<String, Hdf5Attribute> attributes() {
+    if (attributes == null) {
+      List<ByteBuffer> messages = new ArrayList<>(header().bodies(Hdf5Header.ATTRIBUTE));
+      for (var info : header().parsed(Hdf5Header.ATTRIBUTE_INFO, AttributeInfoMessage.class)) {
+        messages.addAll(
+            inHeap(
+                info.getFractalHeapAddress(),
+                info.getAttributeNameBTreeAddress(),
+                name -> name.slice(0, 8)));
+      }
+      Map<String, Hdf5Attribute> found = new TreeMap<>();
+      messages.stream().map(Hdf5Attribute::of).forEach(each -> found.put(each.name(), each));
+      attributes = found;
+    }
+    return attributes;
+  }
+
+  /** The messages in a heap, if there is one. Each record of its index holds the id of one. */
+  private List<ByteBuffer> inHeap(long heapAddress, long index, UnaryOperator<ByteBuffer> id) {
+    if (BoundedStorage.isUndefined(heapAddress, file)) {
+      return List.of();
+    }
+    BoundedStorage storage = new BoundedStorage(file);
+    DenseStorage heap = new DenseStorage(storage, heapAddress);
+    return RecordTree.records(storage, index).stream().map(id).map(heap::object).toList();
   }
 
   private Map<String, Target> links() {
     if (links == null) {
-      ObjectHeader header = header();
+      Hdf5Header header = header();
       links =
           guard.call(
               "the group " + path(),
               () ->
-                  header.hasMessageOfType(SymbolTableMessage.class)
-                      ? symbolTable(header.getMessageOfType(SymbolTableMessage.class))
+                  header.has(Hdf5Header.SYMBOL_TABLE)
+                      ? symbolTable(
+                          header
+                              .parsed(Hdf5Header.SYMBOL_TABLE, SymbolTableMessage.class)
+                              .getFirst())
                       : linkMessages(header));
     }
     return links;
@@ -188,39 +201,40 @@ public final class Hdf5Object {
 
   /** A group in the format of HDF5 1.6, which is still what most codes write. */
   private Map<String, Target> symbolTable(SymbolTableMessage table) {
-    HdfBackingStorage storage = file.getHdfBackingStorage();
+    HdfBackingStorage storage = new BoundedStorage(file);
     ByteBuffer names = new LocalHeap(storage, table.getLocalHeapAddress()).getDataBuffer();
+    // Any number of entries may refer to one long name.
+    BoundedStorage allowance = new BoundedStorage(file);
+    IntFunction<String> text =
+        at -> {
+          String name = Utils.readUntilNull(names.position(at));
+          allowance.spend(name.length());
+          return name;
+        };
     Map<String, Target> found = new TreeMap<>();
-    for (long node :
-        BTreeV1.createGroupBTree(storage, table.getBTreeAddress()).getChildAddresses()) {
-      for (SymbolTableEntry entry :
-          new GroupSymbolTableNode(storage, node).getSymbolTableEntries()) {
-        found.put(
-            Utils.readUntilNull(names.position(entry.getLinkNameOffset())),
-            entry.getCacheType() == SOFT_LINK_ENTRY
-                ? new Soft(Utils.readUntilNull(names.position(entry.getLinkValueOffset())))
-                : new Hard(entry.getObjectHeaderAddress()));
-      }
+    for (SymbolTable.Entry entry : SymbolTable.entries(storage, table.getBTreeAddress())) {
+      found.put(
+          text.apply(entry.name()),
+          entry.softLink().isPresent()
+              ? new Soft(text.apply(entry.softLink().getAsInt()))
+              : new Hard(entry.header()));
     }
     return found;
   }
 
   /** A newer group has its links in its header, or in a heap if there are many. */
-  private Map<String, Target> linkMessages(ObjectHeader header) {
-    HdfBackingStorage storage = file.getHdfBackingStorage();
-    List<LinkMessage> messages = new ArrayList<>(header.getMessagesOfType(LinkMessage.class));
-    for (LinkInfoMessage info : header.getMessagesOfType(LinkInfoMessage.class)) {
-      if (info.getBTreeNameIndexAddress() != Constants.UNDEFINED_ADDRESS) {
-        FractalHeap heap = new FractalHeap(storage, info.getFractalHeapAddress());
-        new BTreeV2<LinkNameForIndexedGroupRecord>(storage, info.getBTreeNameIndexAddress())
-            .getRecords()
-            .forEach(name ->
-                messages.add(
-                    LinkMessage.fromBuffer(heap.getId(name.getId()), storage.getSuperblock())));
-      }
+  private Map<String, Target> linkMessages(Hdf5Header header) {
+    List<ByteBuffer> messages = new ArrayList<>(header.bodies(Hdf5Header.LINK));
+    for (LinkInfoMessage info : header.parsed(Hdf5Header.LINK_INFO, LinkInfoMessage.class)) {
+      messages.addAll(
+          inHeap(
+              info.getFractalHeapAddress(),
+              info.getBTreeNameIndexAddress(),
+              name -> name.position(4)));
     }
     Map<String, Target> found = new TreeMap<>();
-    for (LinkMessage link : messages) {
+    for (ByteBuffer message : messages) {
+      LinkMessage link = LinkMessage.fromBuffer(message, file.getSuperblock());
       found.put(
           link.getLinkName(),
           switch (link.getLinkType()) {
@@ -230,24 +244,5 @@ public final class Hdf5Object {
           });
     }
     return found;
-  }
-
-  private List<Object> values(Attribute attribute) {
-    DataType type = attribute.getDataType();
-    if (Hdf5String.is(type) && !attribute.isEmpty()) {
-      Hdf5String strings = new Hdf5String(type, file.getHdfBackingStorage());
-      ByteBuffer elements = attribute.getBuffer();
-      return IntStream.range(0, Math.toIntExact(attribute.getSize()))
-          .<Object>mapToObj(
-              index -> strings.read(elements, elements.position() + index * type.getSize()))
-          .toList();
-    }
-    Object data = attribute.getData();
-    if (data == null || !data.getClass().isArray()) {
-      return data == null ? List.of() : List.of(data);
-    }
-    return IntStream.range(0, Array.getLength(data))
-        .mapToObj(index -> Array.get(data, index))
-        .toList();
   }
 }

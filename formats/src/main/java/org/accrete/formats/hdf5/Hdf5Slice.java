@@ -1,9 +1,7 @@
 package org.accrete.formats.hdf5;
 
-import io.jhdf.api.Dataset;
-import io.jhdf.api.dataset.ContiguousDataset;
-import io.jhdf.dataset.DatasetBase;
 import io.jhdf.exceptions.HdfException;
+import io.jhdf.object.message.DataLayoutMessage;
 import io.jhdf.storage.HdfBackingStorage;
 import java.nio.ByteBuffer;
 
@@ -19,23 +17,26 @@ record Hdf5Slice(ByteBuffer bytes, long firstRow, long endRow, int offset, int s
   static final int CONTIGUOUS_BYTES = 256 << 10;
 
   /** The slice of an unchunked dataset that holds a row. One dimension has the component 0. */
-  static Hdf5Slice containing(Dataset dataset, int size, long row, int component) {
-    long[] shape = dataset.getDimensionsAsLong();
+  static Hdf5Slice containing(Hdf5Dataset dataset, int size, long row, int component) {
+    long[] shape = dataset.shape();
 
     int stride = Math.toIntExact(shape.length == 1 ? size : size * shape[1]);
-    if (dataset instanceof ContiguousDataset contiguous) {
-      HdfBackingStorage file = dataset.getHdfFile().getHdfBackingStorage();
-      long address = contiguous.getDataAddress();
-      if (address < 0 || shape[0] > (file.size() - address) / stride) {
-        throw new HdfException(dataset.getPath() + " was never written, or is cut short");
+    if (dataset.layout() instanceof DataLayoutMessage.ContiguousDataLayoutMessage contiguous) {
+      HdfBackingStorage file = dataset.file();
+      long address = contiguous.getAddress();
+      if (address < 0
+          || BoundedStorage.isUndefined(address, file)
+          || shape[0] > (file.size() - address) / stride) {
+        throw new HdfException(dataset.path() + " was never written, or is cut short");
       }
       int rows = (int) Math.min(shape[0] - row, Math.ceilDiv(CONTIGUOUS_BYTES, stride));
       ByteBuffer bytes = file.readBufferFromAddress(address + row * stride, rows * stride);
       return new Hdf5Slice(bytes, row, row + rows, component * size, stride);
     }
-    ByteBuffer compact = ((DatasetBase) dataset).getDataBuffer().slice();
+    ByteBuffer compact =
+        ((DataLayoutMessage.CompactDataLayoutMessage) dataset.layout()).getDataBuffer().slice();
     if (shape[0] > compact.capacity() / stride) {
-      throw new HdfException(dataset.getPath() + " is cut short");
+      throw new HdfException(dataset.path() + " is cut short");
     }
     return new Hdf5Slice(compact, 0, shape[0], component * size, stride);
   }

@@ -12,7 +12,6 @@ import java.nio.channels.FileChannel;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
-import org.apache.parquet.format.Util;
 
 /**
  * Where one page is, and how large it becomes.
@@ -40,7 +39,8 @@ record PageExtent(long offset, int bytes, PageHeader header) {
     InputStream in =
         new ByteArrayInputStream(
             ParquetFooter.fill(ByteBuffer.allocate(window), file, offset).array());
-    PageHeader header = Util.readPageHeader(in);
+    PageHeader header = new PageHeader();
+    ParquetFooter.parse(in, header);
     long bytes = (long) window - in.available() + header.getCompressed_page_size();
     PageExtent page = new PageExtent(offset, (int) bytes, header);
     require(
@@ -71,13 +71,16 @@ record PageExtent(long offset, int bytes, PageHeader header) {
     };
   }
 
-  /** Whether it holds {@link PrefixedStrings}. */
-  boolean sharesPrefixes() {
+  /** Whether its levels come first, and are not compressed. */
+  boolean hasPlainLevels() {
+    return header.getType() == PageType.DATA_PAGE_V2;
+  }
+
+  Encoding encoding() {
     return switch (header.getType()) {
-      case DATA_PAGE -> header.getData_page_header().getEncoding() == Encoding.DELTA_BYTE_ARRAY;
-      case DATA_PAGE_V2 ->
-          header.getData_page_header_v2().getEncoding() == Encoding.DELTA_BYTE_ARRAY;
-      case DICTIONARY_PAGE, INDEX_PAGE -> false;
+      case DATA_PAGE -> header.getData_page_header().getEncoding();
+      case DATA_PAGE_V2 -> header.getData_page_header_v2().getEncoding();
+      case DICTIONARY_PAGE, INDEX_PAGE -> Encoding.PLAIN;
     };
   }
 
@@ -86,7 +89,7 @@ record PageExtent(long offset, int bytes, PageHeader header) {
     long levels = column.maxDefinitionLevel() > 0 ? (long) values() * Integer.BYTES : 0;
     return levels
         + (column.type() == PhysicalType.BYTE_ARRAY
-            ? (long) values() * BYTES_PER_STRING + plainBytes()
+            ? (long) values() * BYTES_PER_STRING + Math.max(bytes, plainBytes())
             : (long) values() * Long.BYTES);
   }
 

@@ -1,25 +1,24 @@
 package org.accrete.formats.parquet;
 
-import dev.hardwood.internal.reader.Dictionary;
-import dev.hardwood.internal.reader.Page;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.OptionalInt;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.ColumnConversion;
 import org.accrete.formats.common.DeclaredColumn;
-import org.jspecify.annotations.Nullable;
 
 /** One column of one row group, read a value at a time. It holds one page, and its dictionary. */
 final class ParquetColumn {
@@ -33,24 +32,27 @@ final class ParquetColumn {
     }
   }
 
-  /** A page's strings, which are asked for in order. */
-  private interface Strings {
-    byte[] get(int row) throws IOException;
-  }
-
-  private static final Strings NO_STRINGS = _ -> new byte[0];
+  private static final PageBody.Strings NO_STRINGS = () -> new byte[0];
 
   private final ColumnSchema schema;
   private final ColumnConversion conversion;
   private final ColumnMetaData chunk;
   private final FileChannel file;
   private final long end;
+
+  /** Takes the sign from a narrow unsigned integer. */
+  private final long mask;
+
   private long heldBytes;
   private long decodingBytes;
   private long nextPage;
-  private @Nullable Dictionary dictionary;
+  private IntToLongFunction dictionaryNumbers =
+      _ -> {
+        throw new NoSuchElementException();
+      };
+  private List<byte[]> dictionaryStrings = List.of();
   private IntToLongFunction numbers = _ -> 0;
-  private Strings strings = NO_STRINGS;
+  private PageBody.Strings strings = NO_STRINGS;
   private int pageRows;
   private int next;
 
@@ -60,6 +62,10 @@ final class ParquetColumn {
     ColumnChunk stored = group.columns().get(schema.columnIndex());
     chunk = stored.metaData();
     this.file = file;
+    mask =
+        conversion.stored() == Type.UNSIGNED && schema.type() == PhysicalType.INT32
+            ? 0xFFFFFFFFL
+            : -1L;
     nextPage = stored.chunkStartOffset();
     end = nextPage + chunk.totalCompressedSize();
     measurePages(group.numRows());
@@ -96,18 +102,19 @@ final class ParquetColumn {
   }
 
   /** Copies the next value, which is that of row {@code position} of the file. */
-  void copy(PageReader reader, long position, BlockBuilder rows, int column) throws IOException {
+  void copy(long position, BlockBuilder rows, int column) throws IOException {
     while (next == pageRows) {
-      loadPage(reader, position);
+      loadPage(position);
     }
     if (conversion.stored() == Type.SYMBOL) {
-      rows.setSymbol(column, strings.get(next++));
+      rows.setSymbol(column, strings.next());
     } else {
-      rows.set(column, conversion.apply(numbers.applyAsLong(next++), position));
+      rows.set(column, conversion.apply(numbers.applyAsLong(next) & mask, position));
     }
+    next++;
   }
 
-  private void loadPage(PageReader reader, long position) throws IOException {
+  private void loadPage(long position) throws IOException {
     // The last page can be collected while the next is decoded.
     numbers = _ -> 0;
     strings = NO_STRINGS;
@@ -116,33 +123,34 @@ final class ParquetColumn {
     if (extent.values() == 0) {
       return;
     }
+    PageBody page = PageBody.read(file, extent, schema, chunk.codec());
     if (extent.dictionary()) {
-      dictionary = reader.dictionary(extent, schema, chunk);
+      takeDictionary(page);
       return;
     }
+    refuseNull(page.firstNull(), position);
     pageRows = extent.values();
     next = 0;
-    if (conversion.stored() == Type.SYMBOL && extent.sharesPrefixes()) {
-      PrefixedStrings page = reader.prefixedStrings(extent, schema, chunk);
-      refuseNull(page.firstNull(), position);
-      strings = _ -> page.strings().readValue();
+    if (page.refersToDictionary()) {
+      int[] positions = page.positions();
+      numbers = row -> dictionaryNumbers.applyAsLong(positions[row]);
+      strings = () -> dictionaryStrings.get(positions[next]);
+    } else if (conversion.stored() == Type.SYMBOL) {
+      strings = page.strings();
     } else {
-      take(reader.values(extent, schema, chunk, dictionary), position);
+      numbers = page.numbers(schema.type());
     }
   }
 
-  private void take(Page page, long position) {
-    if (schema.maxDefinitionLevel() > 0) {
-      refuseNull(IntStream.range(0, pageRows).filter(page::isNull).findFirst(), position);
+  private void takeDictionary(PageBody page) throws IOException {
+    if (conversion.stored() != Type.SYMBOL) {
+      dictionaryNumbers = page.numbers(schema.type());
+      return;
     }
-    long mask = conversion.stored() == Type.UNSIGNED ? 0xFFFFFFFFL : -1L;
-    switch (page) {
-      case Page.BooleanPage flags -> numbers = row -> flags.get(row) ? 1 : 0;
-      case Page.IntPage ints -> numbers = row -> ints.get(row) & mask;
-      case Page.LongPage longs -> numbers = longs::get;
-      case Page.FloatPage floats -> numbers = row -> Double.doubleToRawLongBits(floats.get(row));
-      case Page.DoublePage doubles -> numbers = row -> Double.doubleToRawLongBits(doubles.get(row));
-      case Page.ByteArrayPage arrays -> strings = arrays::get;
+    PageBody.Strings entries = page.strings();
+    dictionaryStrings = new ArrayList<>(page.count());
+    while (dictionaryStrings.size() < page.count()) {
+      dictionaryStrings.add(entries.next());
     }
   }
 

@@ -6,12 +6,16 @@ import dev.hardwood.metadata.FileMetaData;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.accrete.formats.common.FileErrors;
-import org.apache.parquet.format.Util;
+import shaded.parquet.org.apache.thrift.TBase;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /**
  * Reads a file's footer. Its lengths are checked first, since the reading library allocates as much
@@ -19,6 +23,7 @@ import org.apache.parquet.format.Util;
  */
 final class ParquetFooter {
   private static final int TRAILER_BYTES = 8;
+  private static final int PIECE_BYTES = 256 << 10;
 
   /** A footer takes about ten times its length once it is parsed. */
   private static final long LARGEST_BYTES = Runtime.getRuntime().maxMemory() / 24;
@@ -57,16 +62,34 @@ final class ParquetFooter {
       throw FileErrors.tooLargeForHeap(name, "its footer");
     }
     ByteBuffer footer = fill(ByteBuffer.allocate(length), file, trailerStart - length);
-    Util.readFileMetaData(new ByteArrayInputStream(footer.array()), length);
+    var parsed = new org.apache.parquet.format.FileMetaData();
+    parse(new ByteArrayInputStream(footer.array()), parsed);
+    require(
+        parsed.getSchema().stream()
+            .allMatch(each -> each.getNum_children() < parsed.getSchemaSize()),
+        "its footer is damaged");
     return ParquetMetadataReader.readMetadata(new OpenFile(name.toString(), file));
+  }
+
+  /** Reads one of Thrift's structures, in which nothing may be longer than the bytes at hand. */
+  static void parse(InputStream in, TBase<?, ?> structure) throws IOException {
+    try {
+      structure.read(
+          new TCompactProtocol(new TIOStreamTransport(in), in.available(), in.available()));
+    } catch (TException _) {
+      throw new IOException("a header or the footer is damaged");
+    }
   }
 
   /** Fills an empty buffer from an offset, and returns it ready to be read. */
   static ByteBuffer fill(ByteBuffer buffer, FileChannel file, long offset) throws IOException {
     while (buffer.hasRemaining()) {
-      if (file.read(buffer, offset + buffer.position()) < 0) {
+      // The JDK reads through a buffer outside the heap, as large as the request.
+      ByteBuffer piece = buffer.slice(buffer.position(), Math.min(buffer.remaining(), PIECE_BYTES));
+      if (file.read(piece, offset + buffer.position()) < 0) {
         throw new EOFException("it is cut short");
       }
+      buffer.position(buffer.position() + piece.position());
     }
     return buffer.flip();
   }

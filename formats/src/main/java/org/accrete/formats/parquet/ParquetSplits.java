@@ -62,7 +62,9 @@ public final class ParquetSplits {
       long most = 0;
       try (FileChannel file = InputVersions.open(guard.file())) {
         for (RowGroup group : groups) {
-          most = Math.max(most, ParquetColumn.heapBytes(columns(file, group)));
+          // A row that is too wide for a block's usual room is a group of its own in a backup.
+          int copies = group.numRows() == 1 ? 3 : 1;
+          most = Math.max(most, copies * ParquetColumn.heapBytes(columns(file, group)));
         }
       }
       return most;
@@ -70,14 +72,13 @@ public final class ParquetSplits {
 
     private void copy(Consumer<RowBlock> blocks) throws IOException {
       BlockBuilder builder = new BlockBuilder(types, mostBlockRows(), blocks);
-      try (FileChannel file = InputVersions.open(guard.file());
-          PageReader reader = new PageReader(file)) {
+      try (FileChannel file = InputVersions.open(guard.file())) {
         long position = firstRow;
         for (RowGroup group : groups) {
           List<ParquetColumn> columns = columns(file, group);
           for (long end = position + group.numRows(); position < end; position++) {
             for (int column = 0; column < columns.size(); column++) {
-              columns.get(column).copy(reader, position, builder, column);
+              columns.get(column).copy(position, builder, column);
             }
             builder.endRow();
           }

@@ -46,9 +46,10 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
   private static final String MASSES = "MassTable";
   private static final String CODE = "Code";
   private static final String VIRTUAL = "Virtual";
+  private static final String BOX_SIZE = "BoxSize";
 
   static ChunkHeader read(Path path) {
-    List<String> names = new ArrayList<>(List.of(HIGH_WORDS, MASSES, CODE, VIRTUAL));
+    List<String> names = new ArrayList<>(List.of(HIGH_WORDS, MASSES, CODE, VIRTUAL, BOX_SIZE));
     Stream.of(CHUNKS, SCALE_FACTOR).forEach(names::addAll);
     Stream.of(Count.values())
         .flatMap(count -> Stream.of(count.here, count.total))
@@ -93,6 +94,14 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
     return find(SCALE_FACTOR, 0).isEmpty()
         || other.find(SCALE_FACTOR, 0).isEmpty()
         || Math.abs(scaleFactor() - other.scaleFactor()) <= 1e-6 * Math.abs(scaleFactor());
+  }
+
+  /** The side of the periodic box, which is infinite if none is given. */
+  double boxSize() {
+    return find(List.of(BOX_SIZE), 0)
+        .map(Number::doubleValue)
+        .filter(side -> side > 0)
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   int particleTypes() {

@@ -5,8 +5,12 @@ import java.util.List;
 /**
  * Checks that a snapshot's particles lie where its catalogue says, by finding the first subhaloes'
  * most bound particles among their own. The lengths alone fit any snapshot that is long enough.
+ * Where there are no such ids, {@link PositionCheck} is used.
  */
 final class GroupOrderCheck {
+  static final String REMEDY =
+      "Give the snapshot that the halo finder wrote in group order, of the same run.";
+
   private static final String MOST_BOUND = "SubhaloIDMostbound";
   private static final int SUBHALOES_CHECKED = 256;
 
@@ -25,9 +29,19 @@ final class GroupOrderCheck {
 
   /** {@code particles} are all the types that the snapshot has, whichever are loaded. */
   static void run(JoinedTable groups, JoinedTable subhaloes, List<JoinedTable> particles) {
-    if (!subhaloes.has(MOST_BOUND)) {
-      return;
+    boolean byIds =
+        !subhaloes.equals(groups)
+            && subhaloes.has(MOST_BOUND)
+            && checkMostBound(groups, subhaloes, particles);
+    if (!byIds) {
+      PositionCheck.run(groups, particles);
     }
+  }
+
+  /** Returns whether any subhalo could be checked. */
+  private static boolean checkMostBound(
+      JoinedTable groups, JoinedTable subhaloes, List<JoinedTable> particles) {
+    boolean checked = false;
     try (OpenColumns columns = new OpenColumns()) {
       JoinedColumn mostBound = columns.ids(subhaloes, MOST_BOUND);
       JoinedColumn lengths = columns.integers(subhaloes, "SubhaloLen");
@@ -44,6 +58,7 @@ final class GroupOrderCheck {
         // A snapshot, or a download of it, may leave a type out, and the most bound particle with
         // it.
         boolean whole = length > 0 && length == lengths.get(number);
+        checked |= whole;
         if (whole && !holds(types, length, mostBound.get(number))) {
           throw particles
               .getFirst()
@@ -52,10 +67,11 @@ final class GroupOrderCheck {
               .error(
                   "subhalo %d of %s does not find its most bound particle here"
                       .formatted(number, groups.chunks().header().file()),
-                  "Give the snapshot that the halo finder wrote in group order, of the same run.");
+                  REMEDY);
         }
       }
     }
+    return checked;
   }
 
   /** It is nearly always the first of its type. */

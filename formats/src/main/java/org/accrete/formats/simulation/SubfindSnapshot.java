@@ -103,7 +103,7 @@ final class SubfindSnapshot {
   }
 
   private void readCatalogue(long from, long to, OpenColumns columns, BlockBuilder rows) {
-    if (from == 0 && !haloes.equals(groups)) {
+    if (from == 0) {
       GroupOrderCheck.run(groups, haloes, present);
     }
     HaloCursor halo = new HaloCursor(groups, haloes, particles.getFirst(), columns);

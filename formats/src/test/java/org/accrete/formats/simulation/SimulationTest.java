@@ -143,6 +143,16 @@ class SimulationTest {
     assertFails(SnapshotSelection.ALL, "does not find its most bound particle");
   }
 
+  @Test
+  void withoutMostBoundParticlesTheOrderIsCheckedByPositions() throws IOException {
+    ToySimulation toy =
+        new ToySimulation(folder, Code.GADGET4_GROUPS_ONLY, 0, 1).withPositions().add(0, 9, 9);
+    assertEquals(toy.expected.get("member"), read(folder, SnapshotSelection.ALL).get("member"));
+
+    toy.writeUnordered("snap_000");
+    assertFails(SnapshotSelection.ALL, "do not lie at their groups");
+  }
+
   @ParameterizedTest
   @CsvSource({"run_1, run_2", "., output"})
   void twoRunsAreNeverMixed(String first, String second) throws IOException {

@@ -38,6 +38,7 @@ final class ToySimulation {
   }
 
   private static final int TYPES = 6;
+  private static final double BOX = 100;
   private static final List<Integer> USED_TYPES = List.of(0, 1, 4);
   private static final long NO_GROUP = Integer.MAX_VALUE;
 
@@ -55,6 +56,13 @@ final class ToySimulation {
   private int snapshot;
   private long nextId;
   private String leftOut = "";
+  private boolean hasPositions;
+
+  /** Gives particles and groups their positions. Group 0 lies across the box's edge. */
+  ToySimulation withPositions() {
+    hasPositions = true;
+    return this;
+  }
 
   /** With 0 chunks, each output is one file with no number. */
   ToySimulation(Path folder, Code code, int chunks, long seed) {
@@ -117,6 +125,9 @@ final class ToySimulation {
     addParticles(size, isHalo ? rows("Group") : -1, false);
     addHalo("Group", start, rows("Group"), isHalo);
     put("Group", "GroupNsubs", subhaloes);
+    if (hasPositions) {
+      put("Group", "GroupPos", new double[] {10.0 * (rows("Group") - 1), 1, 1});
+    }
   }
 
   private void addHalo(String kind, long[] offsets, long host, boolean loaded) {
@@ -181,6 +192,12 @@ final class ToySimulation {
     if (code == Code.SWIFT) {
       put(group, "FOFGroupIDs", halo < 0 ? NO_GROUP : halo);
     }
+    if (hasPositions) {
+      put(
+          group,
+          "Coordinates",
+          new double[] {(BOX + 10.0 * rows("Group") - nextId % 3) % BOX, 1, 1});
+    }
     if (type == 4) {
       boolean wind = code == Code.AREPO && random.nextInt(4) == 0;
       put(group, "Masses", 1.5f, "GFM_StellarFormationTime", wind ? -0.1f : 0.1f);
@@ -232,7 +249,7 @@ final class ToySimulation {
   }
 
   private Map<String, Object> header(boolean particles, int files, Map<String, Integer> here) {
-    Map<String, Object> header = new TreeMap<>(Map.of("Time", scaleFactor()));
+    Map<String, Object> header = new TreeMap<>(Map.of("Time", scaleFactor(), "BoxSize", BOX));
     header.put(particles || code == Code.SWIFT ? "NumFilesPerSnapshot" : "NumFiles", files);
     if (code == Code.SWIFT) {
       header.putAll(

@@ -1,0 +1,90 @@
+package org.accrete.formats.simulation;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Checks that a snapshot is in group order by where its particles are. In that order nearly every
+ * particle is nearer to its own group than to any other, and in any other order few are.
+ */
+final class PositionCheck {
+  private static final String CENTRES = "GroupPos";
+  private static final String COORDINATES = "Coordinates";
+  private static final int GROUPS_CHECKED = 256;
+  private static final int PARTICLES_PER_GROUP = 8;
+
+  private record Point(double x, double y, double z) {
+    static Point of(List<JoinedColumn> axes, long row) {
+      double[] at =
+          axes.stream().mapToDouble(axis -> Double.longBitsToDouble(axis.get(row))).toArray();
+      return new Point(at[0], at[1], at[2]);
+    }
+
+    /** The shortest way, in a periodic box. */
+    double distance(Point other, double side) {
+      double dx = Math.IEEEremainder(x - other.x, side);
+      double dy = Math.IEEEremainder(y - other.y, side);
+      double dz = Math.IEEEremainder(z - other.z, side);
+      return Math.sqrt(dx * dx + dy * dy + dz * dz);
+    }
+  }
+
+  private PositionCheck() {}
+
+  /** Files that have been stripped of their positions hold nothing that could show their order. */
+  static void run(JoinedTable groups, List<JoinedTable> particles) {
+    Optional<JoinedTable> commonest =
+        particles.stream()
+            .filter(type -> type.has(COORDINATES))
+            .max(Comparator.comparingLong(JoinedTable::rows));
+    if (commonest.isPresent() && groups.has(CENTRES) && !mostAreAtHome(groups, commonest.get())) {
+      throw commonest
+          .get()
+          .chunks()
+          .header()
+          .error(
+              "its particles do not lie at their groups in " + groups.chunks().header().file(),
+              GroupOrderCheck.REMEDY);
+    }
+  }
+
+  private static boolean mostAreAtHome(JoinedTable groups, JoinedTable type) {
+    double side = type.chunks().header().boxSize();
+    int atHome = 0;
+    int astray = 0;
+    try (OpenColumns columns = new OpenColumns()) {
+      List<JoinedColumn> centreAxes = axes(columns, groups, CENTRES);
+      List<Point> centres =
+          LongStream.range(0, Math.min(GROUPS_CHECKED, groups.rows()))
+              .mapToObj(row -> Point.of(centreAxes, row))
+              .toList();
+      List<JoinedColumn> axes = axes(columns, type, COORDINATES);
+      HaloCursor group = new HaloCursor(groups, groups, type, columns);
+      for (Point centre : centres) {
+        group.advance();
+        long step = Math.max(1, Math.ceilDiv(group.end() - group.start(), PARTICLES_PER_GROUP));
+        for (long row = group.start(); row < group.end(); row += step) {
+          Point particle = Point.of(axes, row);
+          double own = particle.distance(centre, side);
+          // The first test is for a catalogue of very few groups.
+          if (own > side / 4
+              || centres.stream().anyMatch(other -> particle.distance(other, side) < own)) {
+            astray++;
+          } else {
+            atHome++;
+          }
+        }
+      }
+    }
+    return atHome >= astray;
+  }
+
+  private static List<JoinedColumn> axes(OpenColumns columns, JoinedTable table, String dataset) {
+    return IntStream.range(0, 3)
+        .mapToObj(axis -> columns.measurements(table, dataset, axis))
+        .toList();
+  }
+}
