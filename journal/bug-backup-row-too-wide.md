@@ -1,11 +1,11 @@
-# A row with more than 8 MiB of symbols cannot be backed up
+# A row with more than 8 MiB of symbols could not be backed up
 
 **How it showed.** A row of nine symbols of 1 MB each was loaded. Its backup failed with "a row of more than 8 MiB cannot be
-fetched". Nothing is lost.
+fetched". Nothing was lost.
 
-**Cause.** A backup reads rows as a fetch does, within a reservation of fixed size.
+**Cause.** A backup read rows as a fetch does, within a reservation of fixed size.
 
-**Fix.** None was tried. Both the backup's task and the restore's would have to reserve room for the largest row, which is not
-known in advance.
+**Fix.** A task that meets such a row reserves a quarter more heap and tries again, until the row fits (`PartRowReader.readWhole`).
+A restore reserves room for it too. A row of more than about a fortieth of `--memory` needs larger nodes, and the error says so.
 
-**Test.** `test_a_row_of_nine_long_symbols_is_backed_up` in the Python client's `test_backups.py`, which is expected to fail.
+**Test.** `test_a_row_of_nine_long_symbols_is_backed_up` in the Python client's `test_backups.py`, which also restores it.

@@ -1,9 +1,12 @@
-# Any analyst can fill the file system of `--backups`
+# Any analyst could fill the file system of `--backups`
 
-**How it showed.** By reading. An analyst can back up a data set into any number of new folders.
+**How it showed.** By reading, and then on a file system of 4 MiB, where one analyst's backups left no room for another's.
 
-**Cause.** Backups have no quota. The nodes do not record who wrote one, and do not learn when one is deleted.
+**Cause.** Backups had no quota, and nothing recorded who wrote one.
 
-**Fix.** None was tried. A quota on the folder, or a file system of its own, confines the harm.
+**Fix.** A manifest now names its analyst, as a marker did. `BackupQuota` adds up an analyst's folders, and refuses to write more
+once they take twice what is free. So a lone analyst gets two thirds of the room, give or take the row groups that are being
+written. The operator is exempt, and older backups count against nobody. On a file system that is over two thirds full, a node that
+writes a backup lists all backups every ten seconds.
 
-**Test.** `test_one_analysts_backups_leave_room_for_anothers` in the Python client's `test_backups.py`, which is expected to fail.
+**Test.** `test_one_analysts_backups_leave_room_for_anothers` in the Python client's `test_backups.py`.

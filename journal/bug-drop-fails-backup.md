@@ -4,6 +4,9 @@
 
 **Cause.** A backup is not in the coordinators' state, so nothing keeps its parts.
 
-**Fix.** None was tried. It needs a lease on the tables in the replicated state, with an expiry for backups that are abandoned.
+**Not a bug.** The guide has always promised exactly this (P104). The owner asked for the rows to go, and the backup is never
+reported complete, or restored. Keeping the parts would let any analyst stop another's drop from freeing its space, by beginning a
+backup.
 
-**Test.** `test_a_backup_outlives_a_drop` in the Python client's `test_backups.py`, which is expected to fail.
+**Test.** `test_a_drop_fails_a_backup_and_leaves_it_unfinished` in the Python client's `test_backups.py`. It replaces a test that
+expected the opposite of the promise.

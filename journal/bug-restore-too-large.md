@@ -6,7 +6,7 @@ could not be restored. Neither could a file with more than 16 GB of symbols, or 
 **Cause.** A restore is one load, and had the limits of one: 64 KiB of names, and 2,047 blocks from one file. A backup cut files
 by rows alone, so a footer could outgrow the heap.
 
-**Fix.** A load's relations may take 12 MiB, which is more than a data set's may. A restore divides all block numbers among its
+**Fix.** A load's relations may take [as much as a data set's](bug-restore-many-names.md). A restore divides all block numbers among its
 files. A new backup ends a file at about 32,768 column chunks. An older file with a larger footer needs a node with more
 `--memory`, and the error says so.
 

@@ -44,23 +44,44 @@ def test_a_data_set_of_many_loads_is_restored_in_one(cluster, allowed):
     cluster.restore("regrown", allowed / "backups" / "grown")
 
 
-@pytest.mark.xfail(strict=True, raises=accrete.AccreteError, reason="bug-backup-row-too-wide.md")
+def test_larger_nodes_restore_more_names(tmp_path):
+    """Release 0.1.0 let a data set grow so wide."""
+    backups = tmp_path / "backups"
+    backups.mkdir()
+    options = accrete.command.options(
+        dir=tmp_path / "cluster", nodes=1, threads=1, memory="4G", backups=backups
+    )
+    accrete.command.run("cluster", "start", *options)
+    cluster = accrete.connect(tmp_path / "cluster")
+    try:
+        columns = {f"c{n}".ljust(1000, "x"): [n] for n in range(1300)}
+        cluster.load("wide", {f"r{n}": columns for n in range(10)})
+        cluster.backup("wide", backups / "wide")
+        cluster.restore("again", backups / "wide")
+    finally:
+        cluster.stop()
+
+
 def test_a_row_of_nine_long_symbols_is_backed_up(cluster, allowed):
     cluster.load("wordy", {"note": {f"text{n}": [str(n) * 1_000_000] for n in range(9)}})
     cluster.backup("wordy", allowed / "backups" / "wordy")
+    cluster.restore("wordy-again", allowed / "backups" / "wordy")
 
 
-@pytest.mark.xfail(strict=True, raises=accrete.AccreteError, reason="bug-drop-fails-backup.md")
-def test_a_backup_outlives_a_drop(cluster, allowed):
+def test_a_drop_fails_a_backup_and_leaves_it_unfinished(cluster, allowed):
     cluster.load("brief", {"halo": {"id": [1]}})
-    target = {"request_id": "brief", "folder": str(allowed / "backups" / "brief")}
+    folder = allowed / "backups" / "brief"
+    target = {"request_id": "brief", "folder": str(folder)}
     plan = cluster._connection.json("POST", "backups", {"target": target, "dataset": "brief"})
     cluster.drop("brief")
-    # The parts are deleted a little after the drop.
-    for _ in range(60):
-        task = {"target": target, "task": plan["tasks"][0]}
-        cluster._connection.json("POST", "backups/tasks", task)
-        time.sleep(1)
+    # The parts are deleted a little after the drop. Until then, every row is written.
+    with pytest.raises(accrete.AccreteError, match="dropped or replaced during the backup"):
+        for _ in range(60):
+            task = {"target": target, "task": plan["tasks"][0]}
+            assert cluster._connection.json("POST", "backups/tasks", task)["rows"] == 1
+            time.sleep(1)
+    with pytest.raises(accrete.AccreteError, match="not a complete backup"):
+        cluster.restore("brief", folder)
 
 
 @pytest.fixture
@@ -82,7 +103,6 @@ def cramped(tmp_path):
     cluster.stop()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug-backups-fill-their-disk.md")
 def test_one_analysts_backups_leave_room_for_anothers(cramped, tmp_path):
     def backups_made_by(analyst, tries):
         token = accrete.command.run("token", analyst, "--cluster", tmp_path / "cluster")["token"]

@@ -1,6 +1,7 @@
 package org.accrete.client.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Backups of a data set, as Parquet files in a folder that all nodes share.
@@ -33,10 +34,13 @@ public final class BackupApi {
   /** One file of a backup, and the digest of its rows. */
   public record DataFile(String relation, String name, long rows, long bytes, String digest) {}
 
-  /** The answer to a commit, and the contents of {@code backup.json}. */
+  /**
+   * The answer to a commit, and the contents of {@code backup.json}. Older ones name no analyst.
+   */
   public record Manifest(
       int formatVersion,
       String requestId,
+      @Nullable String analyst,
       String dataset,
       List<Relation> relations,
       List<DataFile> files) {}

@@ -48,7 +48,8 @@ public final class DatasetManager {
   /** A larger relation takes more than a second or so to count, which is for a query to do. */
   private static final long MOST_COUNTED_VALUES = 16 << 20;
 
-  private static final long MOST_ENTRY_BYTES = 8 << 20;
+  /** An entry must fit in one message, with room to spare. */
+ private static final long MOST_ENTRY_BYTES = 32 << 20;
 
   private final WorkingState workingState;
   private final Catalogue state;
@@ -128,7 +129,7 @@ public final class DatasetManager {
     if (!fresh.isEmpty()
         && dataset.map(state::bytesOf).orElse(0L) + Footprint.upTo(mostBytes, fresh) > mostBytes) {
       throw Refusal.badRequest(
-          "the names and columns of data set %s would take more than %d MiB; use another data set"
+          "the names and columns of data set %s would take more than %d MiB; use another data set, or give the nodes more --memory"
               .formatted(name, mostBytes >> 20));
     }
   }

@@ -69,14 +69,16 @@ public final class BackupFolder implements AutoCloseable {
   private final FileHandle handle;
   private final Path name;
   private final String requestId;
+ private final String analyst;
   private final Path marker;
 
   private BackupFolder(AllowedFolders allowed, BackupApi.Target target, String analyst) {
     this.allowed = allowed;
     name = Path.of(target.folder());
     requestId = target.requestId();
+ this.analyst = analyst;
     handle = allowed.holdBackupFolder(name);
-    marker = inside(MARKER_PREFIX + requestId + "@" + URLEncoder.encode(analyst, UTF_8));
+    marker = inside(MARKER_PREFIX + requestId + markerSuffix(analyst));
   }
 
   /** Takes a new or empty folder for an attempt. Only its parent needs to exist. */
@@ -133,7 +135,7 @@ public final class BackupFolder implements AutoCloseable {
   public BackupApi.Manifest commit(BackupApi.Commit commit) throws IOException {
     BackupApi.Manifest manifest =
         new BackupApi.Manifest(
-            FORMAT_VERSION, requestId, commit.dataset(), commit.relations(), commit.files());
+            FORMAT_VERSION, requestId, analyst, commit.dataset(), commit.relations(), commit.files());
     byte[] json = Json.encode(manifest);
     if (!hasManifest(json)) {
       requireUnderWay();
@@ -160,8 +162,9 @@ public final class BackupFolder implements AutoCloseable {
     return manifest;
   }
 
-  @Override
-  public void close() {
+  public boolean isFinished() { return Files.exists(inside(MANIFEST), NOFOLLOW_LINKS); }
+
+ @Override public void close() {
     handle.close();
   }
 
@@ -275,7 +278,7 @@ public final class BackupFolder implements AutoCloseable {
   }
 
   private void requireUnderWay() {
-    if (!isMarker(marker) || Files.exists(inside(MANIFEST), NOFOLLOW_LINKS)) {
+    if (!isMarker(marker) || isFinished()) {
       throw notUnderWay(name);
     }
   }
@@ -317,6 +320,14 @@ public final class BackupFolder implements AutoCloseable {
         && Files.isRegularFile(file, NOFOLLOW_LINKS);
   }
 
+  static boolean isMarkerOf(Path file, String analyst) {
+    return file.toString().endsWith(markerSuffix(analyst)) && isMarker(file);
+  }
+
+  private static String markerSuffix(String analyst) {
+    return "@" + URLEncoder.encode(analyst, UTF_8);
+  }
+
   private static Path folderOf(BackupApi.Target target) {
     if (!target.requestId().matches("[\\w-]{1,100}")) {
       throw Refusal.badRequest("a backup's request_id has 1 to 100 letters, digits or hyphens");
@@ -324,7 +335,7 @@ public final class BackupFolder implements AutoCloseable {
     return Path.of(target.folder());
   }
 
-  private static Path parentOf(Path path) {
+  static Path parentOf(Path path) {
     return Objects.requireNonNullElse(path.getParent(), path);
   }
 

@@ -1,5 +1,7 @@
 package org.accrete.server.routes;
 
+import java.io.UncheckedIOException;
+import org.accrete.server.backup.BackupQuota;
 import static org.accrete.server.routes.Futures.await;
 
 import java.io.IOException;
@@ -60,13 +62,15 @@ final class BackupRoutes {
   private final ClusterService service;
   private final PartRowReader reader;
   private final AllowedFolders allowed;
-  private final ConcurrencyLimit limit;
+  private final BackupQuota quota;
+ private final ConcurrencyLimit limit;
 
   BackupRoutes(ClusterService service, PartRowReader reader, LocalNode localNode) {
     this.service = service;
     this.reader = reader;
     allowed = localNode.allowedFolders();
-    limit = new ConcurrencyLimit(2 * localNode.threads());
+    quota = new BackupQuota(allowed);
+ limit = new ConcurrencyLimit(2 * localNode.threads());
   }
 
   void addTo(RouteTable routeTable) {
@@ -93,8 +97,7 @@ final class BackupRoutes {
         tasks.add(Base64.getEncoder().encodeToString(Codec.encode(FileTask.class, task)));
       }
     }
-    try {
-      BackupFolder.claim(allowed, begin.target(), request.caller().analyst());
+    try { quota.check(request.caller()); BackupFolder.claim(allowed, begin.target(), request.caller().analyst());
     } catch (IOException e) {
       throw cannotWrite(begin.target(), e);
     }
@@ -113,7 +116,7 @@ final class BackupRoutes {
       return inFolder(
           request,
           given.target(),
-          folder -> folder.write(task.schema(), task.number(), rowGroups(task)));
+          folder -> { quota.check(request.caller()); return folder.write(task.schema(), task.number(), rowGroups(task, request)); });
     } catch (Refusal refusal) {
       throw refusal.kind() == Refusal.Kind.NOT_FOUND
           ? Refusal.failed(task.schema().relation() + " was dropped or replaced during the backup")
@@ -123,7 +126,9 @@ final class BackupRoutes {
 
   private BackupApi.Manifest commit(RouteRequest request) {
     BackupApi.Commit commit = request.longJson(BackupApi.Commit.class);
-    return inFolder(request, commit.target(), folder -> folder.commit(commit));
+    return inFolder(request, commit.target(), folder -> {
+ if (!folder.isFinished()) { quota.check(request.caller()); }
+ return folder.commit(commit); });
   }
 
   /** Table ids are never used again, so two equal readings show that nothing changed between. */
@@ -176,7 +181,7 @@ final class BackupRoutes {
     return Math.max(1, VALUES_PER_GROUP / Math.max(1, schema.arity()));
   }
 
-  private Iterator<RowBlock> rowGroups(FileTask task) {
+  private Iterator<RowBlock> rowGroups(FileTask task, RouteRequest request) {
     int groupRows = groupRows(task.schema());
     Deque<PartSlice> unread = new ArrayDeque<>(task.slices());
     return new Iterator<>() {
@@ -187,16 +192,17 @@ final class BackupRoutes {
 
       @Override
       public RowBlock next() {
+ try { quota.check(request.caller()); } catch (IOException e) { throw new UncheckedIOException(e); }
         PartSlice slice = unread.removeFirst();
         RowBlock group =
-            reader.read(
+            reader.readWhole(
                 new PartRowReader.Range(
                     slice.part(),
                     slice.from(),
                     Math.min(slice.rows(), groupRows),
                     task.schema().arity(),
-                    TEXT_BYTES_PER_GROUP));
-        if (group.rows() > 0 && group.rows() < slice.rows()) {
+                    TEXT_BYTES_PER_GROUP), bytes -> request.room().await(Math.max(bytes, request.room().bytes())));
+ if (group.rows() > 0 && group.rows() < slice.rows()) {
           unread.addFirst(
               new PartSlice(
                   slice.part(), slice.from() + group.rows(), slice.rows() - group.rows()));
@@ -208,10 +214,7 @@ final class BackupRoutes {
 
   private <T> T inFolder(RouteRequest request, BackupApi.Target target, FolderAction<T> action) {
     try (BackupFolder folder = BackupFolder.open(allowed, target, request.caller().analyst())) {
-      return action.apply(folder);
-    } catch (IOException e) {
-      throw cannotWrite(target, e);
-    }
+      return action.apply(folder); } catch (IOException e) { throw cannotWrite(target, e); } catch (UncheckedIOException e) { throw cannotWrite(target, e.getCause()); }
   }
 
   /** The path in a file system's complaint is that of a handle, which would mean nothing. */

@@ -26,12 +26,14 @@ public final class HttpApi implements RequestHandler {
   private static final Logger LOG = Logger.getLogger(HttpApi.class.getName());
 
   /**
-   * For a program and its facts, or a load's relations. Only blocks and backups may be larger: JSON
-   * swells as it is parsed.
+   * For a program and its facts. Only loads and backups may be larger: JSON swells as it is parsed.
    */
   private static final int MOST_QUERY_BYTES = 12 << 20;
 
-  private static final int MOST_OTHER_BYTES = 2 << 20;
+  /** A restore names all of a data set's relations and columns. */
+ private static final int MOST_SCHEMA_BYTES = 32 << 20;
+
+ private static final int MOST_OTHER_BYTES = 2 << 20;
 
   private static final int HEAP_PER_JSON_BYTE = 16;
 
@@ -183,9 +185,8 @@ public final class HttpApi implements RequestHandler {
   private static int mostBodyBytes(String target) {
     if (BLOCK.matcher(target).matches() || BACKUP_STEP.matcher(target).matches()) {
       return Integer.MAX_VALUE;
-    }
-    return isProgram(target) || BEGIN_LOAD.matcher(target).matches()
-        ? MOST_QUERY_BYTES
+    } else if (BEGIN_LOAD.matcher(target).matches()) { return MOST_SCHEMA_BYTES; }
+ return isProgram(target) ? MOST_QUERY_BYTES
         : MOST_OTHER_BYTES;
   }
 

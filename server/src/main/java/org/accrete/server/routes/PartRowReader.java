@@ -1,5 +1,7 @@
 package org.accrete.server.routes;
 
+import java.util.Optional;
+import java.util.function.LongConsumer;
 import static org.accrete.server.routes.Futures.await;
 
 import java.io.IOException;
@@ -33,8 +35,8 @@ public final class PartRowReader {
   /** A silent holder costs this much before the other copy is tried. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  /** The most text that one row may hold. */
-  private static final int MOST_ROW_BYTES = 8 << 20;
+  /** The most text that one row may hold, unless the caller makes room for more. */
+ private static final int MOST_ROW_BYTES = 8 << 20;
 
   /** The rows, the buffer in which they are encoded, and the reply's frame. */
   private static final int COPIES_TO_SERVE = 4;
@@ -60,18 +62,31 @@ public final class PartRowReader {
   }
 
   RowBlock read(Range range) {
+    return tryRead(range).orElseThrow(PartRowReader::tooWide);
+  }
+
+  /** Reads rows of any width. Before it tries for a wider row, it asks for so much heap. */
+  RowBlock readWhole(Range range, LongConsumer reserve) {
+    Optional<RowBlock> rows = tryRead(range);
+    for (long rowBytes = MOST_ROW_BYTES; rows.isEmpty(); ) {
+      rowBytes += rowBytes / 4;
+      reserve.accept(COPIES_TO_SERVE * rowBytes);
+      rows = readHere(range, rowBytes);
+    }
+    return rows.get();
+  }
+
+  /** Empty if the first row is too wide. */
+ private Optional<RowBlock> tryRead(Range range) {
     List<NodeId> holders = service.holders(range.part());
     for (NodeId holder : holders.contains(self) ? List.<NodeId>of() : holders) {
       try {
         byte[] request = Codec.encode(Range.class, range);
-        return RowBlock.decode(
-            RpcChannel.await(rpc.call(holder, request, TIMEOUT)), new SymbolDictionary());
+        return Optional.of(RowBlock.decode(RpcChannel.await(rpc.call(holder, request, TIMEOUT)), new SymbolDictionary()));
       } catch (IOException _) {
         // Another holder may answer, and failing that this node fetches the part itself.
       }
-    }
-    return readHere(range);
-  }
+    } return readHere(range, MOST_ROW_BYTES); }
 
   /**
    * With no room it fails at once: to wait would be to hold up a request that has room elsewhere.
@@ -80,36 +95,35 @@ public final class PartRowReader {
     Range range = Codec.decode(Range.class, request);
     try (HeapBudget.Lease room = heap.lease()) {
       room.grow((long) COPIES_TO_SERVE * range.count() * range.columns() * Long.BYTES);
-      RowBlock rows = readHere(range);
+      RowBlock rows = readHere(range, MOST_ROW_BYTES).orElseThrow(PartRowReader::tooWide);
       room.grow(COPIES_TO_SERVE * rows.textBytes());
       return rows.encode();
     }
   }
 
-  private RowBlock readHere(Range range) {
+  private Optional<RowBlock> readHere(Range range, long rowBytes) {
     try {
-      return readCopy(range);
+      return readCopy(range, rowBytes);
     } catch (CorruptBlock _) {
       service.suspect(range.part());
-      return readCopy(range);
+      return readCopy(range, rowBytes);
     }
   }
 
-  private RowBlock readCopy(Range range) {
+  private Optional<RowBlock> readCopy(Range range, long rowBytes) {
     try (PartLease file = await(service.read(range.part()))) {
       for (int count = range.count(); count > 0; count = count == 1 ? 0 : Math.ceilDiv(count, 8)) {
-        SymbolDictionary symbols =
-            boundedDictionary(count == 1 ? 2 * MOST_ROW_BYTES : 2 * range.textBytes());
+        SymbolDictionary symbols = boundedDictionary(2 * (count == 1 ? rowBytes : range.textBytes()));
         try {
-          return fitting(
-              TableFile.open(range.part(), file.bytes(), symbols).read(range.from(), count),
-              range.textBytes());
+          return Optional.of(TableFile.open(range.part(), file.bytes(), symbols).read(range.from(), count))
+              .filter(rows -> rows.rows() == 0 || textBytes(rows, 0) <= rowBytes)
+              .map(rows -> fitting(rows, range.textBytes()));
         } catch (LimitExceeded _) {
           // Fewer rows may fit.
         }
       }
     }
-    throw tooWide();
+    return Optional.empty();
   }
 
   private static SymbolDictionary boundedDictionary(long bytes) {
@@ -127,9 +141,7 @@ public final class PartRowReader {
     }
     int rows = 0;
     long bytes = textBytes(block, 0);
-    if (bytes > MOST_ROW_BYTES) {
-      throw tooWide();
-    }
+    
     do {
       bytes += ++rows < block.rows() ? textBytes(block, rows) : 0;
     } while (rows < block.rows() && bytes <= textBytes);
