@@ -144,7 +144,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [python gave up on a task that took over a minute](bug-python-gives-up-on-long-tasks.md) | fixed |
 | [a power cut emptied a new key and certificate](bug-tls-files-not-synced.md) | fixed |
 | [the sign-in code was in a process's arguments](bug-sign-in-code-in-arguments.md) | fixed |
-| [a listener on a dead node's port could forge answers](bug-forged-answers-on-loopback.md) | partly fixed |
+| [a listener on a dead node's port could forge answers](bug-forged-answers-on-loopback.md) | fixed, except for curl and Prometheus, where no fix is possible |
 | [clients sent the whole token to an impostor](bug-token-sent-to-an-impostor.md) | fixed |
 | [whoever listened on a dead node's port could act as a node](bug-peer-secret-replayed.md) | fixed |
 | [a stranger ended nodes with pipelined headers](bug-stranger-fills-the-heap.md) | fixed |
@@ -156,7 +156,9 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [late copies of `limits`, `revoke` and `drain` acted again](bug-late-limits-and-drains.md) | fixed |
 | [a drop acted again after a pause of half an hour](bug-request-outlives-its-receipt.md) | fixed |
 | [a refused drop deleted a later load](bug-refused-drop-acts-later.md) | fixed |
-| [an impostor kept a connection, and relayed it to the restarted node](bug-connection-kept-across-a-restart.md) | fixed on Linux; elsewhere open, with no test |
+| [an impostor kept a connection, and relayed it to the restarted node](bug-connection-kept-across-a-restart.md) | fixed |
+| [a console's link outlived its five minutes](bug-sign-in-clock.md) | fixed |
+| [a request with no id, held by a proxy, acts late](bug-request-without-an-id.md) | no fix is possible |
 | [a revoked token could still list queries, and read metrics](bug-revoked-token-on-exempt-routes.md) | fixed |
 | **The replicated state and fair shares** | |
 | [the replicated state outgrew its snapshot, and the cluster never started again](bug-state-outgrows-snapshot.md) | fixed |
@@ -259,13 +261,17 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a file that changed during its load gave a mixture](bug-file-changed-during-load.md) | fixed |
 | [nodes mixed copies of a file that differed between the samples](bug-copies-differ-between-samples.md) | fixed |
 | [a large data set was backed up, and its restore passed a limit](bug-restore-too-large.md) | fixed |
-| [a row with more than 8 MiB of symbols cannot be backed up](bug-backup-row-too-wide.md) | open |
-| [dropping a relation fails a backup that is under way](bug-drop-fails-backup.md) | open |
-| [any analyst can fill the file system of `--backups`](bug-backups-fill-their-disk.md) | open |
+| [a row with more than 8 MiB of symbols could not be backed up](bug-backup-row-too-wide.md) | fixed |
+| [dropping a relation fails a backup that is under way](bug-drop-fails-backup.md) | not a bug |
+| [any analyst could fill the file system of `--backups`](bug-backups-fill-their-disk.md) | fixed |
 | [each task of a load on the nodes looked at every file](bug-many-files-quadratic.md) | fixed |
-| [lengths inside a Parquet page, or in HDF5's metadata, are trusted](bug-lengths-are-trusted.md) | open |
+| [lengths inside a Parquet page, or in HDF5's metadata, were trusted](bug-lengths-are-trusted.md) | fixed |
+| [a data set with over 8 MiB of names could not be restored](bug-restore-many-names.md) | fixed |
 | **Files, clients and the rule library** | |
 | [Reading wide HDF5 on a node ended the node](bug-hdf5-heap.md) | fixed |
+| [Bit shuffle with LZ4 gave wrong values](bug-bit-shuffle-last-block.md) | fixed |
+| [HDF5 files with addresses of four bytes were refused](bug-narrow-hdf5-addresses.md) | fixed |
+| [A load took minutes to report that the cluster had failed](bug-load-fails-slowly.md) | fixed |
 | [The smallest floats printed with a digit too many](bug-tiny-floats.md) | fixed |
 | [`gadget4-trees` gave other trees than GADGET-4 for several particle types](bug-gadget4-several-types.md) | fixed |
 | [`lineage` missed a repeated halo id](bug-lineage-repeated-id.md) | fixed |
@@ -316,15 +322,12 @@ None of these has a test that is expected to fail. Each links the page that reco
 | **Wrong answers and figures** | |
 | [the reference evaluator shares the parser, checker and digest with the engine](reference-evaluator.md), and [Soufflé was never run](front-end.md) | a blind spot; only [aggregates](bug-witness-doubles-a-sum.md) have gained an independent check |
 | **Files** | |
-| [a snapshot's order cannot be checked if its catalogue has no `SubhaloIDMostbound`](bug-unordered-snapshot.md) | open, not tried, no test |
-| [a network file system that caches attributes can hide a change during a load](bug-file-changed-during-load.md) | open, not tried, no test |
 | [a relation that has no file on the planning node is left out of a load](bug-missing-input-files.md) | by design; the load now names it |
 | [a symbol that holds the delimiter or a line end is written raw](bug-text-read-back.md) | by design, as in Soufflé |
 | the blocks of [a load of 900 snapshots](bug-many-snapshots-fill-the-heap.md) may pass the coordinators' share for an open load | suspected, never run |
 | **Security** | |
 | analysts can read each other's data, and [the operator's token changes only with the credentials](bug-revoked-token-at-a-stale-node.md) | by design |
 | [a node that is cut off gives its own metrics to a revoked token](bug-revoked-token-on-exempt-routes.md) | by design |
-| [two analysts together can take all of a node's places for loads](bug-one-analyst-takes-every-load-slot.md) | open, not tried, no test |
 | **Crashes, hangs and slow queries** | |
 | [a stage that derives a hundred relations may not fit a small node's heap](../docs/limits.md#the-heap) | by design: the query fails alone |
 | [a deep recursion whose index exceeds the page cache all but stops](deep-graph.md#still-open) | only slow, by a factor of 40 |

@@ -8,7 +8,7 @@ that the listener passed on. By reading, the listener could so act as the peer, 
 
 **Fix.** A node that takes a loopback port without TLS first looks in the kernel's tables for connections to that port which another
 process holds (`ForeignConnections`). It answers nobody until they have ended, and gives up after 20 seconds. Putting the dialler's
-port into the proof would protect no client, since browsers and the JDK do not tell it. Only Linux has these tables, so on other
-systems `--tls` remains the remedy.
+port into the proof would protect no client, since browsers and the JDK do not tell it. Only Linux has these tables, so where
+they cannot be read a node now refuses to start without `--tls`.
 
-**Test.** `TcpTransportTest.aNodeAnswersNobodyWhileAnImpostorHoldsAConnectionToItsPort`.
+**Test.** `TcpTransportTest.aNodeAnswersNobodyWhileAnImpostorHoldsAConnectionToItsPort` and `ForeignConnectionsTest`.

@@ -9,6 +9,7 @@ A node that was cut off also went on serving pages of answers.
 takes effect. That costs a round trip to the leader for every request but a query's status, which goes there anyway. A node that
 reaches no leader now serves analysts nothing but `/metrics`, which must show an outage, and so is then checked against the
 node's own copy. The operator's token is not a case of this bug: it follows from the cluster's secret, and the guide says how to
-replace both.
+replace both. That was tried: afterwards the old token got a 401, and the data was still there. A revocation could not do
+this, since whoever had stolen the token could as well revoke its successor.
 
 **Test.** `LateCopiesTest.aTokenThatIsRevokedOnTheWayDoesNothing`.

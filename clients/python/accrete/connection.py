@@ -25,6 +25,15 @@ _BETWEEN_ROUNDS_SECONDS = 0.2
 #: A cluster that has never answered and is not listening is more likely stopped than busy.
 _PATIENCE_WITH_NOBODY_SECONDS = 2.0
 
+
+class _UnprovenRefusal(Unavailable):
+    """A 401 that an impostor may have sent. It is believed only if no address says otherwise."""
+
+    def __init__(self, refusal):
+        super().__init__(str(refusal))
+        self.refusal = refusal
+
+
 _TROUBLES = (OSError, http.client.HTTPException, Unavailable)
 
 
@@ -51,6 +60,7 @@ class Connection:
         self._addresses = list(whereabouts.addresses)
         self._suspects = set()
         self._answered = False
+        self._token_is_genuine = False
 
     def addresses(self, turn=0):
         """In the order to ask them. Different turns begin at different nodes."""
@@ -97,10 +107,18 @@ class Connection:
                     troubles[address] = trouble
                     self._suspect(address, True)
                     silence *= 2 if isinstance(trouble, socket.timeout) else 1
+                self._raise_if_refused_everywhere(troubles)
                 if time.monotonic() - heard > self._patience_with(troubles):
                     lines = "".join(f"\n  {node}: {why}" for node, why in troubles.items())
                     raise Unavailable("the cluster does not answer." + lines)
             time.sleep(_BETWEEN_ROUNDS_SECONDS)
+
+    def _raise_if_refused_everywhere(self, troubles):
+        refusals = [each for each in troubles.values() if isinstance(each, _UnprovenRefusal)]
+        settled = (_UnprovenRefusal, ConnectionRefusedError)
+        everywhere = all(isinstance(troubles.get(each), settled) for each in self.addresses())
+        if refusals and everywhere:
+            raise refusals[0].refusal
 
     def _answers(self, address):
         try:
@@ -145,9 +163,12 @@ class Connection:
             bound = self._bound[peer] = self._bind(link, peer)
             response, answer = link.exchange(*request, bound, challenge)
         proof = self._sign(f"reply {peer} {challenge}")
-        if response.status != 401 and response.getheader("Accrete-Proof") != proof:
-            raise Unavailable("its answer is not from a node of this cluster")
-        return response, answer
+        if response.getheader("Accrete-Proof") == proof:
+            self._token_is_genuine = True
+            return response, answer
+        if response.status == 401 and not self._token_is_genuine:
+            raise _UnprovenRefusal(_refusal(401, answer))
+        raise Unavailable("its answer is not from a node of this cluster")
 
     def _bind(self, link, peer):
         try:

@@ -2,6 +2,7 @@
 
 import hmac
 import http.server
+import itertools
 import json
 import threading
 import zlib
@@ -28,11 +29,14 @@ def listener():
             elif self.path.endswith("/tasks"):
                 for _ in range(5):
                     server.probes.acquire(timeout=5)
-            body = json.dumps({"nonce": "n"}).encode()
-            self.send_response(200)
+            refuses = self.path != "/health" and next(server.refusals, False)
+            problem = {"kind": "unauthenticated", "message": "go away"}
+            body = json.dumps(problem if refuses else {"nonce": "n"}).encode()
+            self.send_response(401 if refuses else 200)
             self.send_header("Content-Length", str(len(body)))
-            self.send_header("Accrete-Checksum", str(zlib.crc32(b"200 " + body)))
-            if server.is_node:
+            checksum = zlib.crc32((b"401 " if refuses else b"200 ") + body)
+            self.send_header("Accrete-Checksum", str(checksum))
+            if server.is_node and not refuses:
                 text = f"reply {server.address} {self.headers['Accrete-Challenge']}"
                 proof = hmac.new(TOKEN.encode(), text.encode(), "sha256")
                 self.send_header("Accrete-Proof", proof.hexdigest())
@@ -45,6 +49,7 @@ def listener():
     server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
     server.address = f"127.0.0.1:{server.server_port}"
     server.shown, server.probes, server.is_node = [], threading.Semaphore(0), False
+    server.refusals = iter([])
     threading.Thread(target=server.serve_forever, daemon=True).start()
     yield server
     server.shutdown()
@@ -66,6 +71,24 @@ def test_an_impostor_is_neither_sent_the_token_nor_believed(listener):
     with pytest.raises(accrete.Unavailable, match="not from a node of this cluster"):
         connect(listener.address, 0).json("GET", "cluster")
     assert all(TOKEN not in shown for _, shown in listener.shown)
+
+
+def test_a_refusal_without_proof_is_believed_only_of_a_token_that_never_worked(listener):
+    known = connect(listener.address, 0)
+    listener.is_node = True
+    known.json("GET", "cluster")
+    listener.refusals = itertools.repeat(True)
+    with pytest.raises(accrete.Unavailable, match="not from a node of this cluster"):
+        known.json("GET", "cluster")
+    with pytest.raises(accrete.Forbidden, match="go away"):
+        connect(listener.address, 60).json("GET", "cluster")
+
+
+def test_an_impostors_refusal_does_not_hide_the_next_address(listener):
+    listener.is_node, listener.refusals = True, iter([True])
+    addresses = [f"localhost:{listener.server_port}", listener.address]
+    both = whereabouts.Whereabouts(addresses, None, None, TOKEN)
+    assert connection.Connection(both, 60).json("GET", "limits")
 
 
 def test_with_a_certificate_plain_text_is_not_tried(tmp_path):

@@ -51,19 +51,23 @@ async function call(method, path, body, silence) {
   // Each node is tried twice, the second time with more patience.
   const attempts = [silence, 4 * silence].flatMap((limit) => [...origins].map((at) => [at, limit]));
   let reason = "no node answers";
+  let doubted;
   for (const [origin, limit] of attempts) {
     try {
       const signal = AbortSignal.timeout(limit);
       const send = (bearer) => ask(origin, path, bearer, { method, body, signal }, token.get());
       return await withToken(origin, signal, send);
     } catch (error) {
-      if (error instanceof Refusal && error.status !== UNAVAILABLE) throw error;
-      if (error instanceof Refusal) reason = error.message;
+      // An impostor can send a 401 too, so one without a proof is believed last.
+      if (error.unproven) doubted = error;
+      else if (error instanceof Refusal && error.status !== UNAVAILABLE) throw error;
+      else if (error instanceof Refusal) reason = error.message;
       origins.delete(origin);
       origins.add(origin);
     }
   }
-  throw new Refusal(UNAVAILABLE, { message: `The cluster cannot answer now: ${reason}.` });
+  const message = `The cluster cannot answer now: ${reason}.`;
+  throw doubted ?? new Refusal(UNAVAILABLE, { message });
 }
 
 /** A node that has restarted refuses the token that was bound to its earlier process. */
@@ -86,11 +90,12 @@ async function ask(origin, path, bearer, request, whole) {
   const challenge = newRequestId();
   const headers = { Authorization: `Bearer ${encodeURI(bearer)}`, "Accrete-Challenge": challenge };
   const response = await fetch(`${origin}/api/v1/${path}`, { ...request, headers });
-  const proof = response.status !== UNAUTHENTICATED && (await expectedProof(whole, origin, challenge));
-  if (proof && proof !== response.headers.get("Accrete-Proof")) {
+  const proof = await expectedProof(whole, origin, challenge);
+  const unproven = proof && proof !== response.headers.get("Accrete-Proof");
+  if (unproven && response.status !== UNAUTHENTICATED) {
     throw new Error("the answer is not from a node of this cluster");
   }
   const answer = await response.json();
-  if (!response.ok) throw new Refusal(response.status, answer);
+  if (!response.ok) throw Object.assign(new Refusal(response.status, answer), { unproven });
   return answer;
 }

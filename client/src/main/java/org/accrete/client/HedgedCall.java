@@ -42,6 +42,8 @@ final class HedgedCall {
   /** The node is absent if nothing listens at its address. */
   private record Missed(String node, String why, boolean absent) implements Event {}
 
+  private record Doubted(String node, String why) implements Event {}
+
   private record Alive(String node) implements Event {}
 
   private final ClientTransport transport;
@@ -57,6 +59,10 @@ final class HedgedCall {
   private final Map<String, String> errorsByNode = new LinkedHashMap<>();
   private final Set<String> triedThisRound = new HashSet<>();
   private final Set<String> absent = new HashSet<>();
+
+  /** Unproven refusals, by node. They are believed only if no address may say otherwise. */
+  private final Map<String, String> refusals = new LinkedHashMap<>();
+
   private volatile boolean stalled;
   private long nextHedgeNanos = System.nanoTime();
   private long lastHeardNanos = System.nanoTime();
@@ -78,7 +84,7 @@ final class HedgedCall {
     try {
       while (true) {
         Duration limit = absent.containsAll(knownNodes.order(0)) ? timeoutIfAbsent : timeout;
-        if (System.nanoTime() - lastHeardNanos > limit.toNanos()) {
+        if (isRefusedEverywhere() || System.nanoTime() - lastHeardNanos > limit.toNanos()) {
           throw giveUp();
         }
         switch (events.poll(nextHedgeNanos - System.nanoTime(), NANOSECONDS)) {
@@ -91,7 +97,14 @@ final class HedgedCall {
             }
             return reply.body();
           }
-          case Missed missed -> note(missed);
+          case Missed missed -> {
+            refusals.remove(missed.node());
+            note(missed);
+          }
+          case Doubted(String node, String why) -> {
+            refusals.put(node, why);
+            note(new Missed(node, why, false));
+          }
           case Alive(String node) -> {
             probes.remove(node);
             if (attempts.containsKey(node)) {
@@ -107,6 +120,12 @@ final class HedgedCall {
       attempts.values().forEach(RequestAttempt::abandon);
       probes.values().forEach(RequestAttempt::abandon);
     }
+  }
+
+  private boolean isRefusedEverywhere() {
+    return !refusals.isEmpty()
+        && knownNodes.order(0).stream()
+            .allMatch(node -> refusals.containsKey(node) || absent.contains(node));
   }
 
   private void note(Missed missed) {
@@ -183,6 +202,9 @@ final class HedgedCall {
       HttpReply reply = transport.exchange(node, what, attempt);
       if (reply.status() != 200) {
         ClusterError error = ClusterError.of(reply);
+        if (attempt.isUnproven()) {
+          return new Doubted(node, error.getMessage());
+        }
         if (error.kind().status() == ErrorResponse.Kind.UNAVAILABLE.status()) {
           if (error.kind() == ErrorResponse.Kind.STALLED) {
             stalled = true;
@@ -207,6 +229,10 @@ final class HedgedCall {
   }
 
   private ClusterError giveUp() {
+    if (isRefusedEverywhere()) {
+      return new ClusterError(
+          ErrorResponse.Kind.UNAUTHENTICATED, refusals.values().iterator().next());
+    }
     String nodes =
         errorsByNode.entrySet().stream()
             .limit(MOST_ERRORS_SHOWN)

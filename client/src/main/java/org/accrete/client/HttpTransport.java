@@ -29,9 +29,12 @@ public final class HttpTransport implements ClientTransport {
   private static final int CONNECT_MILLIS = 5_000;
   private static final int UNAUTHENTICATED = ErrorResponse.Kind.UNAUTHENTICATED.status();
 
+  private record Signed(HttpReply reply, boolean proven) {}
+
   private final String token;
   private final Map<InetSocketAddress, String> boundByNode = new ConcurrentHashMap<>();
   private final Optional<SSLSocketFactory> tls;
+  private volatile boolean tokenIsGenuine;
 
   public HttpTransport(String token, Optional<SSLContext> tls) {
     this.token = token;
@@ -49,14 +52,22 @@ public final class HttpTransport implements ClientTransport {
     InetSocketAddress address =
         new InetSocketAddress(InetAddress.getByName(uri.getHost()), uri.getPort());
     String known = boundByNode.get(address);
-    HttpReply reply = known == null ? null : sendBound(address, known, request, attempt);
+    Signed answer = known == null ? null : sendBound(address, known, request, attempt);
     // A node that has restarted refuses what was bound to its earlier process.
-    if (reply == null || reply.status() == UNAUTHENTICATED) {
+    if (answer == null || answer.reply().status() == UNAUTHENTICATED) {
       String bound = bind(address, attempt);
       boundByNode.put(address, bound);
-      reply = sendBound(address, bound, request, attempt);
+      answer = sendBound(address, bound, request, attempt);
     }
-    return reply;
+    if (answer.proven()) {
+      tokenIsGenuine = true;
+      return answer.reply();
+    } else if (answer.reply().status() == UNAUTHENTICATED && !tokenIsGenuine) {
+      // A node can prove nothing about a token that it does not know.
+      attempt.markUnproven();
+      return answer.reply();
+    }
+    throw new IOException("its answer is not from a node of this cluster");
   }
 
   private String bind(InetSocketAddress node, RequestAttempt attempt) throws IOException {
@@ -70,20 +81,15 @@ public final class HttpTransport implements ClientTransport {
     }
   }
 
-  private HttpReply sendBound(
+  private Signed sendBound(
       InetSocketAddress node, String bound, ApiRequest request, RequestAttempt attempt)
       throws IOException {
     String challenge = UUID.randomUUID().toString();
     HttpURLConnection connection = open(literal(node), request.fullTarget());
     connection.setRequestProperty(BoundToken.CHALLENGE, challenge);
     HttpReply reply = sendChecked(connection, bound, request, attempt);
-    // A node can prove nothing about a token that it does not know.
-    if (reply.status() != UNAUTHENTICATED
-        && !BoundToken.proof(token, node, challenge)
-            .equals(connection.getHeaderField(BoundToken.PROOF))) {
-      throw new IOException("its answer is not from a node of this cluster");
-    }
-    return reply;
+    String proof = BoundToken.proof(token, node, challenge);
+    return new Signed(reply, proof.equals(connection.getHeaderField(BoundToken.PROOF)));
   }
 
   private static HttpReply sendChecked(

@@ -3,9 +3,11 @@ package org.accrete.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.accrete.client.api.ErrorResponse;
 
 /** Runs numbered jobs on a few threads, each of which holds one block of rows at a time. */
 public final class ParallelJobs {
@@ -35,22 +37,28 @@ public final class ParallelJobs {
 
   /**
    * Returns when every job has run. After a failure only jobs with lower numbers start, and the
-   * failure of the lowest is thrown, so that a file's first bad row is the one reported.
+   * failure of the lowest is thrown, so that a file's first bad row is the one reported. If it is
+   * the cluster that failed, and not the input, none starts.
    */
   public static void forEach(int[] order, int threads, IntConsumer job) {
     int jobs = order.length;
     AtomicInteger next = new AtomicInteger();
     ConcurrentSkipListMap<Integer, Throwable> failures = new ConcurrentSkipListMap<>();
+    AtomicBoolean clusterFailed = new AtomicBoolean();
     Runnable work =
         () -> {
           for (int turn; (turn = next.getAndIncrement()) < jobs; ) {
             int number = order[turn];
             try {
-              if (failures.floorKey(number) == null) {
+              if (!clusterFailed.get() && failures.floorKey(number) == null) {
                 job.accept(number);
               }
             } catch (RuntimeException | Error failure) {
               failures.put(number, failure);
+              if (failure instanceof ClusterError error
+                  && error.kind() != ErrorResponse.Kind.INVALID) {
+                clusterFailed.set(true);
+              }
             }
           }
         };

@@ -12,6 +12,7 @@ public final class RequestAttempt {
   private final Thread thread;
   private volatile Runnable hangUp = () -> {};
   private volatile boolean abandoned;
+  private volatile boolean unproven;
 
   private RequestAttempt(Consumer<RequestAttempt> work) {
     thread = Thread.ofPlatform().daemon().unstarted(() -> work.accept(this));
@@ -40,5 +41,14 @@ public final class RequestAttempt {
 
   boolean abandoned() {
     return abandoned;
+  }
+
+  /** Notes that the answer is a 401 which an impostor could have sent. */
+  void markUnproven() {
+    unproven = true;
+  }
+
+  boolean isUnproven() {
+    return unproven;
   }
 }

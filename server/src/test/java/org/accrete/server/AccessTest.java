@@ -1,5 +1,9 @@
 package org.accrete.server;
 
+import java.util.function.Function;
+import org.accrete.client.ClusterError;
+import org.accrete.client.api.ErrorResponse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -200,6 +204,30 @@ class AccessTest {
       impostor.stop(0);
     }
     assertFalse(taken.contains("Bearer " + nodes.operator()));
+  }
+
+  @Test
+  void anImpostorsRefusalIsNotBelievedButTheClustersIs() throws Exception {
+    byte[] health = nodes.send(0, "", "GET", "/health", NOTHING).body();
+    byte[] refusal = nodes.send(0, "", "GET", CLUSTER, NOTHING).body();
+    com.sun.net.httpserver.HttpServer impostor =
+        com.sun.net.httpserver.HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    impostor.createContext("/", exchange -> {
+      boolean asksNonce = exchange.getRequestURI().getPath().equals("/health");
+      int status = asksNonce ? 200 : 401; byte[] body = asksNonce ? health : refusal;
+exchange.getResponseHeaders().set(HttpChecksum.HEADER, HttpChecksum.ofReply(status, body));
+exchange.sendResponseHeaders(status, body.length); exchange.getResponseBody().write(body);
+      exchange.close();
+    });
+    impostor.start();
+    try {
+      List<String> addresses = List.of("127.0.0.1:" + impostor.getAddress().getPort(), nodes.address(0));
+      Function<String, Client> client = token -> new Client(new HttpTransport(token, Optional.empty()), addresses, Duration.ofSeconds(60));
+      assertEquals(nodes.client().limits(), client.apply(nodes.operator()).limits());
+      assertEquals(ErrorResponse.Kind.UNAUTHENTICATED, assertThrows(ClusterError.class, client.apply("eve.0.forged")::limits).kind());
+    } finally {
+      impostor.stop(0);
+    }
   }
 
   /** As a plain bearer, a token is the same text whichever port it is sent to. */

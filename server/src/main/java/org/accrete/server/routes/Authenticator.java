@@ -31,8 +31,7 @@ final class Authenticator {
   /** Refuses a token that is not good, and an analyst's until revocations are known. */
   TokenSigner.Verified verify(RequestHandler.Head head) {
     TokenSigner.Verified verified =
-        genuine(head)
-            .orElseThrow(() ->
+        genuine(head, Instant.now()) .orElseThrow(() ->
                 unauthenticated(
                     "the token is missing, expired or another cluster's; ask the operator for one"
                         + (head.token().indexOf(BoundToken.MARK) < 0
@@ -48,29 +47,27 @@ final class Authenticator {
     return verified;
   }
 
-  Optional<String> prove(RequestHandler.Head head, String challenge) {
-    return genuine(head)
+  /** Also for a token that has expired, so that its client believes the refusal. */
+  Optional<String> prove(RequestHandler.Head head, String challenge) { return genuine(head, Instant.EPOCH)
         .map(verified -> BoundToken.proof(verified.token(), head.local(), challenge));
   }
 
   /** Returns a code that {@link #redeem} exchanges for the request's token. */
   String invite(RequestHandler.Head head) {
-    return signInCodes.issue(verify(head).token(), Instant.now());
+    return signInCodes.issue(verify(head).token(), System.nanoTime());
   }
 
   AccessToken redeem(String code) {
     Instant now = Instant.now();
     return signInCodes
-        .redeem(code, now)
+        .redeem(code, System.nanoTime())
         .flatMap(token -> tokens.check(token, now))
         .map(verified -> new AccessToken(verified.caller().analyst(), verified.token()))
         .orElseThrow(() ->
             unauthenticated("this link has been used or is too old; run `accrete console` again"));
   }
 
-  private Optional<TokenSigner.Verified> genuine(RequestHandler.Head head) {
-    return tokens.check(
-        head.token(), Instant.now(), token -> BoundToken.of(token, head.local(), nonce));
+  private Optional<TokenSigner.Verified> genuine(RequestHandler.Head head, Instant now) { return tokens.check( head.token(), now, token -> BoundToken.of(token, head.local(), nonce));
   }
 
   private static Refusal unauthenticated(String why) {

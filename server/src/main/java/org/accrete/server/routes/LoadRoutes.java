@@ -43,7 +43,7 @@ final class LoadRoutes {
     this.cluster = cluster;
     tasks = new LoadTaskPlanner(localNode.self(), localNode.allowedFolders());
     limit = new ConcurrencyLimit(2 * localNode.threads());
-    measuring = new ConcurrencyLimit(localNode.threads());
+    measuring = new ConcurrencyLimit(localNode.threads(), 2);
   }
 
   void addTo(RouteTable routeTable) {

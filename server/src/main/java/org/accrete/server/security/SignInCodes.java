@@ -16,14 +16,14 @@ public final class SignInCodes {
   /** Beyond this many, the oldest is forgotten. */
   private static final int CAPACITY = 256;
 
-  private record Held(String token, Instant expiry) {}
+  private record Held(String token, long issuedNanos) {}
 
   private final LinkedHashMap<String, Held> byCode = new LinkedHashMap<>();
 
-  /** Returns the code. */
-  public synchronized String issue(String token, Instant now) {
+  /** Returns the code. Times are those of a monotonic clock. */
+  public synchronized String issue(String token, long nowNanos) {
     String code = HexFormat.of().formatHex(TokenSigner.newSecret(), 0, 16);
-    byCode.put(code, new Held(token, now.plus(LIFETIME)));
+    byCode.put(code, new Held(token, nowNanos));
     if (byCode.size() > CAPACITY) {
       byCode.pollFirstEntry();
     }
@@ -31,9 +31,9 @@ public final class SignInCodes {
   }
 
   /** Returns the token, unless the code is unknown, used or too old. */
-  public synchronized Optional<String> redeem(String code, Instant now) {
+  public synchronized Optional<String> redeem(String code, long nowNanos) {
     return Optional.ofNullable(byCode.remove(code))
-        .filter(held -> now.isBefore(held.expiry()))
+        .filter(held -> nowNanos - held.issuedNanos() < LIFETIME.toNanos())
         .map(Held::token);
   }
 }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * Connections to a node's port that another process accepted while the node was down.
  *
  * <p>That process can let go of the port and keep them. Without TLS it could then relay a peer's or
- * a client's proof to the new node, and act in their name. Only Linux lists such connections.
+ * a client's proof to the new node, and act in their name. Only Linux lists such connections, so elsewhere a node needs TLS.
  */
 final class ForeignConnections {
   private static final long POLL_NANOS = 100_000_000;
@@ -35,8 +35,15 @@ final class ForeignConnections {
 
   /** To be called when the node has the port, and before it accepts any connection. */
   static void awaitNone(InetSocketAddress address, Duration patience) throws IOException {
+    awaitNone(Path.of("/proc/net"), address, patience);
+  }
+
+  static void awaitNone(Path tables, InetSocketAddress address, Duration patience) throws IOException {
+    if (!Files.isReadable(tables.resolve("tcp"))) {
+      throw new BindException("without " + tables.resolve("tcp") + ", a node cannot see who else holds connections to its port; start it with --tls");
+    }
     long beganNanos = System.nanoTime();
-    while (exist(address)) {
+    while (exist(tables, address)) {
       if (System.nanoTime() - beganNanos > patience.toNanos()) {
         throw new BindException("another process holds connections that were made to this port");
       }
@@ -44,12 +51,12 @@ final class ForeignConnections {
     }
   }
 
-  private static boolean exist(InetSocketAddress address) throws IOException {
+  private static boolean exist(Path tables, InetSocketAddress address) throws IOException {
     byte[] host = address.getAddress().getAddress();
     byte[] inIpv6 =
         host.length == 4 ? ByteBuffer.allocate(16).putInt(8, 0xFFFF).put(12, host).array() : host;
-    return isListed(Path.of("/proc/net/tcp"), text(host, address.getPort()))
-        || isListed(Path.of("/proc/net/tcp6"), text(inIpv6, address.getPort()));
+    return isListed(tables.resolve("tcp"), text(host, address.getPort()))
+        || isListed(tables.resolve("tcp6"), text(inIpv6, address.getPort()));
   }
 
   private static boolean isListed(Path table, String address) throws IOException {

@@ -1,5 +1,6 @@
 package org.accrete.server.routes;
 
+import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,25 @@ class ConcurrencyLimitTest {
       }
       running.await();
       assertEquals("done", limit.run(Caller.OPERATOR, () -> "done"));
+    } finally {
+      end.complete(true);
+    }
+  }
+
+  @Test
+  void severalSuchAnalystsDoToo() throws Exception {
+    ConcurrencyLimit limit = new ConcurrencyLimit(2);
+    CountDownLatch running = new CountDownLatch(3);
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+    try {
+      for (String analyst : List.of("eve", "eve", "mallory", "mallory")) {
+        Thread.ofPlatform().start(() -> limit.run(new Caller(analyst, false), () -> {
+          running.countDown();
+          return end.join();
+        }));
+      }
+      running.await();
+      assertEquals("done", limit.run(new Caller("ann", false), () -> "done"));
     } finally {
       end.complete(true);
     }

@@ -11,16 +11,16 @@ class SignInCodesTest {
 
   @Test
   void aCodeGivesItsOwnTokenOnce() {
-    String code = signInCodes.issue("vera's", Instant.EPOCH);
-    signInCodes.issue("fritz's", Instant.EPOCH);
-    assertEquals(Optional.of("vera's"), signInCodes.redeem(code, Instant.EPOCH));
-    assertEquals(Optional.empty(), signInCodes.redeem(code, Instant.EPOCH));
+    String code = signInCodes.issue("vera's", 0);
+    signInCodes.issue("fritz's", 0);
+    assertEquals(Optional.of("vera's"), signInCodes.redeem(code, 0));
+    assertEquals(Optional.empty(), signInCodes.redeem(code, 0));
   }
 
   @Test
   void aCodeExpires() {
-    String code = signInCodes.issue("vera's", Instant.EPOCH);
+    String code = signInCodes.issue("vera's", 0);
     assertEquals(
-        Optional.empty(), signInCodes.redeem(code, Instant.EPOCH.plus(SignInCodes.LIFETIME)));
+        Optional.empty(), signInCodes.redeem(code, SignInCodes.LIFETIME.toNanos()));
   }
 }
