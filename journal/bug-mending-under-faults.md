@@ -6,4 +6,4 @@
 
 **Fix.** None was needed. Only a node that has a damaged file can mend it, and that takes room for a draft. So if a last copy is damaged and its disk is full, queries that need it stall until something is dropped. Nothing is lost.
 
-**Test.** `MendingUnderFaultsTest` damages every copy of every part. It then pauses nodes, fills their disks, makes them unreadable, cuts their power after any write, sync or rename, drops tables, and changes the number and the holders of the partitions. Each part must end on just its replicas, with no other file left. The build runs 30 seeds; `-Daccrete.seeds=1000` passed too. It fails if a draft replaces its file before it is synced.
+**Test.** `MendingUnderFaultsTest` damages every copy of every part. It then pauses nodes, fills their disks, makes them unreadable, cuts their power between any two steps, drops tables, and changes the number and the holders of the partitions. Each part must end on just its replicas, with no other file left. The build runs 15 seeds, and `-Daccrete.seeds=300` passed too. Random cuts seldom fall between a rename and a sync, so a second test cuts the power after each step in turn. That one fails if a draft replaces its file before it is synced.

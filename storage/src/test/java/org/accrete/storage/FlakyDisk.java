@@ -30,7 +30,7 @@ final class FlakyDisk implements Disk {
   /** The files whose bytes are in the cache alone, as after a failed fsync. */
   final Set<String> hollow = new TreeSet<>();
 
-  /** After so many more changes the machine is as good as off, and makes no others. */
+  /** After so many more changes the power is off. Only a file's first write counts as one. */
   int changesLeft = Integer.MAX_VALUE;
 
   /** A page of each of these files gives an error whenever it is read. */
@@ -45,7 +45,9 @@ final class FlakyDisk implements Disk {
 
   @Override
   public void write(String name, long position, MemorySegment bytes) throws IOException {
-    change();
+    if (changesLeft == 0 || !unsynced.contains(name)) {
+      change();
+    }
     if (full) {
       throw new IOException("the disk is full");
     }

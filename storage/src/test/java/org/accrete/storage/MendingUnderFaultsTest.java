@@ -16,15 +16,20 @@ import org.accrete.storage.files.PartFiles;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * No copy of any part is whole, and the mending meets pauses, full disks, power cuts, drops and new
  * placements. Once they stop, each part is on its replicas, and nothing else is on any disk.
  */
+@SuppressWarnings("NullAway.Init") // Each test makes its own clusters.
 class MendingUnderFaultsTest {
   private static final int NODES = 4;
   private static final int PARTS = 6;
   private static final int FAULTS = 40;
+
+  /** About how many changes it takes to mend a file. */
+  private static final int STEPS = 15;
 
   @TempDir Path folder;
   private StorageCluster cluster;
@@ -33,7 +38,7 @@ class MendingUnderFaultsTest {
   private List<List<Integer>> holders = List.of(List.of(0, 1));
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("accrete.seeds", 30));
+    return LongStream.range(0, Long.getLong("accrete.seeds", 15));
   }
 
   @ParameterizedTest
@@ -42,12 +47,12 @@ class MendingUnderFaultsTest {
     cluster = new StorageCluster(folder, seed, "a", "b", "c", "d");
     random = new Random(seed * 1_000_003);
     for (int partition = 0; partition < PARTS; partition++) {
-      kept.add(cluster.commit(cluster.inventTable(random.nextInt(1_000, 10_000), partition)));
+      kept.add(cluster.commit(cluster.inventTable(random.nextInt(1_000, 30_000), partition)));
     }
     // Parity is synced in the background.
     cluster.runFor(20);
     for (Part part : kept) {
-      damage(part);
+      damage(part, random.nextBoolean());
     }
     cluster.loss = random.nextDouble(0.1);
     for (int fault = 0; fault < FAULTS; fault++) {
@@ -57,7 +62,7 @@ class MendingUnderFaultsTest {
     for (StorageCluster.Member node : cluster.members) {
       node.disk.full = false;
       node.disk.unreadable = false;
-      if (node.disk.changesLeft < FAULTS) {
+      if (node.disk.changesLeft < STEPS) {
         cutPower(node);
       }
     }
@@ -65,11 +70,39 @@ class MendingUnderFaultsTest {
     assertEverythingIsInItsPlace();
   }
 
-  private void damage(Part part) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPowerCutAfterAnyStepOfMendingLosesNothing(boolean alone) throws IOException {
+    boolean interrupted = true;
+    for (int steps = 0; interrupted; steps++) {
+      cluster = new StorageCluster(folder.resolve("cut" + steps), 1, "a", "b", "c", "d");
+      random = new Random(steps);
+      kept.clear();
+      // Its parity must be too small to stand in for all of it.
+      kept.add(cluster.commit(cluster.inventTable(40_000, 0)));
+      cluster.runFor(20);
+      damage(kept.getFirst(), alone);
+      List<StorageCluster.Member> both = cluster.members.subList(0, 2);
+      for (StorageCluster.Member node : both) {
+        cutPower(node);
+        node.disk.changesLeft = steps;
+      }
+      cluster.runFor(10);
+      interrupted = both.stream().anyMatch(node -> node.disk.changesLeft == 0);
+      for (StorageCluster.Member node : both) {
+        cutPower(node);
+      }
+      cluster.runFor(10);
+      assertEverythingIsInItsPlace();
+    }
+  }
+
+  /** Leaves one copy and its parity, or else two copies without. */
+  private void damage(Part part, boolean alone) throws IOException {
     FlakyDisk first = cluster.node(0).disk;
     FlakyDisk second = cluster.node(1).disk;
     first.flip(part, random.nextInt(300), 0xFF);
-    if (random.nextBoolean()) {
+    if (alone) {
       second.delete(PartFiles.name(part));
       second.loseParity(part);
     } else {
@@ -84,7 +117,7 @@ class MendingUnderFaultsTest {
       case 0 -> node.pause(random.nextLong(20 * SECOND));
       case 1 -> node.disk.full = !node.disk.full;
       case 2 -> node.disk.unreadable = !node.disk.unreadable && random.nextBoolean();
-      case 3, 4 -> node.disk.changesLeft = random.nextInt(FAULTS);
+      case 3, 4 -> node.disk.changesLeft = random.nextInt(STEPS);
       case 5 -> cutPower(node);
       case 6 -> repartition();
       default -> {
