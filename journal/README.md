@@ -110,7 +110,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [one bad bit in the list of coordinators left no leader](bug-rotten-list-of-coordinators.md) | fixed |
 | [a successor that died blocked every replacement on a busy cluster](bug-dead-successor-blocks-replacements.md) | fixed |
 | [one lost machine stalled a cluster whose coordinator was being drained](bug-loss-during-a-drain.md) | fixed |
-| [one bad bit could make a coordinator ignore every later replacement](bug-rotten-configuration-index.md) | fixed |
+| [one bad bit could make a coordinator forget who the coordinators are](bug-rotten-configuration-index.md) | fixed |
 | [a drained coordinator kept using a processor](bug-drained-coordinator-stays-busy.md) | fixed |
 | [the status's JSON did not say that the coordinators share a host](bug-status-omits-shared-host.md) | fixed |
 | [coordinators that all had new addresses waited, with no way forward](bug-new-addresses.md) | they still wait, and the guide has a procedure |
@@ -351,8 +351,8 @@ None of these has a test that is expected to fail. Each links the page that reco
 | **Never explained** | |
 | [a leader exited without a word under 99,000 facts](limits.md) | seen once, never reproduced |
 | [two nodes exited after an eviction, and a leader committed nothing for 13 s](outside-checks.md) | each seen once, never reproduced |
-| with one coordinator emptied and another restarted, the third called no election for 37 s | seen once, never reproduced |
-| no node answered after one restart from a power cut, on a very busy machine | seen once, never reproduced |
+| with one coordinator emptied and another restarted, the third called no election for 37 s | seen once, before the fixes of the log; [288 more tries](coordinators.md#two-stalls-that-were-seen-once) did not show it |
+| no node answered after one restart from a power cut, on a very busy machine | seen once; [26 more power cuts](coordinators.md#two-stalls-that-were-seen-once) did not show it |
 | [an index was built again after two nodes restarted at once](checks-on-one-machine.md) | seen once; [a possible cause](bug-sealed-table-not-awaited.md) is fixed |
 | [a whole host's nodes were evicted at once, and links broke between them as they returned](scale.md) | not traced, no test |
 | [the outside check's throughput fell by a third](outside-checks.md); [second runs on 1,000 nodes were three times as slow](../docs/scale.md#1000-nodes) | only slow |

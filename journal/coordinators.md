@@ -117,3 +117,13 @@ rolled back at once are beyond this scheme, and so is one coordinator alone.
 With a three-node cluster on a 300 MiB file system, a load that did not fit failed alone, and the next
 query ran. With the last byte then taken by another program, the coordinators gave up their reserves,
 accepted 4 MB more of queries, and stopped answering. They were back by themselves once there was room.
+
+## Two stalls that were seen once
+
+**No election for 37 s.** The leader's disk was emptied, a second coordinator was killed, and both came back. We played that 288 times on real Ratis servers, ten groups at
+once on four busy cores. Half of the groups had snapshots, and the returns were spread over the seven seconds in which the survivor steps down. All three were always voting again within 6.7 s.
+
+**No answer after a power cut.** Each node had its own ext4 file system, which was shut down without a flush while three clients saved data sets. The credentials kept their contents, so the
+coordinators' records were as far ahead of the folders as they can be. In 18 cuts of three nodes and 8 of one, the cluster was back within 16 s with every acknowledged data set, and no node
+reported a conflict of histories. In one more, no node started: a node's `lock` gave an I/O error, and it said so. That file system seemed not to have been mounted afresh, and the later cuts, in a mount namespace of their own, did not repeat it.
+Neither result proves that the first sighting is mended.

@@ -167,8 +167,8 @@ final class LogRecovery {
 
   /**
    * The file has no checksum, and Ratis empties it on a full disk, so the entries come first. Its
-   * index cannot be checked, and one that was too high would hide later changes of coordinators. So
-   * it is taken to be no later than the snapshot.
+   * index cannot be checked, and one that was too high would have Ratis discard the list. So it is
+   * taken to be no later than the snapshot.
    */
   private void readConfiguration() throws IOException {
     LogEntryProto logged = configuration;

@@ -336,7 +336,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     RestartGuard restartGuard = server.restartGuard();
     ElectionMonitor current = new ElectionMonitor(peers, server);
     LogScrubber scrubber = new LogScrubber(folder, server, serving);
-    boolean wasListed = false;
+    boolean wasListed = wasCoordinator();
     monitor = current;
     try {
       while (!closed && !resting && !mustStopFounding() && reset.requested().isEmpty()) {

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeoutException;
 import java.util.logging.Logger;
 import org.accrete.control.port.Consensus;
 import org.accrete.core.env.NodeId;
@@ -26,12 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class Replacement {
   private static final Logger LOG = Logger.getLogger(Replacement.class.getName());
 
-  /**
-   * A successor opens its log when it is first asked. A slow one is admitted once it is a member.
-   */
-  private static final int OPENING_ATTEMPTS = 100;
+  /** A successor opens its log when it is first asked, and has so many failure timeouts for it. */
+  private static final int TIMEOUTS_TO_OPEN = 7;
 
-  private static final long OPENING_MILLIS = 30;
+  private static final long OPENING_POLL_MILLIS = 30;
 
   private final CoordinatorPeers peers;
   private final Executor executor;
@@ -104,7 +101,7 @@ final class Replacement {
             before.equals(server.configuration())
                 ? peers.ask(successor, before, drop, timeout)
                 : CompletableFuture.failedFuture(new IOException("the leader changed")))
-        .thenComposeAsync(_ -> admit(server, successor, after, OPENING_ATTEMPTS), executor)
+        .thenComposeAsync(_ -> admit(server, successor, after, System.nanoTime()), executor)
         .thenCompose(_ -> allAnswer(staying, before))
         .thenComposeAsync(
             _ -> server.client().replace(before.current(), after.current()), executor);
@@ -115,8 +112,8 @@ final class Replacement {
    * the moment that it is a member, which makes up for a coordinator that is lost just then.
    */
   private CompletableFuture<Void> admit(
-      RatisServer server, NodeId successor, VoterConfiguration after, int attempts) {
-    Executor later = CompletableFuture.delayedExecutor(OPENING_MILLIS, MILLISECONDS, executor);
+      RatisServer server, NodeId successor, VoterConfiguration after, long beganNanos) {
+    Executor later = CompletableFuture.delayedExecutor(OPENING_POLL_MILLIS, MILLISECONDS, executor);
     return peers
         .ask(successor, after, new ConsensusRequest.GetStatus(), peers.timeout())
         .thenComposeAsync(
@@ -127,9 +124,9 @@ final class Replacement {
             executor)
         .exceptionallyComposeAsync(
             failure ->
-                attempts > 1 && !(failure.getCause() instanceof TimeoutException)
-                    ? admit(server, successor, after, attempts - 1)
-                    : CompletableFuture.completedFuture(null),
+                System.nanoTime() - beganNanos < TIMEOUTS_TO_OPEN * peers.timeout().toNanos()
+                    ? admit(server, successor, after, beganNanos)
+                    : CompletableFuture.failedFuture(failure),
             later);
   }
 

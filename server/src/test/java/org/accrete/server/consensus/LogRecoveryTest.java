@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.logging.Level;
+import org.accrete.control.port.LastSeen;
 import org.accrete.server.process.Logs;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
@@ -132,15 +133,15 @@ class LogRecoveryTest {
     }
   }
 
-  /** Ratis would take the file for newer than every change that followed. */
+  /** Ratis would discard the list with the first entry that it was sent, and then know nobody. */
   @Test
-  void aWrongIndexInThatFileHidesNoLaterChange() throws IOException {
+  void aWrongIndexInThatFileCostsNoVote() throws IOException {
     try (TestCoordinators group = new TestCoordinators(root, 3)) {
       group.commit(group.outrunTheLog("x").getLast());
       int victim = (group.leader() + 1) % 3;
-      int leaving = (victim + 1) % 3;
       group.confirmed(victim);
       group.stop(victim);
+      group.identity(victim).record(LastSeen.only(1));
       LogFolder folder = new LogFolder(group.folder(victim));
       LogEntryProto stored = folder.storedConfiguration().orElseThrow();
       Files.write(
@@ -149,10 +150,9 @@ class LogRecoveryTest {
       group.start(victim);
       group.awaitCaughtUp();
 
-      group.start(3);
-      group.replace(leaving, 3);
-      group.confirmed(victim);
-      assertTrue(group.consensus(victim).voters().members().contains(group.id(3)));
+      assertEquals(3, group.consensus(victim).voters().members().size());
+      group.stop(group.leader());
+      group.commit("after");
     }
   }
 
@@ -236,7 +236,14 @@ class LogRecoveryTest {
       List<String> entries = group.outrunTheLog("x");
       group.commit("last");
       int leader = group.leader();
-      for (Path file : LogFiles.list(new LogFolder(group.folder(leader)).snapshots())) {
+      LogFolder folder = new LogFolder(group.folder(leader));
+      // Otherwise the next snapshot might be due anyway.
+      List<Path> earlier = folder.snapshotFiles();
+      while (earlier.containsAll(folder.snapshotFiles())) {
+        group.commit("last");
+      }
+      group.commit("after the snapshot");
+      for (Path file : LogFiles.list(folder.snapshots())) {
         if (!file.toString().endsWith(".md5")) {
           Files.write(
               file, "rot".getBytes(UTF_8), StandardOpenOption.WRITE, StandardOpenOption.CREATE);

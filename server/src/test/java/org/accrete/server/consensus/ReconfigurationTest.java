@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
+import org.accrete.core.env.NodeId;
 import org.accrete.server.TestFolders;
 import org.accrete.server.process.Logs;
 import org.apache.ratis.util.FileUtils;
@@ -181,16 +182,21 @@ class ReconfigurationTest {
     }
   }
 
-  /** It is never sent the entry that leaves it out, and would go on looking for a leader. */
+  /** Only a leader that it asks for a vote tells it to stop, and it may not know the leader. */
   @Test
   void aCoordinatorThatIsDrainedClosesItsLog() {
     try (TestCoordinators group = new TestCoordinators(root, 3)) {
       int leaving = (group.leader() + 1) % 3;
-      RaftConsensus drained = group.consensus(leaving);
       HistoryPosition position = LastSeen.only(1).position();
-      group.identity(leaving).record(new LastSeen(position, drained.voters().members()));
+      List<NodeId> founders = group.consensus(leaving).voters().members();
+      group.stop(leaving);
+      group.identity(leaving).record(new LastSeen(position, founders));
+      group.start(leaving);
+      group.awaitCaughtUp();
+      RaftConsensus drained = group.consensus(leaving);
       group.start(3);
       group.replace(leaving, 3);
+      group.passes = (_, request) -> !(request instanceof ConsensusRequest.Vote);
       group.identity(leaving).record(new LastSeen(position, group.consensus(3).voters().members()));
       TestCoordinators.await(
           "a rest",

@@ -13,7 +13,9 @@ import jdk.jfr.consumer.RecordingFile;
 import org.accrete.server.FileEvents;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
+@Isolated
 class CredentialsTest {
   @TempDir Path folder;
 
