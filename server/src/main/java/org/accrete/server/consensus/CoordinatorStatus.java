@@ -8,6 +8,7 @@ import java.util.Comparator;
  * @param openingId drawn at random each time that it opens its log
  * @param witnessed whether it has heard enough terms to follow anyone
  * @param proven see {@link VoterConfiguration}
+ * @param member whether its own log has made it a coordinator
  * @param syncedIndex the last entry that is safe on its disk
  * @param leaderless whether it knows no leader, or finds it dead, silent or in {@link
  *     LeaderDiskLag}
@@ -17,6 +18,7 @@ record CoordinatorStatus(
     long openingId,
     boolean witnessed,
     boolean proven,
+    boolean member,
     long term,
     long lastTerm,
     long lastIndex,

@@ -184,6 +184,7 @@ final class RatisServer implements AutoCloseable {
         restartGuard.openingId(),
         restartGuard.witnessed(askers),
         restartGuard.proven(),
+        configuration().contains(peers.self()) && configuration().stays(peers.self()),
         voter.term(),
         last.getTerm(),
         last.getIndex(),
