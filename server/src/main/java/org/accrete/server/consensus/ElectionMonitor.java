@@ -289,7 +289,8 @@ final class ElectionMonitor {
 
   private boolean isVoting(NodeId node) {
     PeerStatus last = heard.get(node);
-    return node.equals(peers.self()) || (last != null && last.status().proven() && last.status().member() && !isLost(node));
+    return node.equals(peers.self())
+        || (last != null && last.status().proven() && last.status().member() && !isLost(node));
   }
 
   private AdaptiveTimeout timeout(NodeId node) {

@@ -12,6 +12,7 @@ import org.accrete.core.wire.Codec;
 import org.accrete.server.rpc.RpcChannel;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
@@ -286,9 +287,20 @@ final class RatisServer implements AutoCloseable {
     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message);
     requireCurrentTerm(request.getLeaderTerm(), senders);
     voter.requireMayFollow(request.getLeaderTerm());
-    byte[] reply = server.appendEntries(request).toByteArray();
+    byte[] reply = server.appendEntries(passiveUntilNamed(request)).toByteArray();
     voter.requireMayFollow(request.getLeaderTerm());
     return reply;
+  }
+
+  /**
+   * Ratis starts its election timer once a leader counts on it. If that ran out before the log
+   * named this node, Ratis would close the log, and a successor would lose its vote.
+   */
+  private AppendEntriesRequestProto passiveUntilNamed(AppendEntriesRequestProto request) {
+    return configuration().contains(peers.self())
+            || request.getEntriesList().stream().anyMatch(LogEntryProto::hasConfigurationEntry)
+        ? request
+        : request.toBuilder().setInitializing(true).build();
   }
 
   synchronized byte[] installSnapshot(byte[] message, VoterConfiguration senders)

@@ -52,7 +52,10 @@ final class StuckThreadWatchdog {
   private final BiConsumer<String, Throwable> onDefect;
   private volatile int longestStepLooks;
 
-  StuckThreadWatchdog(Duration betweenLooks, ToLongFunction<Thread> cpuNanos, BiConsumer<String, Throwable> onDefect) {
+  StuckThreadWatchdog(
+      Duration betweenLooks,
+      ToLongFunction<Thread> cpuNanos,
+      BiConsumer<String, Throwable> onDefect) {
     this.betweenLooks = betweenLooks;
     this.cpuNanos = cpuNanos;
     this.onDefect = onDefect;
@@ -82,7 +85,8 @@ final class StuckThreadWatchdog {
     }
     int looks = first.looks + 1;
     sightings.put(watched, new ProgressSample(step, first.cpuNanos, looks));
-    long computing = (cpuNanos.applyAsLong(watched.thread()) - first.cpuNanos) / betweenLooks.toNanos();
+    long computing =
+        (cpuNanos.applyAsLong(watched.thread()) - first.cpuNanos) / betweenLooks.toNanos();
     if (computing >= TELL_AFTER_COMPUTING) {
       watched.agent().onStuck();
     }

@@ -48,7 +48,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
         };
     watchdog =
         new StuckThreadWatchdog(
- betweenLooks,
+            betweenLooks,
             thread -> ManagementFactory.getThreadMXBean().getThreadUserTime(thread.threadId()),
             this.onDefect);
     computing = pool("compute-", workers);

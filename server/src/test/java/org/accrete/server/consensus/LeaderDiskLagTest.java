@@ -33,6 +33,7 @@ class LeaderDiskLagTest {
   }
 
   private static CoordinatorStatus synced(long term, long index) {
-    return new CoordinatorStatus("host", 0, true, true, true, term, term, index, index, false, false);
+    return new CoordinatorStatus(
+        "host", 0, true, true, true, term, term, index, index, false, false);
   }
 }

@@ -1,19 +1,19 @@
 package org.accrete.server.process;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
-import java.util.List;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 import org.accrete.core.env.Agent;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +22,8 @@ class StuckThreadWatchdogTest implements StuckThreadWatchdog.Watched {
   private long cpuNanos;
   private long step = 1;
   private final StuckThreadWatchdog watchdog =
-      new StuckThreadWatchdog(StuckThreadWatchdog.BETWEEN_LOOKS, _ -> cpuNanos, (_, _) -> events.add("ended"));
+      new StuckThreadWatchdog(
+          StuckThreadWatchdog.BETWEEN_LOOKS, _ -> cpuNanos, (_, _) -> events.add("ended"));
 
   @Test
   void anAgentIsToldBeforeTheProcessEnds() {
@@ -108,10 +109,13 @@ class StuckThreadWatchdogTest implements StuckThreadWatchdog.Watched {
           }
         };
     try (ThreadScheduler scheduler =
-        new ThreadScheduler(1, Duration.ofMillis(5), (thread, stack) -> {
-          seen.add("ended " + thread);
-          ended.complete(stack);
-        })) {
+        new ThreadScheduler(
+            1,
+            Duration.ofMillis(5),
+            (thread, stack) -> {
+              seen.add("ended " + thread);
+              ended.complete(stack);
+            })) {
       scheduler.start("stuck", stuck);
       scheduler.startAgents();
       try {
