@@ -21,7 +21,6 @@ import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.ArrivalSpace;
 import org.accrete.runtime.exchange.FrameCodec;
-import org.accrete.runtime.exchange.Inbox;
 import org.accrete.runtime.memory.MemoryAdmission;
 import org.accrete.runtime.output.SealQueue;
 import org.accrete.runtime.output.SmallResultCollector;
@@ -68,7 +67,9 @@ public final class Engine implements Network.Receiver {
   private final CheckpointReceiver checkpointReceiver;
   private final Runnable receiverWaker;
 
-  /** The oldest are dropped if they take too much. No facts come early in the epoch that follows. */
+  /**
+   * The oldest are dropped if they take too much. No facts come early in the epoch that follows.
+   */
   private final Deque<EarlyFrame> earlyFrames = new ArrayDeque<>();
 
   private volatile Map<Long, StageAssignment> assignments = Map.of();
@@ -145,7 +146,9 @@ public final class Engine implements Network.Receiver {
       for (StageOrder stage : orders.stages()) {
         StageAssignment before = assignments.get(stage.id());
         next.put(
-            stage.id(), new StageAssignment(self, orders, stage, workerWakers, heapBudget, memory, arrivals, before));
+            stage.id(),
+            new StageAssignment(
+                self, orders, stage, workerWakers, heapBudget, memory, arrivals, before));
       }
     }
     heapBudget.retain(next.values().stream().map(each -> each.heap).toList());
@@ -169,7 +172,8 @@ public final class Engine implements Network.Receiver {
     switch (traffic) {
       case FACTS -> {
         FrameCodec.Header header = FrameCodec.Header.of(frame);
-        deliver(header.stage(), header.epoch(), frame.length, assignment -> assignment.deliver(frame));
+        deliver(
+            header.stage(), header.epoch(), frame.length, assignment -> assignment.deliver(frame));
       }
       case WAVES -> {
         WaveMessage message = Codec.decode(WaveMessage.class, frame);
@@ -239,7 +243,8 @@ public final class Engine implements Network.Receiver {
       earlyBytes += frame.bytes();
     }
     while (!earlyFrames.isEmpty()
-        && (earlyBytes > mostEarlyBytes || scheduler.nanos() - earlyFrames.peek().arrivedNanos() > EARLY_NANOS)) {
+        && (earlyBytes > mostEarlyBytes
+            || scheduler.nanos() - earlyFrames.peek().arrivedNanos() > EARLY_NANOS)) {
       earlyBytes -= earlyFrames.remove().bytes();
     }
   }

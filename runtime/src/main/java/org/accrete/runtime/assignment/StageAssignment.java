@@ -7,13 +7,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.concurrent.Executor;
-import org.accrete.core.memory.Memory;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.Replicas;
 import org.accrete.runtime.exchange.ArrivalSpace;
 import org.accrete.runtime.exchange.FrameCodec;
@@ -81,7 +81,10 @@ public final class StageAssignment {
       workerOf = before.workerOf;
       owners = before.owners;
     } else {
-      inboxes = wakers.stream().map(wake -> new Inbox(fragmentedPlan.channels(), arrivals, wake)).toList();
+      inboxes =
+          wakers.stream()
+              .map(wake -> new Inbox(fragmentedPlan.channels(), arrivals, wake))
+              .toList();
       workerOf =
           assignToWorkers(
               replicas -> replicas.owner().equals(self), new int[inboxes.size()], before);
@@ -102,8 +105,8 @@ public final class StageAssignment {
 
   /**
    * A node that leaves the members forgets its stages, and begins them with new symbols when it is
-   * back, as does one whose symbols were damaged on disk. A busy worker may see only that second assignment, and must not mix its own symbols with
-   * those.
+   * back, as does one whose symbols were damaged on disk. A busy worker may see only that second
+   * assignment, and must not mix its own symbols with those.
    */
   public boolean isContinuedBy(@Nullable StageAssignment next) {
     return next != null && next.symbols == symbols;

@@ -9,8 +9,9 @@ import org.accrete.core.memory.Memory;
 /**
  * One stage's symbols on one node, and its account on the heap.
  *
- * <p>A stage whose symbols outgrow the heap fails. But a fault or a handover may bring it those of other
- * nodes, which must not fail it. So from then on, symbols that would crowd the heap go off it.
+ * <p>A stage whose symbols outgrow the heap fails. But a fault or a handover may bring it those of
+ * other nodes, which must not fail it. So from then on, symbols that would crowd the heap go off
+ * it.
  */
 final class StageSymbols {
   final HeapBudget.Account heap;

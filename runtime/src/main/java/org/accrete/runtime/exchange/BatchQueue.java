@@ -137,6 +137,13 @@ final class BatchQueue {
     ByteBuffer in = ColumnCodec.reader(packed);
     // The columns are what is left once all the numbers have been read.
     return new Batch(
-        in.getInt(), in.getInt(), in.getInt(), in.getInt(), in, in.getInt(), in.getInt(), in.getInt());
+        in.getInt(),
+        in.getInt(),
+        in.getInt(),
+        in.getInt(),
+        in,
+        in.getInt(),
+        in.getInt(),
+        in.getInt());
   }
 }

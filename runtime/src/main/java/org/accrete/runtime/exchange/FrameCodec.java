@@ -52,7 +52,10 @@ public final class FrameCodec {
     out.putInt(CREDIT).putInt(worker).putInt(level).putInt(bytes);
   }
 
-  /** Hands each thing in a frame to the inbox that it is for. A batch is copied, or it would keep the whole frame on the heap. */
+  /**
+   * Hands each thing in a frame to the inbox that it is for. A batch is copied, or it would keep
+   * the whole frame on the heap.
+   */
   public static void deliver(
       byte[] frame, IntFunction<Inbox> byPartition, IntFunction<Inbox> byWorker) {
     ByteBuffer in = ColumnCodec.reader(frame);
@@ -68,7 +71,8 @@ public final class FrameCodec {
       int channel = in.getInt();
       int generation = in.getInt();
       int rows = in.getInt();
-      ByteBuffer columns = ColumnCodec.reader(Arrays.copyOfRange(frame, in.position(), start + bytes));
+      ByteBuffer columns =
+          ColumnCodec.reader(Arrays.copyOfRange(frame, in.position(), start + bytes));
       in.position(start + bytes);
       byPartition
           .apply(partition)

@@ -79,7 +79,12 @@ public final class Outbox implements AutoCloseable {
             .toList();
     long rowBytes = channels.stream().mapToLong(ChannelSender::bytesPerRow).sum();
     int sharers = Math.clamp(sharedCredit.runningStages(), 1, MOST_SHARERS);
-    long shareBytes = limits.heapBytes() / BUFFERS_PER_HEAP / sharers * FULL_SHARES / Math.max(FULL_SHARES, routes.workers());
+    long shareBytes =
+        limits.heapBytes()
+            / BUFFERS_PER_HEAP
+            / sharers
+            * FULL_SHARES
+            / Math.max(FULL_SHARES, routes.workers());
     mostBufferedRows = shareBytes / Math.max(1, rowBytes);
     relays = new RelayPartitions(routes);
     firstHopChannel = new int[channels.size()];

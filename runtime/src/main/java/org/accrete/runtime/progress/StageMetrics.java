@@ -1,8 +1,8 @@
 package org.accrete.runtime.progress;
 
-import java.util.Objects;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.ClusterOrders;
@@ -35,8 +35,8 @@ final class StageMetrics {
   }
 
   /**
-   * The work of the leader and of each former owner, and the sum of the rest, if there is news of it
-   * since the last call.
+   * The work of the leader and of each former owner, and the sum of the rest, if there is news of
+   * it since the last call.
    */
   Map<NodeId, NodeUsage> usageForNextLeader(ClusterOrders orders) {
     if (!changed) {

@@ -99,8 +99,8 @@ public final class FiringMarks implements AutoCloseable {
   }
 
   /**
-   * Keeps only the end of the firings that ended before a generation that no rewind will pass.
-   * A row that reaches an exchange twice is then still fired only once.
+   * Keeps only the end of the firings that ended before a generation that no rewind will pass. A
+   * row that reaches an exchange twice is then still fired only once.
    */
   public void forgetEnded(int checkpointed) {
     for (Mark end : List.copyOf(marks)) {

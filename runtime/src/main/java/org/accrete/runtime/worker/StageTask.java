@@ -78,7 +78,9 @@ final class StageTask implements AutoCloseable {
         new StandbyScheduler(context, worker, assignment, partitions.values(), scratch, memory);
     diagnoser = new FailureDiagnoser(context, partitions.values());
     waveHandler = new WaveHandler(context, partitions.values(), diagnoser);
-    waveReporter = new WaveReporter(context, partitions.values(), counters, () -> memory.bytes() - standbys.bytes());
+    waveReporter =
+        new WaveReporter(
+            context, partitions.values(), counters, () -> memory.bytes() - standbys.bytes());
   }
 
   StageAssignment assignment() {

@@ -82,7 +82,8 @@ final class StandbyScheduler implements AutoCloseable {
       }
     }
     long nowNanos = context.scheduler().nanos();
-    expected.forEach(partition -> arrivals.putIfAbsent(partition, new Arrival(partition, nowNanos)));
+    expected.forEach(
+        partition -> arrivals.putIfAbsent(partition, new Arrival(partition, nowNanos)));
   }
 
   Optional<OwnedPartition> takeOver(int partition) {

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -34,7 +33,11 @@ class LargeClusterHeapTest {
   private static final RuntimeLimits LIMITS =
       new RuntimeLimits(VECTOR, 16_384, 4 << 20, 1 << 20, 1 << 20, 1 << 15, 1, 1, HEAP_BYTES);
   private static final List<Channel> CHANNELS =
-      List.of(new Channel(Collections.nCopies(COLUMNS, Type.NUMBER), new Route.Anywhere(), Store.Merge.COLLECT));
+      List.of(
+          new Channel(
+              Collections.nCopies(COLUMNS, Type.NUMBER),
+              new Route.Anywhere(),
+              Store.Merge.COLLECT));
 
   private final long[][] rows = randomRows();
 
@@ -46,7 +49,8 @@ class LargeClusterHeapTest {
     Inbox inbox = new Inbox(CHANNELS, space, () -> {});
     long before = heapInUse();
     for (int sender = 0; sender < NODES; sender++) {
-      try (Outbox outbox = outbox(sender, (frame, _) -> FrameCodec.deliver(frame, _ -> inbox, _ -> inbox))) {
+      try (Outbox outbox =
+          outbox(sender, (frame, _) -> FrameCodec.deliver(frame, _ -> inbox, _ -> inbox))) {
         assertTrue(outbox.hasCredit(0));
         outbox.send(0, rows, VECTOR, sender, 7);
         outbox.flush();
@@ -58,8 +62,15 @@ class LargeClusterHeapTest {
     long[] column = new long[VECTOR];
     for (int sender = 0; sender < NODES - 1; sender++) {
       Batch batch = requireNonNull(inbox.poll(Inbox.STORES));
-      assertEquals(List.of(7, 0, sender, VECTOR, sender, 1),
-          List.of(batch.partition(), batch.channel(), batch.generation(), batch.rows(), batch.member(), batch.worker()));
+      assertEquals(
+          List.of(7, 0, sender, VECTOR, sender, 1),
+          List.of(
+              batch.partition(),
+              batch.channel(),
+              batch.generation(),
+              batch.rows(),
+              batch.member(),
+              batch.worker()));
       for (long[] sent : rows) {
         RunLengthCodec.read(batch.columns(), Type.NUMBER, column, VECTOR, new SymbolDictionary());
         assertArrayEquals(sent, column);
@@ -86,15 +97,32 @@ class LargeClusterHeapTest {
 
   private static Outbox outbox(int member, ObjIntConsumer<byte[]> post) {
     RoutingTable routes =
-        new RoutingTable(new FrameCodec.Header(1, 1, member, 1), NODES, IntStream.range(0, NODES).toArray(), 2, hop -> hop, post);
-    Outbox outbox = new Outbox(CHANNELS, routes, Rewind.start(1), LIMITS, new NativeMemory(), new SymbolDictionary(), new SharedCredit(), _ -> {});
+        new RoutingTable(
+            new FrameCodec.Header(1, 1, member, 1),
+            NODES,
+            IntStream.range(0, NODES).toArray(),
+            2,
+            hop -> hop,
+            post);
+    Outbox outbox =
+        new Outbox(
+            CHANNELS,
+            routes,
+            Rewind.start(1),
+            LIMITS,
+            new NativeMemory(),
+            new SymbolDictionary(),
+            new SharedCredit(),
+            _ -> {});
     outbox.enterGeneration(NODES);
     return outbox;
   }
 
   private static long[][] randomRows() {
     Random random = new Random(1);
-    return IntStream.range(0, COLUMNS).mapToObj(_ -> random.longs(VECTOR).toArray()).toArray(long[][]::new);
+    return IntStream.range(0, COLUMNS)
+        .mapToObj(_ -> random.longs(VECTOR).toArray())
+        .toArray(long[][]::new);
   }
 
   private static long heapInUse() {

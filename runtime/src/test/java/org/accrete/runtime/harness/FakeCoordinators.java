@@ -89,7 +89,8 @@ final class FakeCoordinators implements StageDecisions {
             List.of(),
             quotaBytes,
             Optional.empty(),
- false, false);
+            false,
+            false);
     rewinds.clear();
     rewinds.add(Rewind.start(epoch));
     commit();
@@ -231,7 +232,8 @@ final class FakeCoordinators implements StageDecisions {
                     List.copyOf(rewinds),
                     stage.quotaBytes(),
                     snapshot,
-                    suspended, false))
+                    suspended,
+                    false))
             .toList();
     broadcast.accept(
         new ClusterOrders(epoch, members.first(), List.copyOf(members), placement, stages));

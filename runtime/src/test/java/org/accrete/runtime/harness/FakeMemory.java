@@ -36,11 +36,17 @@ final class FakeMemory implements Memory, Pager {
   void damageASpill(Random random) {
     if (!spilled.isEmpty()) {
       MemoryBlock largest = Collections.max(spilled, Comparator.comparingLong(MemoryBlock::size));
-      MemorySegment bytes = (random.nextBoolean() ? largest : spilled.get(random.nextInt(spilled.size()))).unverified();
+      MemorySegment bytes =
+          (random.nextBoolean() ? largest : spilled.get(random.nextInt(spilled.size())))
+              .unverified();
       // Blocks fill from the start.
       long at = random.nextLong(Math.min(bytes.byteSize(), 64));
       bytes.set(JAVA_BYTE, at, (byte) (bytes.get(JAVA_BYTE, at) ^ 1 << random.nextInt(Byte.SIZE)));
     }
+  }
+
+  boolean hasSpilledBlockOf(long bytes) {
+    return spilled.stream().anyMatch(block -> block.size() >= bytes);
   }
 
   private void spill(MemoryBlock block) {

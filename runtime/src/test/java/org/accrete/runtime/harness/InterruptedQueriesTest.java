@@ -101,7 +101,13 @@ final class InterruptedQueriesTest {
         cluster.reboot(Names.node(node));
         cluster.node(Names.node(node)).memory.isShort = seed % 2 == 1;
       }
-      IntConsumer trouble = seed == 0 ? _ -> {} : _ -> { crashAndDamage(cluster, random); interrupt(cluster, random); };
+      IntConsumer trouble =
+          seed == 0
+              ? _ -> {}
+              : _ -> {
+                crashAndDamage(cluster, random);
+                interrupt(cluster, random);
+              };
       String answer = new PlannedQuery(cluster).run(program, PlannerThresholds.DEFAULT, trouble);
       expected = Objects.requireNonNullElse(expected, answer);
       assertEquals(expected, answer, "seed " + seed);
@@ -109,14 +115,16 @@ final class InterruptedQueriesTest {
     }
   }
 
+  /** Only a page of symbols is so large a block. */
   private static void crashAndDamage(EngineCluster cluster, Random random) {
     cluster.restart(Names.node(1));
     cluster.restart(Names.node(2));
-    for (int tick = 0; tick < 100; tick++) {
+    FakeMemory heir = cluster.node(Names.node(0)).memory;
+    while (heir.isShort && cluster.coordinators.isRunning() && !heir.hasSpilledBlockOf(256 << 10)) {
       cluster.tick();
     }
     for (int flip = 0; flip < 5; flip++) {
-      cluster.node(Names.node(0)).memory.damageASpill(random);
+      heir.damageASpill(random);
     }
   }
 

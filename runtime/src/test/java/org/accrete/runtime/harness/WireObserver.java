@@ -62,7 +62,8 @@ final class WireObserver implements EngineCluster.Observer {
 
   /** A frame is labelled with each of its rows, and with the first value of each. */
   private List<String> readRows(NodeId from, NodeId to, byte[] frame) {
-    Inbox inbox = new Inbox(channels, new ArrivalSpace(new NativeMemory(), Long.MAX_VALUE), () -> {});
+    Inbox inbox =
+        new Inbox(channels, new ArrivalSpace(new NativeMemory(), Long.MAX_VALUE), () -> {});
     FrameCodec.deliver(frame, _ -> inbox, _ -> inbox);
     List<String> labels = new ArrayList<>();
     for (int channel = 0; channel < channels.size(); channel++) {
