@@ -1,14 +1,34 @@
 # A crash in a long index build costs over a minute
 
-**How it showed.** One of five simulated nodes dies in a build of 285 s, and is back after 5 s. The query ends 99 s late.
-The first stage of components is alike: a host with two of eight nodes, lost late in a stage of 150 s, costs 83 to 95 s.
+**How it showed.** One of five simulated nodes dies in a build of 285 s, and is back after 5 s. The query ended 106 s late, and the node owned
+nothing until then. The first stage of components was alike: a host with two of eight nodes, lost late in a stage of 150 s, cost 83 to 95 s.
 
-**Cause.** Restoring takes 24 s, in which nobody works. The node that is back then owns nothing until the build ends, so two others have
-half as much again to do.
+**Cause.** The state of these stages is as large as their work, and one crash had it written or read five times. We counted each worker's steps by kind.
 
-**Fix.** We tried sending it checkpoints and handing its partitions back. A build's state is as large as its work, so the copying and the
-second restore cost more than they gained: 122 to 144 s. That was taken out. A fix must let the other partitions work on while one is
-restored. In components, half the cost is the handovers back, which each restore again: put off to the stage's end, the crash cost 43 to 64 s. But
-an early crash would then cost more, and the leader does not know how much of a stage is left, so that was not kept.
+| after the crash | index build | components |
+| --- | --- | --- |
+| the backups restore, and nobody else works | 24 s | 13 s |
+| they write full checkpoints, beside half as much work again | until the build ends, since a returned node was sent none | 40 s |
+| the returned nodes restore, and nobody else works | | 35 s, in two handovers |
 
-**Test.** `DrillsTest` expects `CRASH_IN_AN_INDEX_BUILD` and `HOST_LOST_IN_COMPONENTS` to fail.
+Moves that only evened out the backups began full checkpoints too. After ten seconds each of those paused firing on its worker.
+
+**Fix.** There are three parts.
+
+- The node that a partition is moving to restores it beforehand, as a warm `Standby`. The handover waits for that, for at most a minute.
+  A standby is used only if it has read the stream that a restore would read, so recovery meets no new state, and its model is unchanged.
+  Standbys alone brought components to 53 s, but the index build only to 93 s.
+- An index build saves its sorted runs as the bytes that they are (`SortedRunCopier`), and a restore adopts them. That halved a full checkpoint,
+  so returned nodes are now sent one. The crash costs 38 s. Rows with symbols are still saved and restored one by one.
+- A full checkpoint is begun for a further backup only if the partition's owner is to change, or a holder is being drained. Others join when
+  a stream begins anyway, or in the next stage.
+
+A standby takes its partition's memory while the owner still has it, which does not count towards the quota. If memory is short, a worker
+restores its standbys one after another, or keeps none if it owns partitions. That was run only in the simulator.
+The log has a new field, `ReplicaSet.successor`. Nothing is added to a run without faults.
+
+**What remains.** The first restore still stops the stage, for about a seventh of its age in these drills, whose small chunks make restoring dear.
+A stage of this kind that is several times longer would still cost over a minute. The cost of checkpoints in a long build was not timed on real processes.
+
+**Test.** The drills `CRASH_IN_AN_INDEX_BUILD`, `HOST_LOST_IN_COMPONENTS` and `DRAIN_IN_AN_INDEX_BUILD`; `StandbyTest`, `AppendOnlyStoreTest`,
+and `CheckpointSenderTest.noStreamIsBegunForAFurtherBackupUntilItIsAwaited`.

@@ -75,7 +75,12 @@ public final class WorkingSet implements Memory {
 
   /** Says whether there was anything left to move. */
   public synchronized boolean pageIn() {
-    return move(outside, inside, memory.pager()::pageIn) || readTables();
+    return pageInStores() || readTables();
+  }
+
+  /** As {@link #pageIn}, but without the tables. */
+  public synchronized boolean pageInStores() {
+    return move(outside, inside, memory.pager()::pageIn);
   }
 
   /** Says whether there was anything left to move. */

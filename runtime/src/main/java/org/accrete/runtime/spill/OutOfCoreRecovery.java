@@ -59,7 +59,7 @@ public final class OutOfCoreRecovery {
         partitions.stream().filter(each -> !each.isRestored()).findFirst().orElse(null);
     if (next == null) {
       return false;
-    } else if (isShort() && makeRoomFor(next)) {
+    } else if (isShort() && (makeRoomFor(next) || next.workingSet.pageInStores())) {
       return true;
     }
     next.restore();

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps a {@link Standby} for each partition that is moving to one worker, in one stage. The
  * handover waits until it has caught up, so the stage need not stand still for a restore.
  *
- * <p>Only time depends on this. A standby that fails, or does not catch up within a minute, holds
- * up no handover.
+ * <p>Only time depends on this. A standby that fails, finds memory short or does not catch up
+ * within a minute holds up no handover.
  */
 final class StandbyScheduler implements AutoCloseable {
   private static final long LONGEST_WAIT_NANOS = 60_000_000_000L;
@@ -127,30 +127,44 @@ final class StandbyScheduler implements AutoCloseable {
     return false;
   }
 
-  /**
-   * If memory is short, the worker's own partitions need all of it. Without any, standbys are
-   * restored one after another, and each only until it has first caught up.
-   */
   private boolean advance(Arrival arrival) {
-    List<WorkingSet> all =
-        Stream.concat(
-                owned.stream().map(each -> each.workingSet),
-                standbys().map(each -> each.workingSet))
-            .toList();
-    boolean isShort = OutOfCoreRecovery.isShort(memory.pager(), all);
+    boolean isShort = isShortOfMemory();
     if (isShort && !owned.isEmpty()) {
+      // The worker's own partitions need all the memory for their turns.
       giveUp(arrival);
       return false;
     }
     Standby standby = followLatestStream(arrival);
-    if (standby == null || (isShort && arrival.caughtUp)) {
+    if (standby == null || (isShort && !hasTurn(arrival))) {
       return false;
     } else if (!standby.isBehind()) {
       arrival.caughtUp = standby.isWhole();
       return false;
     }
-    standby.restore();
+    if (!(isShort && makeRoomFor(standby)) && !standby.workingSet.pageInStores()) {
+      standby.restore();
+    }
     return true;
+  }
+
+  /** If memory is short, standbys are restored one after another, each until it has caught up. */
+  private boolean hasTurn(Arrival arrival) {
+    return arrivals.values().stream()
+        .filter(each -> each.standby != null && !each.caughtUp)
+        .limit(1)
+        .anyMatch(first -> first == arrival);
+  }
+
+  /** Pages out some of the others, and says whether there was any to move. */
+  private boolean makeRoomFor(Standby standby) {
+    return standbys().filter(each -> each != standby).anyMatch(each -> each.workingSet.pageOut());
+  }
+
+  private boolean isShortOfMemory() {
+    Stream<WorkingSet> all =
+        Stream.concat(
+            owned.stream().map(each -> each.workingSet), standbys().map(each -> each.workingSet));
+    return OutOfCoreRecovery.isShort(memory.pager(), all.toList());
   }
 
   private @Nullable Standby followLatestStream(Arrival arrival) {

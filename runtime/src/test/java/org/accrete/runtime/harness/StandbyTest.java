@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 /** Both partitions of a long search are A's. The second moves to their backup B. */
 final class StandbyTest {
   private static final int VERTICES = 1 << 16;
+  private static final int OTHER = 0;
   private static final int MOVING = 1;
   private static final NodeId B = Names.node(1);
 
@@ -84,6 +85,20 @@ final class StandbyTest {
     ticksUntil(this::isReady);
     successor.memory.isExhausted = false;
     assertEquals(List.of(), coordinators.events);
+    handOver();
+    finish();
+  }
+
+  @Test
+  void standbysTakeTurnsWhenMemoryIsShort() {
+    successor.memory.isShort = true;
+    coordinators.announceHandover(OTHER, true);
+    announce();
+    ticksUntil(() -> successor.engine.oldestUncheckpointed(OTHER).isEmpty());
+    assertFalse(isReady());
+    int pagedOut = successor.memory.blocksPagedOut;
+    ticksUntil(this::isReady);
+    assertTrue(successor.memory.blocksPagedOut > pagedOut);
     handOver();
     finish();
   }
