@@ -229,7 +229,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [an owner and its backup that restarted together lost the whole stage](bug-both-holders-restarted.md) | fixed |
 | [nodes that returned were given other partitions than before](bug-another-even-placement.md) | fixed |
 | [handovers waited for checkpoints that never came](bug-handovers-starved.md) | fixed |
-| [a crash in a long index build costs over a minute](bug-crash-in-an-index-build.md) | open |
+| [a crash in a long index build costs over a minute](bug-crash-in-an-index-build.md) | partly fixed |
 | [the loss of a node sent a query back to the queue](bug-lost-node-requeues-a-query.md) | fixed |
 | [a new leader gave up a long recursion](bug-new-leader-replans.md) | fixed |
 | [undoing a drain changed owners without an epoch](bug-owners-changed-within-an-epoch.md) | fixed |
@@ -242,7 +242,8 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [work went on unsaved while a backup refused checkpoints](bug-refusing-backup.md) | fixed |
 | [a new leader evicted an index that a running query needed](bug-new-leader-evicts.md) | fixed |
 | [a sealed table was dropped while its holders restarted](bug-sealed-table-not-awaited.md) | fixed |
-| [two disks that are lost at once cost the whole stage](bug-two-disks-lost-at-once.md) | open |
+| [two disks that are lost at once cost the whole stage](bug-two-disks-lost-at-once.md) | impossible with two copies |
+| [a run of crashes costs over a minute each when state is spilled](bug-crashes-with-spilled-state.md) | partly fixed |
 | [crashes cost over a minute when memory or processors are short](bug-crashes-under-overload.md) | open |
 | [a crash could fail a query that holds many symbols](bug-inherited-symbols.md) | fixed |
 | [a checkpoint that had lost a few seconds cost the whole stage](bug-discarded-rows.md) | fixed |

@@ -215,7 +215,10 @@ final class FakeCoordinators implements StageDecisions {
     NodeId owner = owners.get(partition);
     List<NodeId> backups = members.size() > 1 ? List.of(after(owner)) : List.of();
     return new Replicas(
-        owner, backups, backups.stream().filter(_ -> moving.contains(partition)).findFirst(), false);
+        owner,
+        backups,
+        backups.stream().filter(_ -> moving.contains(partition)).findFirst(),
+        false);
   }
 
   private void commit() {

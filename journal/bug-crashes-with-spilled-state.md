@@ -1,0 +1,21 @@
+# A run of crashes costs over a minute each when state is spilled
+
+**How it showed.** On real machines with half the memory and a crash every 40 s, recoveries [took up to 95 s](deep-graph.md#still-open). In the simulator, components
+on five nodes lost 266 s to eight such crashes, and one recovery took 175 s.
+
+**Cause.** Late in the stage a partition takes 12 to 15 s to restore. Its first checkpoint for a new backup takes 25 to 30 s, because firing shares the worker. With memory short, a
+worker writes those one at a time, and a crash leaves it up to three to write. So the next crash comes before every partition has a backup again. It meets a
+checkpoint from before the last crash, or two partitions on one worker. Little time is left for firing, so one recovery's redoing also outlasts the next crash.
+
+**Fix.** Partly fixed. [Standbys](bug-crash-in-an-index-build.md) take most of the restoring out of the handovers between crashes. We tried two more things on the drill's four seeds, and kept neither.
+
+| tried | worst recovery of each seed, up to where the drill stops |
+| --- | --- |
+| standbys alone | 64 to 121 s on the first seed; one other passed |
+| firing gives way to the checkpoint of a partition that has no backup | 60 to 121 s. Backups were replaced sooner, but the same worker then redid its firings later |
+| that, and standbys beside a worker's own partitions though memory is short | 60 to 112 s on three seeds, and one passed. On real disks it would thrash |
+
+The work between two crashes is nearly all restoring and copying, in whatever order it is done. A fix must make that less: a new owner would have to continue
+the stream that it restored, and pass it on as a file. That changes what a checkpoint is, and we did not try it. The queries do end, with exact answers.
+
+**Test.** `DrillsTest` expects `RUN_OF_CRASHES_WITH_SPILLED_STATE` to fail.
