@@ -28,7 +28,8 @@ restores its standbys one after another, or keeps none if it owns partitions. Th
 The log has a new field, `ReplicaSet.successor`. Nothing is added to a run without faults.
 
 **What remains.** The first restore still stops the stage, for about a seventh of its age in these drills, whose small chunks make restoring dear.
-A stage of this kind that is several times longer would still cost over a minute. The cost of checkpoints in a long build was not timed on real processes.
+A stage of this kind that is several times longer still costs over a minute. Letting the others work meanwhile would not mend that, since the
+worker that restores has its own share to do as well. The cost of checkpoints in a long build was not timed on real processes.
 
 **Test.** The drills `CRASH_IN_AN_INDEX_BUILD`, `HOST_LOST_IN_COMPONENTS` and `DRAIN_IN_AN_INDEX_BUILD`; `StandbyTest`, `AppendOnlyStoreTest`,
-and `CheckpointSenderTest.noStreamIsBegunForAFurtherBackupUntilItIsAwaited`.
+and `CheckpointSenderTest.noStreamIsBegunForAFurtherBackupUntilItIsAwaited`. `DrillsTest` expects `CRASH_LATE_IN_A_VERY_LONG_BUILD` to fail.

@@ -106,12 +106,20 @@ final class RejoinDrills {
 
   /** Its node is back after five seconds. */
   static void inAnIndexBuild(DrillCluster cluster) {
-    FiringDrills.crashHalfWay(cluster, longIndexBuild(cluster));
+    FiringDrills.crashHalfWay(cluster, indexBuild(cluster, 150_000));
+  }
+
+  /** There are seven minutes' rows to restore. */
+  static void lateInAVeryLongIndexBuild(DrillCluster cluster) {
+    long query = cluster.submit(indexBuild(cluster, 300_000));
+    cluster.advance(450 * SECOND);
+    cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), 5 * SECOND);
+    cluster.assertAtMost("seconds lost", CrashDrills.mostLost(cluster.finish(query)), 60);
   }
 
   /** The build lasts four minutes. Neither the drain nor the node's return may wait for its end. */
   static void drainInAnIndexBuild(DrillCluster cluster) {
-    long query = cluster.submit(longIndexBuild(cluster));
+    long query = cluster.submit(indexBuild(cluster, 150_000));
     NodeId node = cluster.random().pick(cluster.workers());
     cluster.advance(25 * SECOND);
     cluster.ask(service -> service.drain(Caller.OPERATOR, node, true));
@@ -133,12 +141,12 @@ final class RejoinDrills {
         .anyMatch(replicas -> replicas.holders().contains(node));
   }
 
-  private static Example longIndexBuild(DrillCluster cluster) {
+  private static Example indexBuild(DrillCluster cluster, int rows) {
     String text =
         DrillPrograms.EDGES
             + ".decl up(id: number) .output up  up(0).  up(x) :- up(y), edge(x, y, _).";
     Map<String, List<List<Value>>> edges =
-        Map.of("edge", DrillPrograms.tree(cluster.random(), 150_000, 2_000));
+        Map.of("edge", DrillPrograms.tree(cluster.random(), rows, 2_000));
     return FiringDrills.withAnswer(text, edges, "up", 0);
   }
 
