@@ -321,7 +321,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [a second loss, before the first is repaired, can cost data](scale-runs.md) | by design |
 | [an analyst who keeps very many results loses some early](bug-others-queries-delete-answers.md) | by design |
 | **Wrong answers and figures** | |
-| [the reference evaluator shares the parser, checker and digest with the engine](reference-evaluator.md), and [Soufflé was never run](front-end.md) | a blind spot; only [aggregates](bug-witness-doubles-a-sum.md) have gained an independent check |
+| [the reference evaluator shares the parser, checker and digest with the engine](reference-evaluator.md), and [Soufflé was never run](front-end.md) | a blind spot; [aggregates](bug-witness-doubles-a-sum.md) have gained an independent check, and [a second evaluator](reference-evaluator.md#a-second-opinion) was run once and found nothing |
 | **Files** | |
 | [a relation that has no file on the planning node is left out of a load](bug-missing-input-files.md) | by design; the load now names it |
 | [a symbol that holds the delimiter or a line end is written raw](bug-text-read-back.md) | by design, as in Soufflé |

@@ -147,7 +147,9 @@ public final class TextReports {
             + stage.stage()
             + (stage.secondsLeft() == null
                 ? ""
-                : ", about " + Math.round(Math.ceil(stage.secondsLeft())) + (stage.sealing() ? " s left" : " s before storing"));
+                : ", about "
+                    + Math.round(Math.ceil(stage.secondsLeft()))
+                    + (stage.sealing() ? " s left" : " s before storing"));
   }
 
   public static String outputs(Map<String, OutputInfo> outputs) {

@@ -49,7 +49,7 @@ public final class DatasetManager {
   private static final long MOST_COUNTED_VALUES = 16 << 20;
 
   /** An entry must fit in one message, with room to spare. */
- private static final long MOST_ENTRY_BYTES = 32 << 20;
+  private static final long MOST_ENTRY_BYTES = 32 << 20;
 
   private final WorkingState workingState;
   private final Catalogue state;

@@ -1,10 +1,10 @@
 package org.accrete.control.planning;
 
-import java.util.HashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -222,7 +222,8 @@ public final class PlanningPool {
               && failedAllocations.merge(checksInRun, 1, Integer::sum) == RUNS_TO_BLAME;
       wastedNanos += scheduler.nanos() - startNanos;
       if (wastedNanos > LEVEL_NANOS[LEVEL_NANOS.length - 1]) {
-        fail(Refusal.failed("the leader's heap has been full for a minute; submit the query again"));
+        fail(
+            Refusal.failed("the leader's heap has been full for a minute; submit the query again"));
       } else {
         onLackOfMemory(isToBlame);
       }

@@ -1,21 +1,21 @@
 package org.accrete.control.query;
 
-import org.accrete.runtime.port.PipelineStats;
-import org.accrete.core.plan.Source;
-import java.util.stream.IntStream;
-import java.util.List;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.accrete.control.state.RunningStage;
+import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
+import org.accrete.runtime.port.PipelineStats;
 import org.accrete.runtime.port.StageProgress;
 
 /**
  * Estimates how much longer a stage will fire, and then how much longer it will seal, from the
- * recent rate at which its pending rows or its unsealed partitions have fallen. Each pipeline has
- * a rate of its own, so there is no estimate until every scan has begun. A deep recursion makes more work as it goes, so nothing
- * can be said of one until it seals.
+ * recent rate at which its pending rows or its unsealed partitions have fallen. Each pipeline has a
+ * rate of its own, so there is no estimate until every scan has begun. A deep recursion makes more
+ * work as it goes, so nothing can be said of one until it seals.
  */
 final class RemainingTimeEstimator {
   private static final long SAMPLE_MILLIS = 1_000;
@@ -46,7 +46,8 @@ final class RemainingTimeEstimator {
       samples.removeFirst();
     }
     boolean isDeep = running.plan().recovery() == StagePlan.Recovery.CHECKPOINT;
-    seconds = scansWait || (isDeep && !sealing) ? Optional.empty() : extrapolate(samples.getFirst(), now);
+    seconds =
+        scansWait || (isDeep && !sealing) ? Optional.empty() : extrapolate(samples.getFirst(), now);
   }
 
   Optional<Double> secondsOf(RunningStage running) {
@@ -59,7 +60,8 @@ final class RemainingTimeEstimator {
             done.get(at).nanos() == 0
                 && plan.pipelines().get(at).source() instanceof Source.Scan scan
                 && plan.inputs().stream()
-                    .anyMatch(table -> table.id() == scan.table() && table.statistics().rows() > 0));
+                    .anyMatch(
+                        table -> table.id() == scan.table() && table.statistics().rows() > 0));
   }
 
   private static Optional<Double> extrapolate(Sample then, Sample now) {

@@ -39,8 +39,8 @@ import org.accrete.runtime.port.StageDecisions;
  *
  * <p>No snapshot takes anything back, because each shows the query's {@link SnapshotWatermark}, and
  * an entry of that is replaced only by a table merged with it or by the relation's final table. A
- * stage that was planned again takes none unless it routes its rows as its predecessor did. If
- * an entry's table is on no live node, snapshots are refused until it is back or the relation is
+ * stage that was planned again takes none unless it routes its rows as its predecessor did. If an
+ * entry's table is on no live node, snapshots are refused until it is back or the relation is
  * sealed.
  */
 final class SnapshotManager {

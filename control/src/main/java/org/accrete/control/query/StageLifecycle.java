@@ -93,7 +93,9 @@ final class StageLifecycle {
         .toList();
   }
 
-  /** Whether a snapshot shows its rows, or is about to. A successor may be unable to build on that. */
+  /**
+   * Whether a snapshot shows its rows, or is about to. A successor may be unable to build on that.
+   */
   boolean isShown(RunningStage stage) {
     return stage.snapshot().isPresent()
         || state.get(SnapshotWatermark.class, stage.query()).latest().values().stream()
@@ -127,8 +129,8 @@ final class StageLifecycle {
             Optional.empty(),
             state.history().terms().getLast().id(),
             run.heavy,
- false,
- !state.get(QueryHistoryEntry.class, run.id()).recoveries().isEmpty()));
+            false,
+            !state.get(QueryHistoryEntry.class, run.id()).recoveries().isEmpty()));
   }
 
   /** Those that the stage reads or that its plan rests on, unless they have gone since. */

@@ -13,7 +13,10 @@ import org.accrete.core.wire.Tag;
  */
 @Tag(16)
 public record SnapshotWatermark(
-    @Tag(1) long query, @Tag(2) long sequence, @Tag(3) Map<String, Latest> latest, @Tag(4) long ownersStage)
+    @Tag(1) long query,
+    @Tag(2) long sequence,
+    @Tag(3) Map<String, Latest> latest,
+    @Tag(4) long ownersStage)
     implements CatalogueEntry {
   private static final long NO_STAGE = -1;
 

@@ -1,29 +1,29 @@
 package org.accrete.control.leader;
 
-import org.accrete.runtime.port.StageDecisions;
-import org.accrete.core.table.Statistics;
-import org.accrete.core.table.Part;
-import org.accrete.core.storage.DurablePart;
-import org.accrete.control.api.DatasetStatus;
-import org.accrete.control.api.QueryRequest;
-import org.accrete.control.state.RunningStage;
-import org.accrete.control.query.CirclingPlanner;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.QueryReport;
+import org.accrete.control.api.QueryRequest;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.query.CirclingPlanner;
 import org.accrete.control.state.CachedIndex;
+import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.storage.DiskUsage;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Statistics;
+import org.accrete.runtime.port.StageDecisions;
 import org.junit.jupiter.api.Test;
 
 /** A running query keeps the cached tables that it uses, whatever becomes of the cache. */

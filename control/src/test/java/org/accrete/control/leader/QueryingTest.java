@@ -1,6 +1,5 @@
 package org.accrete.control.leader;
 
-import org.accrete.control.state.SnapshotWatermark;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -24,6 +23,7 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.plan.Hub;

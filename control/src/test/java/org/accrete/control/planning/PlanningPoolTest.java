@@ -246,7 +246,8 @@ class PlanningPoolTest implements Scheduler {
       Supplier<Integer> plan =
           () -> {
             test.spend(1);
-            List<byte[]> others = runs.incrementAndGet() == 1 ? othersFillTheHeap() : new ArrayList<>();
+            List<byte[]> others =
+                runs.incrementAndGet() == 1 ? othersFillTheHeap() : new ArrayList<>();
             try {
               return test.spend(1);
             } finally {

@@ -13,13 +13,20 @@ public final class CirclingPlanner {
   private CirclingPlanner() {}
 
   /** The query has just sealed this stage. */
-  public static void dropTables(
-      StageDecisions leader, RunningStage stage, List<String> tables) {
+  public static void dropTables(StageDecisions leader, RunningStage stage, List<String> tables) {
     StageDecisionHandler handler = (StageDecisionHandler) leader;
     ActiveQuery run = handler.queryScheduler().find(stage.query()).orElseThrow();
     PlanningContext context =
-        handler.queryScheduler().planningContext(run.compiled.resultNow(), run.submission.stored(), SealedWork.none(run.id()));
-    handler.stages().start(run, new NextAction.Run(stage.plan(), new StateEstimate(0, 0), tables, List.of()), context);
+        handler
+            .queryScheduler()
+            .planningContext(
+                run.compiled.resultNow(), run.submission.stored(), SealedWork.none(run.id()));
+    handler
+        .stages()
+        .start(
+            run,
+            new NextAction.Run(stage.plan(), new StateEstimate(0, 0), tables, List.of()),
+            context);
     handler.stages().abandon(run, "the first plan is back");
   }
 }

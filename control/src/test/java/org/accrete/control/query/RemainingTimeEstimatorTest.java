@@ -1,18 +1,18 @@
 package org.accrete.control.query;
 
-import org.accrete.core.table.Statistics;
-import org.accrete.core.plan.Route;
-import org.accrete.core.plan.Source;
-import org.accrete.core.plan.Pipeline;
-import org.accrete.core.plan.Table;
-import org.accrete.runtime.port.PipelineStats;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.accrete.control.state.RunningStage;
+import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.Statistics;
+import org.accrete.runtime.port.PipelineStats;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageUsage;
 import org.junit.jupiter.api.Test;
@@ -64,7 +64,12 @@ final class RemainingTimeEstimatorTest {
     Pipeline scan = new Pipeline(0, List.of(), new Source.Scan(7, false, List.of()), List.of());
     StagePlan plan =
         new StagePlan(
-            "scans", List.of(table), List.of(), List.of(scan, scan), StagePlan.Recovery.RECOMPUTE, Map.of());
+            "scans",
+            List.of(table),
+            List.of(),
+            List.of(scan, scan),
+            StagePlan.Recovery.RECOMPUTE,
+            Map.of());
     RunningStage scans = stage(1, plan);
     timeLeft.observe(scans, scanning(1000, 0), 0);
     timeLeft.observe(scans, scanning(600, 0), 1_000);

@@ -124,7 +124,7 @@ final class InjectedErrorsTest {
   private static List<String> variants(String template) {
     List<String> variants = new ArrayList<>();
     for (MatchResult hole : HOLE.matcher(template).results().toList()) {
-      for (String variable : hole.group(1).split("")) {
+      for (char variable : hole.group(1).toCharArray()) {
         for (int value = 0; value <= 5; value++) {
           for (String condition : CONDITIONS) {
             String filled =

@@ -248,14 +248,15 @@ final class PlannedErrorsTest {
   @Test
   void eachWitnessOfASoundGroupMayFailTheRule() {
     for (int value = 1; value <= 3; value++) {
+      String parts = repeated(4, ", ", at -> "_m%d = min v : { e(w%<d, v) }".formatted(at));
       String text =
           """
           .decl e(x: number, y: number) .decl skip, o(x: number) .output o
           e(1, 0). e(2, 0). e(3, 1). skip(1). skip(7).
           o(1) :- %s, 1 / (w0 - %d) < 9, count : { skip(w0) } = 0.
-          """;
-      String parts = repeated(4, ", ", at -> "_m%d = min v : { e(w%<d, v) }".formatted(at));
-      runOnce(Example.of(text.formatted(parts, value), Map.of()));
+          """
+              .formatted(parts, value);
+      runOnce(Example.of(text, Map.of()));
     }
   }
 
