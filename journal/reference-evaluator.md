@@ -32,7 +32,7 @@ The generator's first version wrote two things that the checker rightly refused:
 an outer variable as an aggregate's target, which makes it local.
 
 ## A second opinion
-A throw-away evaluator was written in Python from `docs/language.md` alone, with a generator of its own that prints as few brackets as the precedence allows. About 1,000 of its programs ran on
+A throw-away evaluator was written in Python from `docs/language.md` alone, with a generator of its own that prints as few brackets as the precedence allows. About 1,200 of its programs ran on
 three real nodes, with the usual thresholds and with tiny ones, between appends, drops and clustered loads. They had all four types, extreme values, nested aggregates, witnesses, merged columns in recursion and the shapes that
-the passes look for; a quarter had to fail. Three answers differed, and each time the Python was wrong. Two of those showed that the page did not say what a witness of two aggregates means, and it now does.
+the passes look for; a quarter had to fail. Five were refused because a group depended on its own aggregate. Three answers differed, and each time the Python was wrong. Two of those showed that the page did not say what a witness of two aggregates means, and it now does.
 Eighty-eight expressions with hand-computed values also showed no defect. Components, parameters and `;` were not generated, and no test keeps any of this.
