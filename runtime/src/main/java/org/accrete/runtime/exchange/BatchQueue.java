@@ -90,7 +90,7 @@ final class BatchQueue {
       return;
     }
     byte[] packed = pack(batch);
-    long needed = Integer.BYTES + packed.length;
+    long needed = (long) Integer.BYTES + packed.length;
     if (offHeap.isEmpty() || offHeap.getLast().written + needed > offHeap.getLast().block.size()) {
       try {
         offHeap.add(new Chunk(space.memory.allocate(Math.max(needed, CHUNK_BYTES))));
