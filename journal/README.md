@@ -230,6 +230,10 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [nodes that returned were given other partitions than before](bug-another-even-placement.md) | fixed |
 | [handovers waited for checkpoints that never came](bug-handovers-starved.md) | fixed |
 | [a crash in a long index build costs over a minute](bug-crash-in-an-index-build.md) | partly fixed |
+| [handovers waited for fixed times, whatever they would gain](bug-handover-waits.md) | fixed |
+| [a slow leader evicted every other node](bug-slow-leader-evicts-everyone.md) | fixed |
+| [a node whose disk had been full stayed idle for the rest of a query](bug-idle-after-a-full-disk.md) | fixed |
+| [`lost_seconds` left out handovers, unsaved work and long outages](bug-lost-seconds-leaves-out-handovers.md) | fixed |
 | [the loss of a node sent a query back to the queue](bug-lost-node-requeues-a-query.md) | fixed |
 | [a new leader gave up a long recursion](bug-new-leader-replans.md) | fixed |
 | [undoing a drain changed owners without an epoch](bug-owners-changed-within-an-epoch.md) | fixed |
@@ -244,11 +248,12 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a sealed table was dropped while its holders restarted](bug-sealed-table-not-awaited.md) | fixed |
 | [two disks that are lost at once cost the whole stage](bug-two-disks-lost-at-once.md) | impossible with two copies |
 | [a run of crashes costs over a minute each when state is spilled](bug-crashes-with-spilled-state.md) | partly fixed |
-| [crashes cost over a minute when memory or processors are short](bug-crashes-under-overload.md) | open |
+| [crashes cost over a minute when memory or processors are short](bug-crashes-under-overload.md) | partly fixed; each case has its own entry |
 | [a crash could fail a query that holds many symbols](bug-inherited-symbols.md) | fixed |
 | [a checkpoint that had lost a few seconds cost the whole stage](bug-discarded-rows.md) | fixed |
 | [vectors that were given up made a query 96 seconds late](bug-node-away-for-minutes.md) | fixed |
-| [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | open |
+| [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | open; traced to heavy programs, and not to recovery |
+| [a crash costs over a minute on starved processors](bug-starved-processors.md), where small queries once lost 84 s | partly fixed |
 | **Backups and the nodes' files** | |
 | [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |
 | [a link with the name of a backup's marker emptied any file](bug-backup-marker-link.md) | fixed |
@@ -303,6 +308,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | **The checks** | |
 | [Nine doctored records passed every outside checker](bug-checkers-pass-doctored-records.md) | fixed |
 | [The simulator excused too much, and could not see a restart](bug-simulator-excuses.md) | fixed |
+| [The checkers still excused more than the promises allow](bug-checkers-excuses-reviewed.md) | fixed |
 | [A restored data set is unreadable after its holders restart](bug-unreadable-after-two-restarts.md) | fixed |
 | [A small query failed because the leader's heap was full](bug-honest-plan-fails.md) | fixed |
 | [A new cluster waited for a node that had joined and died](bug-expected-node-lost.md) | fixed |
@@ -338,8 +344,6 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [snapshots of components show little until the last stage](components.md) | by design |
 | [the clients of a refused node of 0.1.0 are given no reason](bug-old-node-refused-silently.md) | no fix is possible |
 | **Promise 4** | |
-| [small queries lost 84 s after a kill of all nodes with one disk emptied](checks-on-one-machine.md) | seen once, [on starved processors](bug-crashes-under-overload.md); not traced |
-| [`lost_seconds` is only an estimate](runs-of-crashes.md); [`seconds` counts at most 30 s of an outage](control-plane.md) | open; only [two causes](bug-lost-seconds-understated.md) are fixed |
 | [an upgrade starts unfinished queries again](cluster-identity.md), and [a query that yields memory or disk repeats its work](disk-space.md) | by design |
 | **Changed, but not shown to be the cure** | |
 | [false "a message was lost" recoveries under 21 heavy queries](limits.md), and [24 of them with no fault](outside-checks.md) | [a further cause](bug-turns-on-a-slow-disk.md) is fixed; neither run was repeated |

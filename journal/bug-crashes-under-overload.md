@@ -7,6 +7,6 @@ crashes gave a recovery of 175 s. One crash among three queries, at a tenth of t
 **Cause.** As [in an index build](bug-crash-in-an-index-build.md), a stage stands still while lost partitions are restored, and again when they are handed
 back. That takes as long as their state is large and the machines are slow. A further crash begins it again.
 
-**Fix.** No fix was tried for these cases. The queries do end, with exact answers.
+**Fix.** The two cases have entries of their own: [spilled state](bug-crashes-with-spilled-state.md) and [starved processors](bug-starved-processors.md). The queries do end, with exact answers.
 
 **Test.** `DrillsTest` expects `RUN_OF_CRASHES_WITH_SPILLED_STATE` and `CRASH_ON_STARVED_PROCESSORS` to fail.

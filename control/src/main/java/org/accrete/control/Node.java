@@ -70,6 +70,7 @@ public final class Node implements Network.Receiver {
   private final PlanningPool planningPool;
   private final LeaderLifecycle lifecycle;
   private final Consensus consensus;
+  private final InstantSource wallClock;
   private final CoordinatorDirectory coordinators;
   private final FolderIdentity folder;
   private final Consumer<String> log;
@@ -92,6 +93,7 @@ public final class Node implements Network.Receiver {
       Consensus consensus,
       Consumer<String> log) {
     this.consensus = consensus;
+    this.wallClock = wallClock;
     this.log = log;
     this.folder = folder;
     self = settings.identity();
@@ -257,7 +259,8 @@ public final class Node implements Network.Receiver {
                   self.incarnation(),
                   treeNode.sharedState().position(),
                   folder.lastSeen().coordinators(),
-                  committedState.idleNanos()));
+                  committedState.idleNanos(),
+                  wallClock.millis()));
 
       case ControlMessage.ProbeReply reply -> {
         if (treeNode.sharedState().state().view().isLive(from, reply.incarnation())) {

@@ -12,7 +12,6 @@ import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Epoch;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
-import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
@@ -35,7 +34,12 @@ final class OrdersBuilder {
         view.live().stream().filter(Member::draining).map(Member::id).collect(Collectors.toSet());
     this.placement =
         view.placement().stream()
-            .map(each -> new Replicas(each.owner(), each.backups(), each.successor(), each.holders().stream().anyMatch(draining::contains)))
+            .map(each ->
+                new Replicas(
+                    each.owner(),
+                    each.backups(),
+                    each.successor(),
+                    each.holders().stream().anyMatch(draining::contains)))
             .toList();
     view.live().forEach(member -> hosts.put(member.id(), member.host()));
   }
@@ -85,7 +89,7 @@ final class OrdersBuilder {
         stage.quotaBytes(),
         stage.snapshot().map(pendingSnapshot -> snapshot(state, pendingSnapshot)),
         stage.suspended(),
- stage.afterFault());
+        stage.afterFault());
   }
 
   private static StageOrder.Snapshot snapshot(

@@ -39,7 +39,8 @@ public record QueryReport(
   /**
    * One fault that the query met.
    *
-   * @param lostSeconds from the fault until everything lost was redone, or until now
+   * @param lostSeconds from the fault until everything lost was redone, or until now; and what it
+   *     then cost to wait for an even placement, and to move there
    */
   public record Recovery(String cause, double atSeconds, double lostSeconds) {}
 

@@ -7,11 +7,13 @@ import org.accrete.control.state.ClusterTime;
  * monotonic clocks, so a leader with a wrong date cannot fail a query or delete a result.
  *
  * <p>A leader that has itself restarted asks the coordinators that have not. If there are none,
- * only wall clocks know how long it was down. They are believed up to half a minute; the rest of a
- * longer outage is not counted.
+ * only wall clocks know how long it was down. They are believed up to half a minute. The rest of a
+ * longer outage makes nothing expire. It is only reported, and only if the nodes' clocks agree.
  */
 final class ClusterClock {
   private static final long LONGEST_OUTAGE_MILLIS = 30_000;
+
+  private static final long AGREEING_CLOCKS_MILLIS = 2_000;
 
   private final LeaderContext context;
   private final long lastMillis;
@@ -21,6 +23,12 @@ final class ClusterClock {
   /** How far the clock is behind, by the word of two wall clocks or of a coordinator. */
   private long outageMillis;
 
+  /** What the wall clocks say beyond that. */
+  private long longerByMillis;
+
+  private int agreeingClocks;
+  private int disagreeingClocks;
+
   /** Goes on from the last committed change, which a restarted node has only replayed. */
   ClusterClock(LeaderContext context, ClusterTime last, boolean restarted) {
     this.context = context;
@@ -29,12 +37,28 @@ final class ClusterClock {
     long wallMillis = restarted ? context.wallClock().millis() - last.wallMillis() : 0;
     long idleMillis = context.committedState().idleNanos() / 1_000_000;
     outageMillis = Math.max(0, Math.min(wallMillis, LONGEST_OUTAGE_MILLIS) - idleMillis);
+    longerByMillis = Math.max(0, wallMillis - idleMillis - outageMillis);
     startMillis = lastMillis + idleMillis;
   }
 
   /** A coordinator that has not restarted applied the last change so long ago. */
   void boundOutage(long idleNanos) {
-    outageMillis = Math.clamp(lastMillis + idleNanos / 1_000_000 - millis(), 0, outageMillis);
+    long mostMillis = lastMillis + idleNanos / 1_000_000 - millis();
+    outageMillis = Math.clamp(mostMillis, 0, outageMillis);
+    longerByMillis = Math.clamp(mostMillis - outageMillis, 0, longerByMillis);
+  }
+
+  void compareWith(long peersWallMillis) {
+    if (Math.abs(peersWallMillis - context.wallClock().millis()) <= AGREEING_CLOCKS_MILLIS) {
+      agreeingClocks++;
+    } else {
+      disagreeingClocks++;
+    }
+  }
+
+  /** How much of the outage {@link #skipOutage} leaves out, as far as that is known. */
+  long uncountedMillis() {
+    return agreeingClocks > disagreeingClocks ? longerByMillis : 0;
   }
 
   /** Moves the clock on by the time that this node was down, and says how far. */

@@ -70,12 +70,7 @@ public final class ReplicaTracker {
                 || report.unavailable().containsAll(report.lacking()));
   }
 
-  /** Whether it has the partition's checkpoints too. */
-  public boolean couldTakeOver(NodeId node, int partition) {
-    return couldTakeOver(node, partition, Long.MAX_VALUE - 1);
-  }
-
-  /** The same, if any stage after this one may be done again. */
+  /** Whether it also has the partition's checkpoints, of the running stages up to this one. */
   public boolean couldTakeOver(NodeId node, int partition, long lastStage) {
     return hasItsParts(node, partition)
         && hasReported(

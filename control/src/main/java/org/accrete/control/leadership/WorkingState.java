@@ -24,6 +24,8 @@ import org.accrete.control.state.EntryKey;
 import org.accrete.control.state.IdCounters;
 import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.PublishedSnapshot;
+import org.accrete.control.state.QueryHistoryEntry;
+import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableDescription;
@@ -114,8 +116,20 @@ public final class WorkingState {
     time.boundOutage(idleNanos);
   }
 
+  /** Notes what another node's wall clock says. */
+  public void compareClocks(long peersWallMillis) {
+    time.compareWith(peersWallMillis);
+  }
+
   /** Once, with the term's first epoch. The time that is skipped may not really have passed. */
   public void skipOutage() {
+    if (time.uncountedMillis() > 0) {
+      QueryHistoryEntry.Outage outage =
+          new QueryHistoryEntry.Outage(millis(), time.uncountedMillis());
+      state.all(QueryHistoryEntry.class).stream()
+          .filter(history -> state.find(QueryOutcome.class, history.query()).isEmpty())
+          .forEach(history -> put(history.withOutage(outage)));
+    }
     long skipped = time.skipOutage();
     // A wrong wall clock must not shorten a snapshot's life.
     for (PublishedSnapshot published :

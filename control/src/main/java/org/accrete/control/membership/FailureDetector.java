@@ -223,6 +223,10 @@ final class FailureDetector {
   /** Probes again whoever has not answered, and returns those that are lost by now. */
   List<Failure> findFailures() {
     long now = clock.nanos();
+    if (clock.takeLongestGapNanos() >= timings.suspicionNanos()) {
+      // Those who complain of the leader are right, and their complaints have been piling up.
+      networkPartitions.forget(view.get().epoch().leader());
+    }
     if (now >= probeAt) {
       probeAt = now + timings.heartbeatNanos();
       sender.send(

@@ -34,9 +34,15 @@ final class FullDiskExclusions {
   private static final long LEAST_EXCLUDED_MILLIS = 10_000;
 
   /**
-   * The node stays out until the queries before this one have ended, or they would fill it again.
+   * A disk that has become as large as the others must not come and go with every other program.
    */
-  private record Exclusion(long atMillis, long nextQuery) {}
+  private static final long PASSING_SHORTAGE_MILLIS = 60_000;
+
+  /**
+   * The node stays out until the queries before this one have ended, or they would fill it again.
+   * If it is out only {@code forRoom}, that holds only while its disk is small.
+   */
+  private record Exclusion(long atMillis, long nextQuery, boolean forRoom) {}
 
   private final WorkingState workingState;
   private final Catalogue state;
@@ -72,7 +78,7 @@ final class FullDiskExclusions {
   Optional<String> excludeAnother() {
     for (NodeId node : state.view().liveIds()) {
       DiskUsage disk = replicaTracker.disk(node).orElse(DiskUsage.UNLIMITED);
-      if (disk.refusal().isPresent() && isSmall(node, disk) && exclude(node)) {
+      if (disk.refusal().isPresent() && isSmall(node, disk) && exclude(node, true)) {
         return Optional.of("node " + node + " gave up its partitions: " + disk.refusal().get());
       }
     }
@@ -81,7 +87,12 @@ final class FullDiskExclusions {
 
   /** Says false, and does nothing, if the node is out already or the cluster cannot spare it. */
   boolean exclude(NodeId node) {
-    Exclusion exclusion = new Exclusion(workingState.millis(), state.counters().nextQuery());
+    return exclude(node, false);
+  }
+
+  private boolean exclude(NodeId node, boolean forRoom) {
+    Exclusion exclusion =
+        new Exclusion(workingState.millis(), state.counters().nextQuery(), forRoom);
     if (excluded.putIfAbsent(node, exclusion) != null) {
       return false;
     } else if (areOthersEnough(state.view()) && areFew(state.view())) {
@@ -93,25 +104,32 @@ final class FullDiskExclusions {
 
   /** Whether the disk is small beside the others, and those have room for what it holds. */
   private boolean isSmall(NodeId node, DiskUsage disk) {
-    List<DiskUsage> others =
-        eligible().stream()
-            .filter(member -> !member.id().equals(node))
-            .flatMap(member -> replicaTracker.disk(member.id()).stream())
-            .toList();
+    List<DiskUsage> others = disksBeside(node);
     return disk.isSmallAmong(others)
         && DiskUsage.median(others, DiskUsage::freeBytes)
             > MARGIN * disk.usedBytes() / others.size();
   }
 
+  private List<DiskUsage> disksBeside(NodeId node) {
+    return eligible().stream()
+        .filter(member -> !member.id().equals(node))
+        .flatMap(member -> replicaTracker.disk(member.id()).stream())
+        .toList();
+  }
+
   private boolean mayReturn(NodeId node) {
     Optional<DiskUsage> disk = replicaTracker.disk(node);
     Exclusion exclusion = Objects.requireNonNull(excluded.get(node));
+    long outMillis = workingState.millis() - exclusion.atMillis();
     return disk.isEmpty()
         || (disk.get().refusal().isEmpty()
             && disk.get().freeBytes() > 0
-            && workingState.millis() - exclusion.atMillis() >= LEAST_EXCLUDED_MILLIS
-            && state.all(SealedWork.class).stream()
-                .allMatch(work -> work.query() >= exclusion.nextQuery())
+            && outMillis >= LEAST_EXCLUDED_MILLIS
+            && (state.all(SealedWork.class).stream()
+                    .allMatch(work -> work.query() >= exclusion.nextQuery())
+                || (exclusion.forRoom()
+                    && outMillis >= PASSING_SHORTAGE_MILLIS
+                    && !disk.get().isSmallAmong(disksBeside(node))))
             && disk.get().capacityBytes() > MARGIN * bytesPerNode());
   }
 

@@ -22,18 +22,14 @@ import org.accrete.runtime.port.StageProgress;
 /**
  * Moves partitions to an even placement, which is never urgent. The nodes that should hold a
  * partition first become its backups. Once they have its parts and checkpoints, the handovers are
- * made together, when that disturbs running stages least.
+ * made together, as soon as the {@link HandoverPolicy} finds that they gain more than they cost.
  */
 final class HandoverScheduler {
-  /** On a cluster that is never idle, handovers wait no longer than this. */
-  private static final long LONGEST_DELAY_MILLIS = 60_000;
-
-  /**
-   * Each handover stalls and rewinds a long stage, so a run of faults must not cause a run of them.
-   */
-  private static final long HANDOVER_INTERVAL_MILLIS = 30_000;
-
   private static final long NO_STAGE = -1;
+  private static final long EVERY_STAGE = Long.MAX_VALUE - 1;
+
+  /** A drain makes no stage quicker, but its operator waits. That is valued as such a speed-up. */
+  private static final double DRAIN_GAIN = 1 / 3.0;
 
   private final LeaderContext context;
   private final WorkingState workingState;
@@ -41,14 +37,13 @@ final class HandoverScheduler {
   private final ReplicaTracker replicaTracker;
   private final FullDiskExclusions fullDisks;
   private final UsualPlacement usual;
+  private final HandoverPolicy policy = new HandoverPolicy();
   private List<ReplicaSet> target = List.of();
   private List<ReplicaSet> moving = List.of();
   private boolean targetsAreBackups;
-  private boolean worthAnEpoch;
+  private double speedUp = 1;
   private boolean awaitsSeal;
   private long targetChosenAtMillis;
-  private long waitingSinceMillis;
-  private OptionalLong handedOverAtMillis = OptionalLong.empty();
 
   HandoverScheduler(
       LeaderContext context,
@@ -71,6 +66,10 @@ final class HandoverScheduler {
     return moving.size();
   }
 
+  double wastedFraction() {
+    return moving.isEmpty() ? 0 : 1 - 1 / speedUp;
+  }
+
   NodeId intendedOwner(int partition) {
     return (moving.isEmpty() ? state.view().placement() : target).get(partition).owner();
   }
@@ -89,17 +88,16 @@ final class HandoverScheduler {
   /** Commits the repaired placement, and aims at an even one among the live members. */
   void evenOut(List<ReplicaSet> repaired, List<Member> live, boolean atOnce) {
     target = usual.evenFor(repaired, live);
+    policy.membersChanged();
     if (moving.isEmpty()) {
-      waitingSinceMillis = workingState.millis();
+      policy.beginWaiting(workingState.millis());
     }
     moving =
         target.stream()
             .filter(replicaSet ->
                 !replicaSet.holders().equals(repaired.get(replicaSet.partition()).holders()))
             .toList();
-    worthAnEpoch =
-        Placement.isWorthAnEpoch(repaired, target, live)
-            || live.stream().anyMatch(Member::draining);
+    estimateGain(repaired, live);
     targetChosenAtMillis = workingState.millis();
     targetsAreBackups = false;
     if (atOnce) {
@@ -109,7 +107,16 @@ final class HandoverScheduler {
     }
   }
 
+  private void estimateGain(List<ReplicaSet> now, List<Member> live) {
+    speedUp =
+        Math.max(1, Placement.busiestWorker(now, live) / Placement.busiestWorker(target, live));
+    double saved = Placement.isWorthAnEpoch(now, target, live) ? wastedFraction() : 0;
+    policy.setGainRate(Math.max(saved, live.stream().anyMatch(Member::draining) ? DRAIN_GAIN : 0));
+  }
+
   void step() {
+    policy.advanceTo(
+        workingState.millis(), state.all(RunningStage.class).stream().anyMatch(this::isRecovering));
     if (moving.isEmpty()) {
       return;
     }
@@ -120,97 +127,89 @@ final class HandoverScheduler {
       }
       return;
     }
-    if (handOverIfOverdue()) {
-      return;
-    }
-    if (state.all(RunningStage.class).stream().anyMatch(this::isLongAndSealing)) {
-      awaitsSeal = true;
-    } else if (awaitsSeal) {
+    boolean sealing = state.all(RunningStage.class).stream().anyMatch(this::isLongAndSealing);
+    if (awaitsSeal && !sealing) {
       // Those that said they were ready have yet to fetch the new tables.
-      awaitsSeal = false;
       workingState.put(state.epoch().nextReportVersion());
-    } else {
+    } else if (!sealing) {
       addStandInBackups();
-      handOverIfDue();
     }
+    awaitsSeal = sealing;
+    handOverIfWorthwhile();
   }
 
   /**
-   * All handovers share an epoch if they can. But faults may keep adding to them, so those that are
-   * ready do not wait long for the rest.
+   * It is best to move everything in one epoch, with every checkpoint. But some node may be slow to
+   * copy, and among many queries some stage is always sealing or has no checkpoints yet.
    */
-  private void handOverIfDue() {
-    if (isTooSoon() && hasLongStage()) {
+  private void handOverIfWorthwhile() {
+    List<RunningStage> stages = state.all(RunningStage.class);
+    List<ReplicaSet> prepared = moving.stream().filter(aim -> isReady(aim, EVERY_STAGE)).toList();
+    if (!awaitsSeal && isAllThatMatters(prepared)) {
+      OptionalLong oldest = stages.stream().mapToLong(RunningStage::startedAtMillis).min();
+      if (oldest.isEmpty() || policy.gainOfAll(oldest.getAsLong()) >= cost(prepared)) {
+        handOver(prepared, lastLongStage());
+      }
       return;
     }
-    long waitedMillis = workingState.millis() - waitingSinceMillis;
-
-    if (isGoodTime() && moving.stream().allMatch(this::isReady)) {
-      handOver(moving, lastLongStage());
-    } else if (waitedMillis >= (worthAnEpoch ? RunningStage.LONG_MILLIS : LONGEST_DELAY_MILLIS)) {
-      List<ReplicaSet> ready = moving.stream().filter(this::isReady).toList();
-      if (2 * ready.size() >= moving.size()
-          || (!ready.isEmpty() && waitedMillis >= LONGEST_DELAY_MILLIS)) {
-        handOver(ready, lastLongStage());
+    List<RunningStage> tooDearToRedo =
+        stages.stream().filter(stage -> costOfRedoing(stage) > policy.gainOfSome(1)).toList();
+    if (tooDearToRedo.stream().noneMatch(this::isLongAndSealing)) {
+      long lastStage = stages.isEmpty() ? EVERY_STAGE : lastOf(tooDearToRedo);
+      List<ReplicaSet> ready = moving.stream().filter(aim -> isReady(aim, lastStage)).toList();
+      if (!ready.isEmpty() && policy.gainOfSome(shareOfGain(ready)) >= policy.costOfAnEpoch()) {
+        handOver(ready, Math.min(lastStage, lastLongStage()));
       }
     }
   }
 
-  /**
-   * Among many queries, some stage is always sealing or has no checkpoints yet. After a long wait,
-   * only those stages count that the even placement could not soon do again.
-   */
-  private boolean handOverIfOverdue() {
-    long now = workingState.millis();
-    if (now - waitingSinceMillis < LONGEST_DELAY_MILLIS || state.count(RunningStage.class) == 0) {
-      return false;
+  /** Stages wait for the busiest worker, so moves that leave some worker as busy gain nothing. */
+  private double shareOfGain(List<ReplicaSet> moves) {
+    if (speedUp == 1) {
+      return (double) moves.size() / moving.size();
     }
-    List<Member> live = state.view().live();
-    double speedUp =
-        Placement.busiestWorker(state.view().placement(), live)
-            / Placement.busiestWorker(target, live);
-    double cheapMillis = Math.max(1, speedUp) * HANDOVER_INTERVAL_MILLIS;
-    List<RunningStage> costly =
-        state.all(RunningStage.class).stream()
-            .filter(stage -> now - stage.startedAtMillis() >= cheapMillis)
-            .toList();
-    if (costly.stream().anyMatch(this::isLongAndSealing)) {
-      return false;
-    }
-    long lastCostly = costly.stream().mapToLong(RunningStage::id).max().orElse(NO_STAGE);
-    List<ReplicaSet> ready = moving.stream().filter(aim -> isReady(aim, lastCostly)).toList();
-    if (!ready.isEmpty()) {
-      handOver(ready, lastCostly);
-    }
-    return !ready.isEmpty();
+    ClusterView view = state.view();
+    List<ReplicaSet> after = new ArrayList<>(view.placement());
+    moves.forEach(aim -> after.set(aim.partition(), aim));
+    double busiest = Placement.busiestWorker(view.placement(), view.live());
+    return (1 - Placement.busiestWorker(after, view.live()) / busiest) / wastedFraction();
   }
 
-  /** What the last handover left behind need not wait as long, unless a fault has come since. */
-  private boolean isTooSoon() {
-    return handedOverAtMillis.stream()
-        .anyMatch(last ->
-            workingState.millis() - last
-                < (worthAnEpoch && targetChosenAtMillis <= last
-                    ? RunningStage.LONG_MILLIS
-                    : HANDOVER_INTERVAL_MILLIS));
+  /** Backups can change later, without an epoch, so running stages need not wait for those. */
+  private boolean isAllThatMatters(List<ReplicaSet> moves) {
+    long newOwners = countNewOwners(moves);
+    return moves.size() == moving.size()
+        || (hasLongStage() && newOwners > 0 && newOwners == countNewOwners(moving));
+  }
+
+  private double cost(List<ReplicaSet> moves) {
+    return countNewOwners(moves) > 0 ? policy.costOfAnEpoch() : 0;
+  }
+
+  private double costOfRedoing(RunningStage stage) {
+    return (workingState.millis() - stage.startedAtMillis()) / speedUp;
+  }
+
+  private long countNewOwners(List<ReplicaSet> moves) {
+    List<ReplicaSet> now = state.view().placement();
+    return moves.stream()
+        .filter(aim -> !aim.owner().equals(now.get(aim.partition()).owner()))
+        .count();
   }
 
   private void handOver(List<ReplicaSet> ready, long lastStage) {
     List<ReplicaSet> now = state.view().placement();
-    boolean ownersChange =
-        ready.stream()
-            .anyMatch(
-                replicaSet -> !replicaSet.owner().equals(now.get(replicaSet.partition()).owner()));
+    boolean ownersChange = countNewOwners(ready) > 0;
     workingState.logAfterCommit(ready.size() + " partitions moved, to even out the load");
     List<ReplicaSet> next =
         ready.stream().map(aim -> towards(aim, now.get(aim.partition()), lastStage)).toList();
     Set<ReplicaSet> moved = Set.copyOf(next);
     moving = moving.stream().filter(replicaSet -> !moved.contains(replicaSet)).toList();
-    waitingSinceMillis = workingState.millis();
     if (ownersChange) {
-      handedOverAtMillis = OptionalLong.of(workingState.millis());
+      policy.handedOver();
     }
     commitPlacement(moving.isEmpty() ? target : next, ownersChange);
+    estimateGain(state.view().placement(), state.view().live());
   }
 
   /**
@@ -275,12 +274,6 @@ final class HandoverScheduler {
         .toList();
   }
 
-  private boolean isReady(ReplicaSet aim) {
-    return isReady(aim, lastLongStage())
-        && aim.holders().stream()
-            .allMatch(node -> replicaTracker.couldTakeOver(node, aim.partition()));
-  }
-
   /**
    * Whether the handover would keep the stages up to this one safe. An owner and its only backup
    * change places only where no third node can stand in. If the new owner is lost before its first
@@ -288,9 +281,10 @@ final class HandoverScheduler {
    */
   private boolean isReady(ReplicaSet aim, long lastStage) {
     ReplicaSet now = state.view().placement().get(aim.partition());
+    long lastLongStage = Math.min(lastStage, lastLongStage());
     boolean backupIsStale =
-        lastStage != NO_STAGE
-            && towards(aim, now, lastStage).backups().indexOf(now.owner()) == 0
+        lastLongStage != NO_STAGE
+            && towards(aim, now, lastLongStage).backups().indexOf(now.owner()) == 0
             && (!aim.holders().containsAll(now.holders()) || !standIns(now).isEmpty());
     return !backupIsStale
         && aim.holders().stream()
@@ -312,19 +306,20 @@ final class HandoverScheduler {
   }
 
   private long lastLongStage() {
-    return state.all(RunningStage.class).stream()
-        .filter(stage -> stage.isLong(workingState.millis()))
-        .mapToLong(RunningStage::id)
-        .max()
-        .orElse(NO_STAGE);
+    long now = workingState.millis();
+    return lastOf(state.all(RunningStage.class).stream().filter(each -> each.isLong(now)).toList());
   }
 
-  private boolean isGoodTime() {
-    long now = workingState.millis();
-    return state.count(RunningStage.class) == 0
-        || now - targetChosenAtMillis >= LONGEST_DELAY_MILLIS
-        || (worthAnEpoch
-            && (now - targetChosenAtMillis >= RunningStage.LONG_MILLIS || hasLongStage()));
+  private static long lastOf(List<RunningStage> stages) {
+    return stages.stream().mapToLong(RunningStage::id).max().orElse(NO_STAGE);
+  }
+
+  private boolean isRecovering(RunningStage stage) {
+    return context
+        .progress()
+        .apply(stage.id())
+        .filter(seen -> seen.redoing() || seen.epoch() < state.epoch().number())
+        .isPresent();
   }
 
   private void commitPlacement(List<ReplicaSet> placement, boolean newEpoch) {

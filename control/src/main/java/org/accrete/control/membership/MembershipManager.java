@@ -161,6 +161,9 @@ public final class MembershipManager {
   public void probeAnswered(NodeId from, ControlMessage.ProbeReply reply) {
     long incarnation = reply.incarnation();
     listening.answered(from);
+    if (!from.equals(context.self().id())) {
+      workingState.compareClocks(reply.wallMillis());
+    }
     if (refusedNodes.refuses(from, reply)) {
       detector.refused(from);
     } else if (state.view().isLive(from, incarnation)) {

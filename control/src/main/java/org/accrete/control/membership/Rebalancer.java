@@ -142,6 +142,17 @@ public final class Rebalancer {
     return handovers.moving();
   }
 
+  /** The fraction of a stage's time that an even placement on the live nodes would save. */
+  public double wastedFraction() {
+    return handovers.wastedFraction();
+  }
+
+  /** Whether no partition has yet to move, and no node has yet to return. */
+  public boolean isSettled() {
+    return moving() == 0
+        && state.all(Member.class).stream().allMatch(each -> each.live() || each.retired());
+  }
+
   /** Refuses a drain that would leave the data too few hosts. */
   void requireCanSpare(Member member) {
     ClusterView view = state.view();

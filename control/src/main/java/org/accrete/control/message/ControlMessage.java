@@ -72,7 +72,11 @@ public sealed interface ControlMessage {
    * @param idleNanos since it last applied a change from the log, or else since it started
    */
   record ProbeReply(
-      long incarnation, HistoryPosition position, List<NodeId> coordinators, long idleNanos)
+      long incarnation,
+      HistoryPosition position,
+      List<NodeId> coordinators,
+      long idleNanos,
+      long wallMillis)
       implements ControlMessage {}
 
   /** To the leader: the sender has trouble with a peer. Repeated while the trouble lasts. */

@@ -36,6 +36,7 @@ final class ActiveQuery {
   final SubmissionEntry submission;
   final CompletableFuture<CompiledQuery> compiled;
   final EstimateReview review = new EstimateReview();
+  final HandoverCost handoverCost = new HandoverCost();
   final QuerySpace space = new QuerySpace();
   final RepeatedStages repeats = new RepeatedStages();
   final RemainingTimeEstimator timeLeft = new RemainingTimeEstimator();

@@ -14,6 +14,7 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.Timeline;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.QueryHistoryEntry;
@@ -40,15 +41,19 @@ final class HistoryRecorder {
   private final long termStartMillis;
   private final WorkingState workingState;
   private final Catalogue state;
+  private final Rebalancer rebalancer;
 
-  HistoryRecorder(LeaderContext context, WorkingState workingState) {
+  HistoryRecorder(LeaderContext context, WorkingState workingState, Rebalancer rebalancer) {
     this.context = context;
+    this.rebalancer = rebalancer;
     termStartMillis = workingState.millis();
     this.workingState = workingState;
     this.state = workingState.state();
   }
 
   void recordRecovery(ActiveQuery run, String cause, long faultMillis) {
+    saveHandoverCost(run);
+    run.handoverCost.begin(workingState.millis());
     QueryHistoryEntry history = state.get(QueryHistoryEntry.class, run.id());
     long atMillis = Math.max(faultMillis, run.submission.atMillis());
     List<QueryHistoryEntry.Recovery> recoveries = new ArrayList<>(history.recoveries());
@@ -58,10 +63,9 @@ final class HistoryRecorder {
       String causes = open.cause() + (open.cause().length() < LONGEST_TEXT ? "; " + cause : "");
       recoveries.set(
           recoveries.size() - 1,
-          new QueryHistoryEntry.Recovery(
-              causes, epoch, Math.min(atMillis, open.atMillis()), Optional.empty()));
+          QueryHistoryEntry.Recovery.begun(causes, epoch, Math.min(atMillis, open.atMillis())));
     } else if (recoveries.size() < MOST_RECOVERIES) {
-      recoveries.add(new QueryHistoryEntry.Recovery(cause, epoch, atMillis, Optional.empty()));
+      recoveries.add(QueryHistoryEntry.Recovery.begun(cause, epoch, atMillis));
     }
     workingState.put(history.withRecoveries(recoveries));
   }
@@ -70,6 +74,7 @@ final class HistoryRecorder {
   void observe(ActiveQuery run, RunningStage stage) {
     sample(run, stage, false);
     progress(stage).ifPresent(seen -> run.timeLeft.observe(stage, seen, workingState.millis()));
+    chargeForHandovers(run, stage);
     boolean caughtUp =
         run.abandonedStage
             .map(lost ->
@@ -88,6 +93,42 @@ final class HistoryRecorder {
               recovered(run);
             }
           });
+    }
+  }
+
+  /**
+   * After the redoing, a fault still costs the epochs in which its node returns and partitions move
+   * back, the copying for new backups, and the work that live nodes could do meanwhile. A machine's
+   * absence is not lost work.
+   */
+  private void chargeForHandovers(ActiveQuery run, RunningStage stage) {
+    HandoverCost cost = run.handoverCost;
+    if (!cost.isAccruing()) {
+      return;
+    }
+    boolean open = state.get(QueryHistoryEntry.class, run.id()).openRecovery().isPresent();
+    boolean redoing =
+        progress(stage)
+            .filter(seen -> seen.redoing() || seen.epoch() < state.epoch().number())
+            .isPresent();
+    double copying = progress(stage).map(StageProgress::copyingPercent).orElse(0) / 100.0;
+    double slowedBy = Math.max(copying, rebalancer.wastedFraction());
+    cost.accrue(stage.startedAtMillis(), workingState.millis(), open ? 0 : redoing ? 1 : slowedBy);
+    if (!open && !redoing && copying == 0 && rebalancer.isSettled()) {
+      cost.end();
+    }
+    if (cost.isDueForSaving()) {
+      saveHandoverCost(run);
+    }
+  }
+
+  private void saveHandoverCost(ActiveQuery run) {
+    long millis = run.handoverCost.take();
+    if (millis > 0) {
+      QueryHistoryEntry history = state.get(QueryHistoryEntry.class, run.id());
+      List<QueryHistoryEntry.Recovery> recoveries = new ArrayList<>(history.recoveries());
+      recoveries.add(recoveries.removeLast().plusHandover(millis));
+      workingState.put(history.withRecoveries(recoveries));
     }
   }
 
@@ -132,6 +173,7 @@ final class HistoryRecorder {
 
   void stageEnded(ActiveQuery run, RunningStage stage, boolean sealed) {
     sample(run, stage, true);
+    saveHandoverCost(run);
     if (sealed && run.abandonedStage.stream().allMatch(lost -> lost.isRedoneBy(stage.plan()))) {
       recovered(run);
     }
@@ -180,25 +222,24 @@ final class HistoryRecorder {
     for (int i = 0; i < rowsByStore.size(); i++) {
       rows.merge(plan.stores().get(i).name(), rowsByStore.get(i), Math::max);
     }
+    QueryHistoryEntry history = state.get(QueryHistoryEntry.class, run.id());
     QueryReport.Stage status =
         new QueryReport.Stage(
             shortened(plan.title()),
-            (stage.startedAtMillis() - run.submission.atMillis()) / 1e3,
-            (workingState.millis() - stage.startedAtMillis()) / 1e3,
+            history.secondsBetween(run.submission.atMillis(), stage.startedAtMillis()),
+            history.secondsBetween(stage.startedAtMillis(), workingState.millis()),
             sealed,
             plan.hubs(),
             counts(joined),
             counts(rows),
             progress.map(StageProgress::usage).orElse(StageUsage.NONE),
             progress.filter(_ -> withProgress));
-    return state
-        .get(QueryHistoryEntry.class, run.id())
-        .withStage(
-            status,
-            progress.map(StageProgress::joined).orElse(0L),
-            progress.map(StageProgress::bytesSent).orElse(0L),
-            busyNanos,
-            costs);
+    return history.withStage(
+        status,
+        progress.map(StageProgress::joined).orElse(0L),
+        progress.map(StageProgress::bytesSent).orElse(0L),
+        busyNanos,
+        costs);
   }
 
   private Optional<StageProgress> progress(RunningStage stage) {

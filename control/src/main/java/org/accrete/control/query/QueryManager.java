@@ -62,7 +62,7 @@ public final class QueryManager implements ClusteringQueries {
     this.workingState = workingState;
     this.state = workingState.state();
     this.datasets = datasets;
-    historyRecorder = new HistoryRecorder(context, workingState);
+    historyRecorder = new HistoryRecorder(context, workingState, rebalancer);
     budget = new SubmissionBudget(workingState);
     stages = new StageLifecycle(workingState, historyRecorder, budget);
     QueryFinisher finisher = new QueryFinisher(workingState, datasets, stages, historyRecorder);

@@ -53,15 +53,17 @@ final class StatusReporter {
         submission.wallMillis(),
         condition.state,
         condition.reason,
-        (nowMillis - submission.atMillis()) / 1e3,
+        history.secondsBetween(submission.atMillis(), nowMillis),
         history.joined(),
         history.bytesSent(),
         history.recoveries().stream()
             .map(recovery ->
                 new QueryReport.Recovery(
                     recovery.cause(),
-                    (recovery.atMillis() - submission.atMillis()) / 1e3,
-                    (recovery.redoneAtMillis().orElse(nowMillis) - recovery.atMillis()) / 1e3))
+                    history.secondsBetween(submission.atMillis(), recovery.atMillis()),
+                    history.secondsBetween(
+                            recovery.atMillis(), recovery.redoneAtMillis().orElse(nowMillis))
+                        + recovery.handoverMillis() / 1e3))
             .toList(),
         outcome.map(this::outputs).orElse(List.of()).stream()
             .filter(output -> detailed || isOutput(submission, output.relation()))

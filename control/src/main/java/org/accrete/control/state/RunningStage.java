@@ -64,7 +64,7 @@ public record RunningStage(
         term,
         heavy,
         suspended,
- afterFault);
+        afterFault);
   }
 
   public RunningStage withSnapshot(Optional<PendingSnapshot> pendingSnapshot) {
@@ -80,7 +80,7 @@ public record RunningStage(
         term,
         heavy,
         suspended,
- afterFault);
+        afterFault);
   }
 
   public RunningStage withHeavyPlace() {
@@ -96,7 +96,7 @@ public record RunningStage(
         term,
         true,
         false,
- afterFault);
+        afterFault);
   }
 
   public RunningStage withSuspended(boolean value) {
@@ -112,7 +112,7 @@ public record RunningStage(
         term,
         heavy,
         value,
- afterFault);
+        afterFault);
   }
 
   public List<Long> inputs() {

@@ -12,6 +12,7 @@ public final class PauseFreeClock {
   private final long longestStepNanos;
   private long readAt;
   private long awakeNanos;
+  private long longestGapNanos;
 
   /** Makes a clock that must be read at least once a heartbeat. */
   public PauseFreeClock(Scheduler scheduler, HeartbeatSettings timings) {
@@ -24,7 +25,15 @@ public final class PauseFreeClock {
   public long nanos() {
     long now = scheduler.nanos();
     awakeNanos += Math.min(now - readAt, longestStepNanos);
+    longestGapNanos = Math.max(longestGapNanos, now - readAt);
     readAt = now;
     return awakeNanos;
+  }
+
+  /** The longest real time between two readings, since this was last asked. */
+  public long takeLongestGapNanos() {
+    long gapNanos = longestGapNanos;
+    longestGapNanos = 0;
+    return gapNanos;
   }
 }

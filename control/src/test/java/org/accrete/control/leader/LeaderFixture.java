@@ -2,11 +2,15 @@ package org.accrete.control.leader;
 
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -228,6 +232,19 @@ final class LeaderFixture implements Consensus {
         node.dataDirectory());
   }
 
+  /** Every process ends, and others start after so long. They replay the log. */
+  void restartAllAfter(long millis) throws IOException {
+    clock.advance(millis);
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    committedState.snapshot(log);
+    committedState.restore(new ByteArrayInputStream(log.toByteArray()));
+    up.replaceAll((_, old) -> restarted(old));
+    self = Objects.requireNonNull(up.get(self.id()));
+    leader = nextLeader();
+    up.values().forEach(leader.membership()::joinRequested);
+    pass(1_000);
+  }
+
   void start(NodeIdentity node) {
     up.put(node.id(), node);
     leader.membership().joinRequested(node);
@@ -392,7 +409,8 @@ final class LeaderFixture implements Consensus {
                   node.incarnation(),
                   folders.getOrDefault(to, HistoryPosition.NONE),
                   remembered,
-                  0));
+                  0,
+                  clock.millis()));
     }
   }
 

@@ -76,7 +76,31 @@ abstract class QueryScenario {
                 List.of(),
                 List.of(),
                 usage,
-                hubs));
+                hubs,
+                0));
+    cluster.pass(50);
+  }
+
+  /** The stage is running in the present epoch, and has nothing to redo. */
+  void showCaughtUp(int copyingPercent) {
+    long epoch = cluster.state().epoch().number();
+    cluster.progress =
+        Optional.of(
+            new StageProgress(
+                epoch,
+                StageProgress.Phase.RUNNING,
+                epoch,
+                0,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                StageUsage.NONE,
+                List.of(),
+                copyingPercent));
     cluster.pass(50);
   }
 

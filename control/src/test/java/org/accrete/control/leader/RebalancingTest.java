@@ -2,6 +2,7 @@ package org.accrete.control.leader;
 
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.accrete.runtime.port.StageProgress;
@@ -36,5 +37,88 @@ class RebalancingTest extends QueryScenario {
     cluster.pass(65_000);
 
     assertEquals(4, cluster.owners());
+  }
+
+  @Test
+  void anOldStageGetsANodeBackAtOnce() {
+    submit(ADA, request(REACH));
+    cluster.pass(60_000);
+    restartNode();
+    assertEquals(4, cluster.owners());
+  }
+
+  @Test
+  void aHandoverWaitsTheLongerTheDearerTheLastOneWas() {
+    long query = submit(ADA, request(REACH));
+    cluster.pass(60_000);
+    restartNode();
+    cluster.kill(3);
+    cluster.pass(1_000);
+    cluster.start(LeaderFixture.NODES.get(3));
+    assertEquals(3, cluster.owners());
+    while (cluster.owners() == 3) {
+      assertTrue(
+          cluster.status(query).seconds() < 67, "half the time is gained, and an epoch costs 3 s");
+      showCaughtUp(0);
+    }
+    recoverFor(18_000, () -> {});
+
+    cluster.kill(3);
+    cluster.pass(2_000);
+    cluster.start(LeaderFixture.NODES.get(3));
+    cluster.pass(14_000);
+    assertEquals(3, cluster.owners());
+    cluster.pass(4_000);
+    assertEquals(4, cluster.owners(), "the last one took 18 s, and that was 36 s ago");
+  }
+
+  @Test
+  void aStageThatHasNoCheckpointsIsNotBegunAgainForLessThanThatCosts() {
+    submit(ADA, request(REACH));
+    cluster.pass(120_000);
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    restartNode();
+    cluster.pass(600_000);
+    assertEquals(3, cluster.owners());
+  }
+
+  @Test
+  void aCrashIsChargedWithItsNodesIdleTimeAndWithTheHandoverBack() {
+    long query = submit(ADA, request(REACH));
+    cluster.pass(120_000);
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    recoverFor(4_000, this::restartNode);
+    cluster.pass(20_000);
+    recoverFor(6_000, cluster.uncheckpointed::clear);
+    assertEquals(4, cluster.owners());
+    cluster.pass(60_000);
+
+    double lost = cluster.status(query).recoveries().getFirst().lostSeconds();
+    assertEquals(4 + 20 / 2 + 6, lost, 1);
+  }
+
+  @Test
+  void aMachineThatStaysAwayCostsTheCopyingButNotItsOwnWork() {
+    long query = submit(ADA, request(REACH));
+    cluster.pass(120_000);
+    recoverFor(4_000, () -> cluster.kill(3));
+    showCaughtUp(50);
+    cluster.pass(12_000);
+    showCaughtUp(0);
+    cluster.pass(600_000);
+    assertEquals(4 + 12 / 2, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
+  }
+
+  private void restartNode() {
+    cluster.kill(3);
+    cluster.start(LeaderFixture.NODES.get(3));
+  }
+
+  /** The stage is restoring while the epochs begin, and for so long afterwards. */
+  private void recoverFor(long millis, Runnable epochs) {
+    show(StageProgress.Phase.RECOVERING, StageUsage.NONE, 0, List.of());
+    epochs.run();
+    cluster.pass(millis);
+    showCaughtUp(0);
   }
 }

@@ -68,6 +68,14 @@ class FailureDetectorTest {
   }
 
   @Test
+  void aLeaderThatKeepsPausingDoesNotEvictThoseWhoSaySo() {
+    for (int pauses = 0; pauses < 20; pauses++) {
+      clock.advance(2_000);
+      assertEquals(ids(), run(300, () -> List.of(4, 7).forEach(node -> accuse(node, 0))));
+    }
+  }
+
+  @Test
   void aLeaderThatHearsHardlyAnyoneFirstSuspectsItself() {
     silent.addAll(ids(1, 2, 3, 4, 5, 6, 7, 8));
     detector.probeAll();

@@ -38,7 +38,9 @@ class EstimateReviewTest {
           List.of(),
           Optional.empty(),
           0,
-          false, false, false);
+          false,
+          false,
+          false);
   private final EstimateReview review = new EstimateReview();
 
   @Test
@@ -66,7 +68,8 @@ class EstimateReviewTest {
             List.of(),
             List.of(),
             StageUsage.NONE,
-            List.of());
+            List.of(),
+            0);
     return review.isDue(stage, progress, SealedWork.none(1), PlannerThresholds.DEFAULT);
   }
 }

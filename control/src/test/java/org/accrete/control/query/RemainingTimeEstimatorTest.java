@@ -123,6 +123,7 @@ final class RemainingTimeEstimatorTest {
         List.of(),
         List.of(),
         StageUsage.NONE,
-        List.of());
+        List.of(),
+        0);
   }
 }

@@ -69,6 +69,7 @@ class TimelineSamplerTest {
         List.of(facts),
         List.of(new StageProgress.NodeLoad(NODE, 0, 0, busyNanos, 0)),
         StageUsage.NONE,
-        List.of());
+        List.of(),
+        0);
   }
 }

@@ -1,5 +1,6 @@
 package org.accrete.runtime.assignment;
 
+import org.accrete.runtime.recovery.CopyingShare;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.accrete.core.plan.Hub;
@@ -9,6 +10,7 @@ import org.accrete.runtime.progress.WaveReport;
 /** What one worker has done for one stage, over all epochs. */
 public final class WorkCounters {
   public final PipelineCounters pipelines;
+  public final CopyingShare copying = new CopyingShare();
   public long merged;
   public long effort;
   public long busyNanos;

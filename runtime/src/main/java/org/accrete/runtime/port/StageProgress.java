@@ -14,6 +14,7 @@ import org.accrete.core.plan.Hub;
  * @param pipelines in the order of the plan
  * @param rowsByStore facts that each store holds
  * @param hubs the keys with most work that are not sliced, the heaviest first
+ * @param copyingPercent the time that the average busy worker is losing to checkpoints for new backups
  */
 public record StageProgress(
     long epoch,
@@ -28,7 +29,8 @@ public record StageProgress(
     List<Long> rowsByStore,
     List<NodeLoad> nodes,
     StageUsage usage,
-    List<Hub> hubs) {
+    List<Hub> hubs,
+    int copyingPercent) {
 
   /** Where the stage is in this epoch. */
   public enum Phase {

@@ -75,7 +75,8 @@ final class StageMetrics {
         workload.rowsByStore(),
         nodes,
         new StageUsage(total.joined() + total.merged(), total.busiestWork(), peakBytes),
-        total.hubs());
+        total.hubs(),
+ workload.copyingPercent() / Math.max(1, workload.busyWorkers()));
   }
 
   /** A node that left and has joined again counts from nothing. */

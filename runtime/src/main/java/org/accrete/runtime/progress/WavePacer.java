@@ -14,6 +14,7 @@ final class WavePacer {
   private final long greatestGapNanos;
   private final long greatestCrowdedGapNanos;
   private long timeoutNanos = FIRST_TIMEOUT_NANOS;
+  private long roundTripNanos;
   private boolean waveIsOut;
   private long sentNanos;
   private long nextNanos;
@@ -29,9 +30,13 @@ final class WavePacer {
     return nextNanos - nowNanos;
   }
 
-  /** A wave that stays out too long is given up, and the next is allowed twice as long. */
+  /**
+   * A wave that stays out too long is given up, and the next is allowed twice as long. On busy
+   * machines every wave is slow, so each is also allowed three times as long as the last one took.
+   */
   void sent(long nowNanos) {
-    timeoutNanos = waveIsOut ? Math.min(2 * timeoutNanos, LAST_TIMEOUT_NANOS) : FIRST_TIMEOUT_NANOS;
+    long allowedNanos = waveIsOut ? 2 * timeoutNanos : 3 * roundTripNanos;
+    timeoutNanos = Math.clamp(allowedNanos, FIRST_TIMEOUT_NANOS, LAST_TIMEOUT_NANOS);
     waveIsOut = true;
     sentNanos = nowNanos;
     nextNanos = nowNanos + timeoutNanos;
@@ -44,6 +49,7 @@ final class WavePacer {
    */
   void returned(long ageNanos, int stages, long nowNanos) {
     waveIsOut = false;
+    roundTripNanos = nowNanos - sentNanos;
     long gapNanos = Math.max(ageNanos / AGE_PER_GAP, leastGapNanos) * stages;
     long turnsNanos = (nowNanos - sentNanos) * (stages - 1);
     long bearableNanos = Math.min(ageNanos / AGE_PER_CROWDED_GAP, greatestCrowdedGapNanos);

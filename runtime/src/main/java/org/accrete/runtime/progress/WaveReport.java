@@ -108,6 +108,7 @@ public record WaveReport(
    * @param checkpointed every partition's backups hold a checkpoint that covers this generation
    * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
    * @param holdsBatches some worker has batches that it cannot deal with yet
+   * @param copyingPercent the time that busy workers are losing to checkpoints for new backups, summed
    */
   public record Workload(
       long effort,
@@ -118,7 +119,9 @@ public record WaveReport(
       long memoryBytes,
       List<Long> rowsByStore,
       FrontierStats frontier,
-      boolean holdsBatches) {
+      boolean holdsBatches,
+      int busyWorkers,
+ int copyingPercent) {
     Workload plus(Workload other) {
       return new Workload(
           effort + other.effort,
@@ -129,7 +132,9 @@ public record WaveReport(
           memoryBytes + other.memoryBytes,
           add(rowsByStore, other.rowsByStore, Long::sum),
           frontier.plus(other.frontier),
-          holdsBatches || other.holdsBatches);
+          holdsBatches || other.holdsBatches,
+ busyWorkers + other.busyWorkers,
+copyingPercent + other.copyingPercent);
     }
   }
 
@@ -207,7 +212,7 @@ public record WaveReport(
             0,
             List.of(),
             FrontierStats.NONE,
-            false);
+            false, 0, 0);
     return new WaveReport(counts, WorkerActivity.NONE, nothing, Map.of(), output, failure, refusal);
   }
 

@@ -76,6 +76,7 @@ public final class CheckpointSender {
   private Stream stream;
 
   private long streamBytes;
+  private boolean streamIsForNewBackup;
 
   /** Present exactly while one is being written. */
   private @Nullable IncrementalCheckpoint checkpoint;
@@ -228,9 +229,15 @@ public final class CheckpointSender {
     return state == State.WRITING_ALL;
   }
 
+  /** The same, but not if that only shortens a stream. */
+  public boolean isCopyingToNewBackup() {
+    return isWritingFullCheckpoint() && streamIsForNewBackup;
+  }
+
   /** Sends at most one new chunk, using {@code out} to build it, and says whether it did. */
   public boolean step(ByteSink out, long nowNanos) {
     if (needsFullCheckpoint(nowNanos) || (changesAreDue(nowNanos) && isStreamTooLong())) {
+      streamIsForNewBackup = needsFullCheckpoint(nowNanos);
       beginStream();
       beginCheckpoint(State.WRITING_ALL, nowNanos);
     }

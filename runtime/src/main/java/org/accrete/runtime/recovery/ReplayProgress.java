@@ -4,44 +4,81 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * How many facts one worker must fire to make up for each rewind of a stage. Firings count towards
- * the oldest rewind first, so each fault is charged with its own replay.
+ * What one worker must do to make up for each rewind of a stage: fire as many facts as it made
+ * pending, and run for as long as it undid. Firings count towards the oldest rewind first, so each
+ * fault is charged with its own replay. Time counts towards all at once, or in a run of faults each
+ * would be charged with waiting for the others.
  */
 public final class ReplayProgress {
-  /** It is over once {@code factsFired} reaches {@code due}. */
-  private record Replay(long afterEpoch, long due) {}
+  /** There is at most one for each of the stage's rewinds. */
+  private static final class Debts {
+    /** It is over once {@code paid} reaches {@code due}. */
+    private record Debt(long afterEpoch, long due) {}
 
-  /** At most one for each of the stage's rewinds. */
-  private final List<Replay> replays = new ArrayList<>();
+    private final List<Debt> debts = new ArrayList<>();
+    private long paid;
 
-  private long factsFired;
+    /** It is paid off after the others. */
+    void queue(long afterEpoch, long amount) {
+      if (amount > 0) {
+        debts.add(new Debt(afterEpoch, (debts.isEmpty() ? paid : debts.getLast().due) + amount));
+      }
+    }
 
-  /** The epochs since {@code afterEpoch} have made so many facts pending again. */
-  public void rewound(long afterEpoch, long facts) {
-    if (facts > 0) {
-      replays.add(
-          new Replay(afterEpoch, (replays.isEmpty() ? factsFired : replays.getLast().due) + facts));
+    /** It is paid off beside the others. */
+    void add(long afterEpoch, long amount) {
+      if (amount > 0) {
+        debts.add(new Debt(afterEpoch, paid + amount));
+      }
+    }
+
+    void scale(double fraction) {
+      debts.replaceAll(
+          debt -> new Debt(debt.afterEpoch, paid + (long) (fraction * (debt.due - paid))));
+    }
+
+    void pay(long amount) {
+      paid += amount;
+      debts.removeIf(debt -> debt.due <= paid);
+    }
+
+    long paidEpoch() {
+      return debts.isEmpty() ? Long.MAX_VALUE : debts.getFirst().afterEpoch;
     }
   }
 
-  /** The worker's other partitions have moved away, and taken their share of every replay along. */
-  public void keep(double fraction) {
-    replays.replaceAll(replay ->
-        new Replay(replay.afterEpoch, factsFired + (long) (fraction * (replay.due - factsFired))));
+  private final Debts facts = new Debts();
+  private final Debts nanos = new Debts();
+  private final UndoneTime undone = new UndoneTime();
+
+  /** The epochs since {@code afterEpoch} went back to the point, and made so many facts pending. */
+  public void rewound(long afterEpoch, int point, long pendingAgain) {
+    facts.queue(afterEpoch, pendingAgain);
+    nanos.add(afterEpoch, undone.rewind(point));
   }
 
-  public void fired(long facts) {
-    factsFired += facts;
-    replays.removeIf(replay -> replay.due <= factsFired);
+  /** The worker's other partitions have moved away, and taken their share of the facts along. */
+  public void keep(double fraction) {
+    facts.scale(fraction);
+  }
+
+  public void fired(long count) {
+    facts.pay(count);
+  }
+
+  /** The stage has run for so much longer, in this generation. */
+  public void ran(int generation, long forNanos) {
+    undone.ran(generation, forNanos);
+    nanos.pay(forNanos);
   }
 
   /** The worker has nothing left to fire. */
   public void finish() {
-    replays.clear();
+    facts.debts.clear();
   }
 
-  /** Nothing that was lost in this epoch, or in any before it, is still to be fired again. */
+  /** Nothing that was lost in this epoch, or in any before it, is still to be done again. */
   public long redoneEpoch() {
-    return replays.isEmpty() ? Long.MAX_VALUE : replays.getFirst().afterEpoch;
+    return Math.min(facts.paidEpoch(), nanos.paidEpoch());
   }
 }

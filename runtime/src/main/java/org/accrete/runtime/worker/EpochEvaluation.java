@@ -91,6 +91,7 @@ final class EpochEvaluation implements AutoCloseable {
   private final HeapBudget.Account heap;
   private long heapBytes;
   private long firedAndReported;
+  private long ranUntilNanos;
   private FrontierStats frontier = FrontierStats.NONE;
 
   /** The partitions have undergone the rewind, and {@code replay} includes it. */
@@ -160,6 +161,7 @@ final class EpochEvaluation implements AutoCloseable {
     partitions.forEach(partition -> byNumber[partition.number()] = partition);
 
     this.replay = replay;
+    ranUntilNanos = context.scheduler().nanos();
     outbox.enterGeneration(Generation.first(rewinds.size() - 1));
     deltaScheduler.setHorizon(Long.MIN_VALUE);
   }
@@ -325,6 +327,8 @@ final class EpochEvaluation implements AutoCloseable {
     // Waiting for a turn behind other stages' slow steps must not look like a lost message.
     counters.effort += steppedSinceWave || inbox.isEmpty() ? 0 : 1;
     steppedSinceWave = false;
+    replay.ran(outbox.generation(), nowNanos - ranUntilNanos);
+    ranUntilNanos = nowNanos;
     if (wave.generation() > outbox.generation()) {
       draining = wave.generation() - 1;
       drainingSinceNanos = nowNanos;

@@ -178,7 +178,12 @@ final class StageTask implements AutoCloseable {
       return continueCheckpoints();
     }
     List<Rewind> rewinds = assignment.order.rewinds();
-    replay.rewound(rewinds.get(Math.max(0, rewinds.size() - 2)).epoch(), recovery.rewind(rewinds));
+    // The lost owner of a partition may have been deep in a firing, which is now the next one.
+    long interrupted = partitions.values().stream().anyMatch(each -> each.takenOver) ? 1 : 0;
+    replay.rewound(
+        rewinds.get(Math.max(0, rewinds.size() - 2)).epoch(),
+        rewinds.getLast().point(),
+        interrupted + recovery.rewind(rewinds));
     evaluation =
         new EpochEvaluation(
             context,
@@ -195,14 +200,23 @@ final class StageTask implements AutoCloseable {
 
   private int evaluate(EpochEvaluation current, int budgetRows, long nowNanos) {
     int work = 0;
+    int copyingWork = 0;
     boolean lagging = false;
+    boolean waitsForCopy = false;
     for (OwnedPartition owned : partitions.values()) {
-      work += recovery.checkpoint(owned, buffer, nowNanos) ? context.limits().stepRows() : 0;
-      lagging |= owned.checkpointSender.lags(nowNanos);
+      int sent = recovery.checkpoint(owned, buffer, nowNanos) ? context.limits().stepRows() : 0;
+      boolean lags = owned.checkpointSender.lags(nowNanos);
+      work += sent;
+      lagging |= lags;
+      if (assignment.order.rewinds().size() > 1 && owned.checkpointSender.isCopyingToNewBackup()) {
+        copyingWork += sent;
+        waitsForCopy |= lags;
+      }
       // Waiting for a seal to end must not look like a lost message.
       counters.effort += owned.reopenForWaitingRows() ? 1 : 0;
     }
     work += current.step(budgetRows, !lagging && !assignment.order.suspended());
+    counters.copying.note(copyingWork, work, waitsForCopy);
     assignment.heap.check();
     return work;
   }

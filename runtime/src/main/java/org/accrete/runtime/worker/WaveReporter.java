@@ -94,7 +94,9 @@ final class WaveReporter {
             memoryBytes.getAsLong(),
             OwnedPartition.rowsByStore(partitions, assignment.order.plan()),
             status.frontier(),
-            status.holdsBatches());
+            status.holdsBatches(),
+ status.pending() > 0 ? 1 : 0,
+ status.pending() > 0 ? counters.copying.percent() : 0);
     Map<NodeId, WaveReport.NodeUsage> usage =
         wave.gather() == Gather.NOTHING
             ? Map.of()

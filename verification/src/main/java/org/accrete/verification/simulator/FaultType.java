@@ -28,10 +28,10 @@ public enum FaultType {
   /** Every host loses power at once. */
   BLACKOUT(4, FaultSeverity.OUTAGE),
   PAUSE(6, FaultSeverity.DISTURBANCE),
-  PARTITION(5, FaultSeverity.DISTURBANCE),
-  ONE_WAY_PARTITION(4, FaultSeverity.DISTURBANCE),
+  PARTITION(5, FaultSeverity.PARTITION),
+  ONE_WAY_PARTITION(4, FaultSeverity.PARTITION),
   /** One node loses some of its peers and keeps the others. */
-  PARTIAL_PARTITION(4, FaultSeverity.DISTURBANCE),
+  PARTIAL_PARTITION(4, FaultSeverity.PARTITION),
   /** Some bulk traffic is held up or lost, while heartbeats pass. */
   BAD_LINK(8, FaultSeverity.DISTURBANCE),
   /** Links break again and again, and each time lose one frame. */

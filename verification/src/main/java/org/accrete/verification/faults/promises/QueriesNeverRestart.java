@@ -33,8 +33,9 @@ final class QueriesNeverRestart implements Promise {
 
   private static boolean isExcused(History history, QueryHistory query) {
     return history.faultsOf(query).stream()
-        .anyMatch(
-            fault -> fault.kind() == Fault.Kind.OUTAGE || fault.kind() == Fault.Kind.PARTITION);
+        .anyMatch(fault ->
+            fault.kind() == Fault.Kind.OUTAGE
+                || (fault.kind() == Fault.Kind.PARTITION && fault.isNoticeable()));
   }
 
   private static Stream<String> restarts(History history, Predicate<QueryHistory> among) {

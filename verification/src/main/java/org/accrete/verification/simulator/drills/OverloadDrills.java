@@ -4,6 +4,7 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.FaultType;
 
@@ -35,5 +36,32 @@ final class OverloadDrills {
     for (long query : queries) {
       cluster.assertAtMost("seconds lost", CrashDrills.mostLost(cluster.finish(query)), MINUTE);
     }
+  }
+
+  /** Three small queries are under way when every node stops. One returns with no files. */
+  static void allKilledAndOneEmptied(DrillCluster cluster) {
+    Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 150, 150), 1);
+    double undisturbed = secondsToEnd(cluster, submitThrice(cluster, job));
+    List<Long> queries = submitThrice(cluster, job);
+    long startNanos = cluster.timeline().now();
+    cluster.advance(cluster.random().between(1, 15) * SECOND);
+    long outageNanos = cluster.random().logUniform(3 * SECOND, 15 * SECOND);
+    cluster.inject(FaultType.BLACKOUT, cluster.nodes().getFirst(), outageNanos);
+    cluster.inject(FaultType.EMPTY_DISK, cluster.random().pick(cluster.nodes()), outageNanos);
+    double waited = (cluster.timeline().now() - startNanos) / 1e9 + secondsToEnd(cluster, queries);
+    cluster.assertAtMost("seconds that the outage cost", waited - undisturbed, MINUTE);
+  }
+
+  private static List<Long> submitThrice(DrillCluster cluster, Example job) {
+    long first = cluster.submit(job);
+    return List.of(first, cluster.submitAgain(first), cluster.submitAgain(first));
+  }
+
+  private static double secondsToEnd(DrillCluster cluster, List<Long> queries) {
+    long startNanos = cluster.timeline().now();
+    queries.forEach(cluster::awaitEnd);
+    double seconds = (cluster.timeline().now() - startNanos) / 1e9;
+    queries.forEach(cluster::finish);
+    return seconds;
   }
 }

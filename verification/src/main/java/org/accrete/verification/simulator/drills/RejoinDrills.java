@@ -99,6 +99,24 @@ final class RejoinDrills {
     running.forEach(cluster::finish);
   }
 
+  /** Another program fills its disk for a moment, early in a long query. */
+  static void afterAFullDisk(DrillCluster cluster) {
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 400, 400), 300));
+    NodeId victim = cluster.random().pick(cluster.workers());
+    cluster.advance(5 * SECOND);
+    cluster.inject(FaultType.FULL_DISK, victim, 3 * SECOND);
+    cluster.advance(10 * SECOND);
+    cluster.assertAtMost(
+        "full nodes that kept partitions", ownsAnything(cluster, victim) ? 1 : 0, 0);
+    cluster.advance(90 * SECOND);
+    cluster.assertAtMost(
+        "queries too short to tell", cluster.status(query).state().ended() ? 1 : 0, 0);
+    cluster.assertAtMost(
+        "nodes that have room and are idle", ownsAnything(cluster, victim) ? 0 : 1, 0);
+    cluster.finish(query);
+  }
+
   static boolean ownsAnything(DrillCluster cluster, NodeId node) {
     return cluster.ask(ClusterService::cluster).nodes().stream()
         .anyMatch(each -> each.id().equals(node) && !each.owned().isEmpty());

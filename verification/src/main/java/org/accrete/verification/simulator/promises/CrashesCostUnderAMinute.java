@@ -148,12 +148,10 @@ final class CrashesCostUnderAMinute extends QueryPromise {
     boolean noticeable = fault.ended() - fault.begun() >= NOTICEABLE;
     return switch (fault.severity()) {
       case CRASH -> Math.min(MINUTE, inForce + admitted(fault));
-      case DESTRUCTION -> MINUTE;
+      case DESTRUCTION -> Math.min(MINUTE, clock.getAsLong() - fault.begun() + admitted(fault));
       case OUTAGE -> inForce + MINUTE;
       case LOST_CHECKPOINTS -> inForce + MINUTE + Math.max(0, fault.begun() - workBegun);
-      case DISTURBANCE -> inForce + (noticeable ? admitted(fault) : 0);
-      // A node whose disk was full owns nothing until the running queries have ended.
-      case SHORTAGE -> inForce + (noticeable ? MINUTE : 0);
+      case PARTITION, DISTURBANCE, SHORTAGE -> inForce + (noticeable ? admitted(fault) : 0);
       case DISASTER -> Duration.ofDays(1).toNanos();
     };
   }

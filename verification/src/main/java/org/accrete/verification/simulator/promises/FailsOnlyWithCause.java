@@ -30,6 +30,9 @@ final class FailsOnlyWithCause extends QueryPromise {
   /** How long the news of a refused write may take to reach the leader, and end the work. */
   private static final long AFTERMATH = 15 * SECOND;
 
+  /** A leader whose commit a fault has swallowed decides nothing for so long. */
+  private static final long LOST_COMMIT = 20 * SECOND;
+
   private final Set<String> excuses = new TreeSet<>();
   private final Set<Long> cancelled = new HashSet<>();
   private final Map<Long, Long> submittedAt = new HashMap<>();
@@ -104,6 +107,18 @@ final class FailsOnlyWithCause extends QueryPromise {
   }
 
   private boolean wasInForce(FaultSeverity severity, long time) {
-    return faults.since(time - AFTERMATH).stream().anyMatch(fault -> fault.severity() == severity);
+    return faults.since(Long.MIN_VALUE).stream()
+        .anyMatch(fault -> fault.severity() == severity && fault.matters(time - aftermath(fault)));
+  }
+
+  /** A partition at the same time holds up the news. */
+  private long aftermath(FaultLog.Fault cause) {
+    return AFTERMATH
+        + faults.since(cause.begun()).stream()
+            .filter(each -> each.severity() == FaultSeverity.PARTITION)
+            .filter(each -> each.begun() <= cause.ended() + SECOND)
+            .mapToLong(each -> Math.max(0, each.ended() - cause.ended()) + LOST_COMMIT)
+            .max()
+            .orElse(0);
   }
 }

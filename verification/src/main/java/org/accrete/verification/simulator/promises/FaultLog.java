@@ -13,6 +13,12 @@ final class FaultLog {
       return severity == FaultSeverity.CRASH || severity == FaultSeverity.DESTRUCTION;
     }
 
+    boolean hitsSeveralHosts() {
+      return severity == FaultSeverity.PARTITION
+          || severity == FaultSeverity.OUTAGE
+          || severity == FaultSeverity.DISASTER;
+    }
+
     /** What a disaster destroys stays destroyed. */
     boolean matters(long since) {
       return severity == FaultSeverity.DISASTER || ended >= since;

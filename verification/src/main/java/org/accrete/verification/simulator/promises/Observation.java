@@ -81,6 +81,8 @@ public sealed interface Observation {
     OUTAGE,
     /** Checkpoints were lost on several hosts, so a stage may have to start again. */
     LOST_CHECKPOINTS,
+    /** Some nodes cannot reach others, so several may be evicted at once. */
+    PARTITION,
     /** Anything else that excuses only time. */
     DISTURBANCE,
     /** A disk or memory was full, which may fail the operation that met it. */

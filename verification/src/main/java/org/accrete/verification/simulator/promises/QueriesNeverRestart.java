@@ -114,7 +114,7 @@ final class QueriesNeverRestart extends QueryPromise {
   }
 
   private static boolean mayTakeTwoHosts(List<Fault> met) {
-    return !met.stream().allMatch(Fault::isCrash) || FaultLog.overlap(met, RETURN);
+    return met.stream().anyMatch(Fault::hitsSeveralHosts) || FaultLog.overlap(met, RETURN);
   }
 
   private static List<QueryReport.Stage> sealed(QueryReport status) {

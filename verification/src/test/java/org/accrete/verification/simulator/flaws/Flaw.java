@@ -105,7 +105,7 @@ enum Flaw {
           "rewinds.getLast().point(); covers = Math.min(covers, point); int earlier")),
 
   NARROWED_ROWS_REMEMBERED_AS_SENT(
-      test("OutboxTest", "aRowThatWentOnlyToRestoredPartitionsDoesNotCountAsSent"),
+      drill(Drill.NARROWED_JOIN_WITH_LATER_FACTS),
       edit(
           "ChannelSender",
           "send(wantedRows, kept, rowsGeneration, combinable, from);",
@@ -129,7 +129,7 @@ enum Flaw {
 
   OWNER_AND_BACKUP_NEVER_SWAP(
       drill(Drill.INSTANT_RESTART),
-      edit("HandoverScheduler", "addStandInBackups(); handOverIfDue();", "handOverIfDue();")),
+      edit("HandoverScheduler", "} else if (!sealing) {", "} else if (false) {")),
 
   OLDER_ROWS_ARE_COMBINED(
       test("OutboxTest", "anOlderRowIsSentAlthoughItsNewerTwinHasBeen"),
@@ -246,7 +246,10 @@ enum Flaw {
       edit("StutterDetector", "return stutteredAt.containsKey(node)", "return false")),
   YOUNG_STAGES_HOLD_UP_HANDOVERS(
       test("RebalancingTest", "aHandoverDoesNotWaitForCheckpointsOfShortStagesBesideALongOne"),
-      edit("HandoverScheduler", "isReady(aim, lastCostly)", "isReady(aim)")),
+      edit(
+          "HandoverScheduler",
+          "aim -> isReady(aim, lastStage)",
+          "aim -> isReady(aim, EVERY_STAGE)")),
   CHECKPOINTS_ARE_NOT_SOUGHT(
       drill(Drill.BOTH_HOLDERS_RESTARTED),
       edit("StageDecisionHandler", "!membership.seeksCheckpoints(stage, staleCovers)", "true")),
@@ -264,7 +267,10 @@ enum Flaw {
 
   A_NEW_EPOCH_FORGETS_THE_REPLAY(
       drill(Drill.EPOCH_WHILE_REDOING),
-      edit("ReplayProgress", "if (facts > 0) {", "finish(); if (facts > 0) {")),
+      edit(
+          "ReplayProgress",
+          "facts.queue(afterEpoch, pendingAgain);",
+          "finish(); nanos.debts.clear(); facts.queue(afterEpoch, pendingAgain);")),
 
   A_WORKER_OVERLOOKS_AN_EVICTION(
       drill(Drill.BRIEF_EVICTION), edit("StageAssignment", "&& next.symbols == symbols", "")),
@@ -295,7 +301,7 @@ enum Flaw {
 
   HANDOVERS_WAIT_FOR_EACH_OTHER(
       test("LeaderTermTest", "aHandoverThatIsReadyDoesNotWaitForOneThatNeverIs"),
-      edit("HandoverScheduler", "handOver(ready, lastLongStage());", "")),
+      edit("HandoverScheduler", "!ready.isEmpty() &&", "ready.equals(moving) &&")),
 
   WALL_CLOCK_EXPIRES_SNAPSHOTS(
       drill(Drill.SNAPSHOT_AND_WRONG_CLOCKS),
@@ -338,7 +344,7 @@ enum Flaw {
 
   HANDOVERS_WAIT_FOR_EVERY_CHECKPOINT(
       drill(Drill.PARTITIONS_RETURN_UNDER_LOAD),
-      edit("HandoverScheduler", "if (handOverIfOverdue())", "if (false)")),
+      edit("HandoverScheduler", "costOfRedoing(stage) > policy.gainOfSome(1)", "true")),
 
   ANY_SPILL_BEGINS_TURNS(
       transcript("spills-of-the-stage-before"),

@@ -111,6 +111,9 @@ final class PromisesTest {
     assertThrows(Promise.Broken.class, () -> excusesForALateEnd(121, lasting, lasting, lasting));
     assertEquals(1, excusesForALateEnd(60 + 10 + 2, crash, pause).size());
     assertThrows(Promise.Broken.class, () -> excusesForALateEnd(73, crash, pause));
+    Observation fullDisk = fault(FaultSeverity.SHORTAGE, 10 * SECOND);
+    assertEquals(1, excusesForALateEnd(60 + 10 + 2, crash, fullDisk).size());
+    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(73, crash, fullDisk));
   }
 
   @Test
@@ -126,12 +129,37 @@ final class PromisesTest {
   }
 
   @Test
+  void aPartitionDuringAShortageHoldsUpTheFailureForOneLostCommit() {
+    long[] now = {0};
+    Promise promise = new FailsOnlyWithCause(() -> now[0]);
+    Observation refused = new Observation.Refused("a load", "No space left on device");
+    promise.check(fault(FaultSeverity.SHORTAGE, SECOND));
+    promise.check(fault(FaultSeverity.PARTITION, SECOND));
+    now[0] = 36 * SECOND;
+    promise.check(refused);
+    now[0] = 37 * SECOND;
+    assertThrows(Promise.Broken.class, () -> promise.check(refused));
+  }
+
+  @Test
   void aStageThatIsSealedAgainIsARestartUnlessItAlwaysIs() {
     Observation crash = fault(FaultSeverity.CRASH, SECOND);
     assertEquals(Set.of(), excusesForSealing("a a b", "a a b", crash));
     assertThrows(Promise.Broken.class, () -> excusesForSealing("a a b", "a b", crash));
     assertThrows(Promise.Broken.class, () -> excusesForSealing("a a a b", "a a b", crash));
     assertEquals(1, excusesForSealing("a a b", "a b", crash, crash).size());
+  }
+
+  @Test
+  void aFaultOfOneHostNeverExcusesARestart() {
+    for (FaultSeverity severity :
+        List.of(
+            FaultSeverity.DISTURBANCE, FaultSeverity.SHORTAGE, FaultSeverity.LOST_CHECKPOINTS)) {
+      Observation alone = fault(severity, SECOND);
+      assertThrows(Promise.Broken.class, () -> excusesForSealing("a a b", "a b", alone));
+    }
+    assertEquals(
+        1, excusesForSealing("a a b", "a b", fault(FaultSeverity.PARTITION, SECOND)).size());
   }
 
   private static Set<String> excusesForSealing(

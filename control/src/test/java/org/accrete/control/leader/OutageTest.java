@@ -1,0 +1,35 @@
+package org.accrete.control.leader;
+
+import static org.accrete.control.leader.LeaderFixture.ADA;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.accrete.control.api.QueryReport;
+import org.junit.jupiter.api.Test;
+
+/** Time in which no node runs. */
+class OutageTest extends QueryScenario {
+  private static final Duration BEYOND_THE_TIME_LIMIT = Duration.ofDays(2);
+
+  @Test
+  void allOfItIsReportedAndNothingExpires() throws IOException {
+    long query = submit(ADA, request(REACH));
+    cluster.restartAllAfter(BEYOND_THE_TIME_LIMIT.toMillis());
+
+    QueryReport status = cluster.status(query);
+    assertFalse(status.state().ended());
+    assertEquals(BEYOND_THE_TIME_LIMIT.toSeconds(), status.seconds(), 2);
+    assertEquals(
+        BEYOND_THE_TIME_LIMIT.toSeconds(), status.recoveries().getFirst().lostSeconds(), 2);
+  }
+
+  @Test
+  void aClockThatTheOthersContradictIsBelievedForHalfAMinute() throws IOException {
+    long query = submit(ADA, request(REACH));
+    cluster.wallErrorMillis = BEYOND_THE_TIME_LIMIT.toMillis();
+    cluster.restartAllAfter(1_000);
+    assertEquals(30, cluster.status(query).seconds(), 2);
+  }
+}
