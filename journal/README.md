@@ -141,6 +141,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [A block's checksum could miss a few flipped bits](bug-block-checksum.md) | fixed |
 | [A repartition that was too long for the log deposed each leader](bug-large-repartition.md) | fixed |
 | **Requests, tokens and connections** | |
+| [Off loopback, a node made new credentials instead of refusing to start](bug-node-makes-credentials.md) | fixed |
 | [python gave up on a task that took over a minute](bug-python-gives-up-on-long-tasks.md) | fixed |
 | [a power cut emptied a new key and certificate](bug-tls-files-not-synced.md) | fixed |
 | [the sign-in code was in a process's arguments](bug-sign-in-code-in-arguments.md) | fixed |
@@ -161,6 +162,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a request with no id, held by a proxy, acts late](bug-request-without-an-id.md) | no fix is possible |
 | [a revoked token could still list queries, and read metrics](bug-revoked-token-on-exempt-routes.md) | fixed |
 | **The replicated state and fair shares** | |
+| [The newest snapshot could be read after its two minutes](bug-newest-snapshot-outlives-its-time.md) | not a bug |
 | [the replicated state outgrew its snapshot, and the cluster never started again](bug-state-outgrows-snapshot.md) | fixed |
 | [a decision that was too long for the log, or a state that was too long for a frame, ended each leader](bug-large-log-entries.md) | fixed |
 | [long reasons and names made replies that ended the leader](bug-long-replies.md) | fixed |

@@ -76,7 +76,9 @@ public final class NodeCommand extends Subcommand {
   @Option(
       names = "--credentials",
       paramLabel = "DIR",
-      description = "Default: $ACCRETE_CREDENTIALS, or ~/.accrete/credentials, made if need be.")
+      description =
+          "Default: $ACCRETE_CREDENTIALS, or ~/.accrete/credentials. On loopback they are made if"
+              + " need be.")
   private @Nullable Path credentials;
 
   @Option(
@@ -167,12 +169,19 @@ public final class NodeCommand extends Subcommand {
     return address;
   }
 
-  /** Nodes that share a home folder, on one machine or over NFS, need no setting up. */
+  /** Only on loopback are they made: elsewhere a missing folder may be an unmounted one. */
   private Path usualCredentials() throws IOException {
     Path folder = UserHome.credentialsFor(coordinators);
-    boolean encrypted = tls || !(plaintext || UserHome.isLoopback(listen));
+    boolean loopback = UserHome.isLoopback(listen);
+    boolean encrypted = tls || !(plaintext || loopback);
     Credentials usual = new Credentials(folder);
     if (!usual.exist() || (encrypted && !usual.haveTls())) {
+      if (!loopback) {
+        throw CommandFailure.badInput(
+            ("there are no credentials%s in %s; copy the cluster's there, or for a new cluster run"
+                    + " `accrete credentials %<s` once")
+                .formatted(usual.exist() ? " for TLS" : "", folder));
+      }
       CredentialsCommand.create(folder, encrypted);
       terminal()
           .warn(
