@@ -1,11 +1,11 @@
 package org.accrete.runtime.assignment;
 
-import org.accrete.runtime.recovery.CopyingShare;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.accrete.core.plan.Hub;
 import org.accrete.runtime.operator.PipelineCounters;
 import org.accrete.runtime.progress.WaveReport;
+import org.accrete.runtime.recovery.CopyingShare;
 
 /** What one worker has done for one stage, over all epochs. */
 public final class WorkCounters {

@@ -14,7 +14,8 @@ import org.accrete.core.plan.Hub;
  * @param pipelines in the order of the plan
  * @param rowsByStore facts that each store holds
  * @param hubs the keys with most work that are not sliced, the heaviest first
- * @param copyingPercent the time that the average busy worker is losing to checkpoints for new backups
+ * @param copyingPercent the time that the average busy worker is losing to checkpoints for new
+ *     backups
  */
 public record StageProgress(
     long epoch,

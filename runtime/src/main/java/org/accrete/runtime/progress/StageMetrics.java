@@ -76,7 +76,7 @@ final class StageMetrics {
         nodes,
         new StageUsage(total.joined() + total.merged(), total.busiestWork(), peakBytes),
         total.hubs(),
- workload.copyingPercent() / Math.max(1, workload.busyWorkers()));
+        workload.copyingPercent() / Math.max(1, workload.busyWorkers()));
   }
 
   /** A node that left and has joined again counts from nothing. */

@@ -108,7 +108,8 @@ public record WaveReport(
    * @param checkpointed every partition's backups hold a checkpoint that covers this generation
    * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
    * @param holdsBatches some worker has batches that it cannot deal with yet
-   * @param copyingPercent the time that busy workers are losing to checkpoints for new backups, summed
+   * @param copyingPercent the time that busy workers are losing to checkpoints for new backups,
+   *     summed
    */
   public record Workload(
       long effort,
@@ -121,7 +122,7 @@ public record WaveReport(
       FrontierStats frontier,
       boolean holdsBatches,
       int busyWorkers,
- int copyingPercent) {
+      int copyingPercent) {
     Workload plus(Workload other) {
       return new Workload(
           effort + other.effort,
@@ -133,8 +134,8 @@ public record WaveReport(
           add(rowsByStore, other.rowsByStore, Long::sum),
           frontier.plus(other.frontier),
           holdsBatches || other.holdsBatches,
- busyWorkers + other.busyWorkers,
-copyingPercent + other.copyingPercent);
+          busyWorkers + other.busyWorkers,
+          copyingPercent + other.copyingPercent);
     }
   }
 
@@ -212,7 +213,9 @@ copyingPercent + other.copyingPercent);
             0,
             List.of(),
             FrontierStats.NONE,
-            false, 0, 0);
+            false,
+            0,
+            0);
     return new WaveReport(counts, WorkerActivity.NONE, nothing, Map.of(), output, failure, refusal);
   }
 

@@ -95,8 +95,8 @@ final class WaveReporter {
             OwnedPartition.rowsByStore(partitions, assignment.order.plan()),
             status.frontier(),
             status.holdsBatches(),
- status.pending() > 0 ? 1 : 0,
- status.pending() > 0 ? counters.copying.percent() : 0);
+            status.pending() > 0 ? 1 : 0,
+            status.pending() > 0 ? counters.copying.percent() : 0);
     Map<NodeId, WaveReport.NodeUsage> usage =
         wave.gather() == Gather.NOTHING
             ? Map.of()

@@ -1,9 +1,9 @@
 package org.accrete.runtime.recovery;
 
-import org.accrete.runtime.port.Rewind;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import org.accrete.runtime.partition.Generation;
+import org.accrete.runtime.port.Rewind;
 import org.junit.jupiter.api.Test;
 
 class ReplayProgressTest {
