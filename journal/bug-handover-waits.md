@@ -14,3 +14,5 @@ ski rental, was not used where all is ready, since it doubles the worst case and
 
 **Test.** `RebalancingTest`: `anOldStageGetsANodeBackAtOnce`, `aHandoverWaitsTheLongerTheDearerTheLastOneWas` and
 `aStageThatHasNoCheckpointsIsNotBegunAgainForLessThanThatCosts`. The earlier tests and drills of handovers are unchanged.
+`PARTITIONS_RETURN_UNDER_LOAD` no longer catches the flaw `HANDOVERS_WAIT_FOR_EVERY_CHECKPOINT`, probably because its index builds now send checkpoints to newcomers.
+`aYoungStageIsBegunAgainRatherThanWaitForItsCheckpoints` catches it.

@@ -73,6 +73,17 @@ class RebalancingTest extends QueryScenario {
   }
 
   @Test
+  void aYoungStageIsBegunAgainRatherThanWaitForItsCheckpoints() {
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    restartNode();
+    cluster.pass(20_000);
+    assertEquals(3, cluster.owners());
+    submit(ADA, request(REACH));
+    cluster.pass(1_000);
+    assertEquals(4, cluster.owners());
+  }
+
+  @Test
   void aStageThatHasNoCheckpointsIsNotBegunAgainForLessThanThatCosts() {
     submit(ADA, request(REACH));
     cluster.pass(120_000);

@@ -343,7 +343,7 @@ enum Flaw {
       edit("Partition", "firingMarks.restore(metadata.firingMarks());", "")),
 
   HANDOVERS_WAIT_FOR_EVERY_CHECKPOINT(
-      drill(Drill.PARTITIONS_RETURN_UNDER_LOAD),
+      test("RebalancingTest", "aYoungStageIsBegunAgainRatherThanWaitForItsCheckpoints"),
       edit("HandoverScheduler", "costOfRedoing(stage) > policy.gainOfSome(1)", "true")),
 
   ANY_SPILL_BEGINS_TURNS(
