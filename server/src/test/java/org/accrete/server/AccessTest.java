@@ -1,12 +1,9 @@
 package org.accrete.server;
 
-import java.util.function.Function;
-import org.accrete.client.ClusterError;
-import org.accrete.client.api.ErrorResponse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.net.InetAddress;
@@ -23,11 +20,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.accrete.client.BoundToken;
 import org.accrete.client.Client;
+import org.accrete.client.ClusterError;
 import org.accrete.client.HttpChecksum;
 import org.accrete.client.HttpTransport;
 import org.accrete.client.api.AccessToken;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Json;
 import org.accrete.client.api.ProgramText;
@@ -211,20 +211,33 @@ class AccessTest {
     byte[] health = nodes.send(0, "", "GET", "/health", NOTHING).body();
     byte[] refusal = nodes.send(0, "", "GET", CLUSTER, NOTHING).body();
     com.sun.net.httpserver.HttpServer impostor =
-        com.sun.net.httpserver.HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    impostor.createContext("/", exchange -> {
-      boolean asksNonce = exchange.getRequestURI().getPath().equals("/health");
-      int status = asksNonce ? 200 : 401; byte[] body = asksNonce ? health : refusal;
-exchange.getResponseHeaders().set(HttpChecksum.HEADER, HttpChecksum.ofReply(status, body));
-exchange.sendResponseHeaders(status, body.length); exchange.getResponseBody().write(body);
-      exchange.close();
-    });
+        com.sun.net.httpserver.HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    impostor.createContext(
+        "/",
+        exchange -> {
+          boolean asksNonce = exchange.getRequestURI().getPath().equals("/health");
+          int status = asksNonce ? 200 : 401;
+          byte[] body = asksNonce ? health : refusal;
+          exchange
+              .getResponseHeaders()
+              .set(HttpChecksum.HEADER, HttpChecksum.ofReply(status, body));
+          exchange.sendResponseHeaders(status, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
     impostor.start();
     try {
-      List<String> addresses = List.of("127.0.0.1:" + impostor.getAddress().getPort(), nodes.address(0));
-      Function<String, Client> client = token -> new Client(new HttpTransport(token, Optional.empty()), addresses, Duration.ofSeconds(60));
+      List<String> addresses =
+          List.of("127.0.0.1:" + impostor.getAddress().getPort(), nodes.address(0));
+      Function<String, Client> client =
+          token ->
+              new Client(
+                  new HttpTransport(token, Optional.empty()), addresses, Duration.ofSeconds(60));
       assertEquals(nodes.client().limits(), client.apply(nodes.operator()).limits());
-      assertEquals(ErrorResponse.Kind.UNAUTHENTICATED, assertThrows(ClusterError.class, client.apply("eve.0.forged")::limits).kind());
+      assertEquals(
+          ErrorResponse.Kind.UNAUTHENTICATED,
+          assertThrows(ClusterError.class, client.apply("eve.0.forged")::limits).kind());
     } finally {
       impostor.stop(0);
     }

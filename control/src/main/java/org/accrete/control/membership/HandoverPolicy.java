@@ -80,7 +80,7 @@ final class HandoverPolicy {
   /** What it gains to take this share of the gain now, and not wait for something more. */
   double gainOfSome(double share) {
     boolean overdue = nowMillis - waitingSinceMillis >= OVERDUE_MILLIS;
-    return Math.max(share * foregoneMillis, overdue ? OVERDUE_GAIN_MILLIS : 0);
+    return Math.max(share * foregoneMillis, overdue ? (double) OVERDUE_GAIN_MILLIS : 0);
   }
 
   /** For stages that have checkpoints at the new owners. An overdue handover always pays for it. */

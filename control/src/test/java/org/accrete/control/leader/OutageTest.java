@@ -20,9 +20,11 @@ class OutageTest extends QueryScenario {
 
     QueryReport status = cluster.status(query);
     assertFalse(status.state().ended());
-    assertEquals(BEYOND_THE_TIME_LIMIT.toSeconds(), status.seconds(), 2);
+    assertEquals((double) BEYOND_THE_TIME_LIMIT.toSeconds(), status.seconds(), 2);
     assertEquals(
-        BEYOND_THE_TIME_LIMIT.toSeconds(), status.recoveries().getFirst().lostSeconds(), 2);
+        (double) BEYOND_THE_TIME_LIMIT.toSeconds(),
+        status.recoveries().getFirst().lostSeconds(),
+        2);
   }
 
   @Test

@@ -69,14 +69,14 @@ public final class BackupFolder implements AutoCloseable {
   private final FileHandle handle;
   private final Path name;
   private final String requestId;
- private final String analyst;
+  private final String analyst;
   private final Path marker;
 
   private BackupFolder(AllowedFolders allowed, BackupApi.Target target, String analyst) {
     this.allowed = allowed;
     name = Path.of(target.folder());
     requestId = target.requestId();
- this.analyst = analyst;
+    this.analyst = analyst;
     handle = allowed.holdBackupFolder(name);
     marker = inside(MARKER_PREFIX + requestId + markerSuffix(analyst));
   }
@@ -135,7 +135,12 @@ public final class BackupFolder implements AutoCloseable {
   public BackupApi.Manifest commit(BackupApi.Commit commit) throws IOException {
     BackupApi.Manifest manifest =
         new BackupApi.Manifest(
-            FORMAT_VERSION, requestId, analyst, commit.dataset(), commit.relations(), commit.files());
+            FORMAT_VERSION,
+            requestId,
+            analyst,
+            commit.dataset(),
+            commit.relations(),
+            commit.files());
     byte[] json = Json.encode(manifest);
     if (!hasManifest(json)) {
       requireUnderWay();
@@ -162,9 +167,12 @@ public final class BackupFolder implements AutoCloseable {
     return manifest;
   }
 
-  public boolean isFinished() { return Files.exists(inside(MANIFEST), NOFOLLOW_LINKS); }
+  public boolean isFinished() {
+    return Files.exists(inside(MANIFEST), NOFOLLOW_LINKS);
+  }
 
- @Override public void close() {
+  @Override
+  public void close() {
     handle.close();
   }
 

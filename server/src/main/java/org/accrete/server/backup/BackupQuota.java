@@ -1,6 +1,7 @@
 package org.accrete.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileStore;
@@ -16,9 +17,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.Refusal;
 import org.accrete.core.query.FairShare;
 import org.accrete.server.security.AllowedFolders;
-import org.accrete.control.api.Refusal;
 
 /**
  * Keeps each analyst's backups within a {@link FairShare} of their file system. Backups are deleted
@@ -90,7 +91,7 @@ public final class BackupQuota {
             return FileVisitResult.CONTINUE;
           }
 
-          /** It has been removed, or is not the nodes'. */
+          // It has been removed, or is not the nodes'.
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException failure) {
             return FileVisitResult.CONTINUE;
@@ -104,7 +105,10 @@ public final class BackupQuota {
       return BackupFolder.isMarkerOf(file, analyst);
     }
     try {
-      return allowed.with(file, found -> Files.isRegularFile(found) && head(found).contains("\"analyst\":\"" + analyst + '"'));
+      return allowed.with(
+          file,
+          found ->
+              Files.isRegularFile(found) && head(found).contains("\"analyst\":\"" + analyst + '"'));
     } catch (IOException | Refusal _) {
       return false;
     }

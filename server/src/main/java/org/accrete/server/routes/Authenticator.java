@@ -31,7 +31,8 @@ final class Authenticator {
   /** Refuses a token that is not good, and an analyst's until revocations are known. */
   TokenSigner.Verified verify(RequestHandler.Head head) {
     TokenSigner.Verified verified =
-        genuine(head, Instant.now()) .orElseThrow(() ->
+        genuine(head, Instant.now())
+            .orElseThrow(() ->
                 unauthenticated(
                     "the token is missing, expired or another cluster's; ask the operator for one"
                         + (head.token().indexOf(BoundToken.MARK) < 0
@@ -48,7 +49,8 @@ final class Authenticator {
   }
 
   /** Also for a token that has expired, so that its client believes the refusal. */
-  Optional<String> prove(RequestHandler.Head head, String challenge) { return genuine(head, Instant.EPOCH)
+  Optional<String> prove(RequestHandler.Head head, String challenge) {
+    return genuine(head, Instant.EPOCH)
         .map(verified -> BoundToken.proof(verified.token(), head.local(), challenge));
   }
 
@@ -67,7 +69,8 @@ final class Authenticator {
             unauthenticated("this link has been used or is too old; run `accrete console` again"));
   }
 
-  private Optional<TokenSigner.Verified> genuine(RequestHandler.Head head, Instant now) { return tokens.check( head.token(), now, token -> BoundToken.of(token, head.local(), nonce));
+  private Optional<TokenSigner.Verified> genuine(RequestHandler.Head head, Instant now) {
+    return tokens.check(head.token(), now, token -> BoundToken.of(token, head.local(), nonce));
   }
 
   private static Refusal unauthenticated(String why) {

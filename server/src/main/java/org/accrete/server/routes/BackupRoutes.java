@@ -1,10 +1,9 @@
 package org.accrete.server.routes;
 
-import java.io.UncheckedIOException;
-import org.accrete.server.backup.BackupQuota;
 import static org.accrete.server.routes.Futures.await;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -15,6 +14,7 @@ import java.util.Base64;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.Schema;
 import org.accrete.control.api.ClusterService;
@@ -27,6 +27,7 @@ import org.accrete.core.table.Part;
 import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.MalformedMessage;
 import org.accrete.server.backup.BackupFolder;
+import org.accrete.server.backup.BackupQuota;
 import org.accrete.server.security.AllowedFolders;
 
 /**
@@ -63,14 +64,14 @@ final class BackupRoutes {
   private final PartRowReader reader;
   private final AllowedFolders allowed;
   private final BackupQuota quota;
- private final ConcurrencyLimit limit;
+  private final ConcurrencyLimit limit;
 
   BackupRoutes(ClusterService service, PartRowReader reader, LocalNode localNode) {
     this.service = service;
     this.reader = reader;
     allowed = localNode.allowedFolders();
     quota = new BackupQuota(allowed);
- limit = new ConcurrencyLimit(2 * localNode.threads());
+    limit = new ConcurrencyLimit(2 * localNode.threads());
   }
 
   void addTo(RouteTable routeTable) {
@@ -97,7 +98,9 @@ final class BackupRoutes {
         tasks.add(Base64.getEncoder().encodeToString(Codec.encode(FileTask.class, task)));
       }
     }
-    try { quota.check(request.caller()); BackupFolder.claim(allowed, begin.target(), request.caller().analyst());
+    try {
+      quota.check(request.caller());
+      BackupFolder.claim(allowed, begin.target(), request.caller().analyst());
     } catch (IOException e) {
       throw cannotWrite(begin.target(), e);
     }
@@ -116,7 +119,10 @@ final class BackupRoutes {
       return inFolder(
           request,
           given.target(),
-          folder -> { quota.check(request.caller()); return folder.write(task.schema(), task.number(), rowGroups(task, request)); });
+          folder -> {
+            quota.check(request.caller());
+            return folder.write(task.schema(), task.number(), rowGroups(task, request));
+          });
     } catch (Refusal refusal) {
       throw refusal.kind() == Refusal.Kind.NOT_FOUND
           ? Refusal.failed(task.schema().relation() + " was dropped or replaced during the backup")
@@ -126,9 +132,15 @@ final class BackupRoutes {
 
   private BackupApi.Manifest commit(RouteRequest request) {
     BackupApi.Commit commit = request.longJson(BackupApi.Commit.class);
-    return inFolder(request, commit.target(), folder -> {
- if (!folder.isFinished()) { quota.check(request.caller()); }
- return folder.commit(commit); });
+    return inFolder(
+        request,
+        commit.target(),
+        folder -> {
+          if (!folder.isFinished()) {
+            quota.check(request.caller());
+          }
+          return folder.commit(commit);
+        });
   }
 
   /** Table ids are never used again, so two equal readings show that nothing changed between. */
@@ -192,7 +204,11 @@ final class BackupRoutes {
 
       @Override
       public RowBlock next() {
- try { quota.check(request.caller()); } catch (IOException e) { throw new UncheckedIOException(e); }
+        try {
+          quota.check(request.caller());
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
         PartSlice slice = unread.removeFirst();
         RowBlock group =
             reader.readWhole(
@@ -201,8 +217,9 @@ final class BackupRoutes {
                     slice.from(),
                     Math.min(slice.rows(), groupRows),
                     task.schema().arity(),
-                    TEXT_BYTES_PER_GROUP), bytes -> request.room().await(Math.max(bytes, request.room().bytes())));
- if (group.rows() > 0 && group.rows() < slice.rows()) {
+                    TEXT_BYTES_PER_GROUP),
+                bytes -> request.room().await(Math.max(bytes, request.room().bytes())));
+        if (group.rows() > 0 && group.rows() < slice.rows()) {
           unread.addFirst(
               new PartSlice(
                   slice.part(), slice.from() + group.rows(), slice.rows() - group.rows()));
@@ -214,7 +231,12 @@ final class BackupRoutes {
 
   private <T> T inFolder(RouteRequest request, BackupApi.Target target, FolderAction<T> action) {
     try (BackupFolder folder = BackupFolder.open(allowed, target, request.caller().analyst())) {
-      return action.apply(folder); } catch (IOException e) { throw cannotWrite(target, e); } catch (UncheckedIOException e) { throw cannotWrite(target, e.getCause()); }
+      return action.apply(folder);
+    } catch (IOException e) {
+      throw cannotWrite(target, e);
+    } catch (UncheckedIOException e) {
+      throw cannotWrite(target, Objects.requireNonNull(e.getCause()));
+    }
   }
 
   /** The path in a file system's complaint is that of a handle, which would mean nothing. */

@@ -11,8 +11,8 @@ import org.accrete.server.process.ThreadPriority;
 
 /**
  * Bounds how many requests do some costly thing at once. The rest wait, and then are told to retry.
- * A request may hold its place for long, so each analyst's first has a place from a pool of its own.
- * Only their further requests compete for the common places.
+ * A request may hold its place for long, so each analyst's first has a place from a pool of its
+ * own. Only their further requests compete for the common places.
  */
 final class ConcurrencyLimit {
   private static final long TIMEOUT_SECONDS = 20;
@@ -38,7 +38,9 @@ final class ConcurrencyLimit {
   }
 
   <T> T run(Caller caller, Supplier<T> work) {
-    Share own = byAnalyst.computeIfAbsent(caller.analyst(), _ -> new Share(new Semaphore(count, true), new Semaphore(1)));
+    Share own =
+        byAnalyst.computeIfAbsent(
+            caller.analyst(), _ -> new Share(new Semaphore(count, true), new Semaphore(1)));
     return holding(
         own.all(),
         () -> {

@@ -31,9 +31,9 @@ public final class HttpApi implements RequestHandler {
   private static final int MOST_QUERY_BYTES = 12 << 20;
 
   /** A restore names all of a data set's relations and columns. */
- private static final int MOST_SCHEMA_BYTES = 32 << 20;
+  private static final int MOST_SCHEMA_BYTES = 32 << 20;
 
- private static final int MOST_OTHER_BYTES = 2 << 20;
+  private static final int MOST_OTHER_BYTES = 2 << 20;
 
   private static final int HEAP_PER_JSON_BYTE = 16;
 
@@ -185,9 +185,10 @@ public final class HttpApi implements RequestHandler {
   private static int mostBodyBytes(String target) {
     if (BLOCK.matcher(target).matches() || BACKUP_STEP.matcher(target).matches()) {
       return Integer.MAX_VALUE;
-    } else if (BEGIN_LOAD.matcher(target).matches()) { return MOST_SCHEMA_BYTES; }
- return isProgram(target) ? MOST_QUERY_BYTES
-        : MOST_OTHER_BYTES;
+    } else if (BEGIN_LOAD.matcher(target).matches()) {
+      return MOST_SCHEMA_BYTES;
+    }
+    return isProgram(target) ? MOST_QUERY_BYTES : MOST_OTHER_BYTES;
   }
 
   private static boolean isProgram(String target) {

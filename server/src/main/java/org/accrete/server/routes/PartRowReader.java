@@ -1,14 +1,14 @@
 package org.accrete.server.routes;
 
-import java.util.Optional;
-import java.util.function.LongConsumer;
 import static org.accrete.server.routes.Futures.await;
 
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Refusal;
@@ -36,7 +36,7 @@ public final class PartRowReader {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** The most text that one row may hold, unless the caller makes room for more. */
- private static final int MOST_ROW_BYTES = 8 << 20;
+  private static final int MOST_ROW_BYTES = 8 << 20;
 
   /** The rows, the buffer in which they are encoded, and the reply's frame. */
   private static final int COPIES_TO_SERVE = 4;
@@ -77,16 +77,20 @@ public final class PartRowReader {
   }
 
   /** Empty if the first row is too wide. */
- private Optional<RowBlock> tryRead(Range range) {
+  private Optional<RowBlock> tryRead(Range range) {
     List<NodeId> holders = service.holders(range.part());
     for (NodeId holder : holders.contains(self) ? List.<NodeId>of() : holders) {
       try {
         byte[] request = Codec.encode(Range.class, range);
-        return Optional.of(RowBlock.decode(RpcChannel.await(rpc.call(holder, request, TIMEOUT)), new SymbolDictionary()));
+        return Optional.of(
+            RowBlock.decode(
+                RpcChannel.await(rpc.call(holder, request, TIMEOUT)), new SymbolDictionary()));
       } catch (IOException _) {
         // Another holder may answer, and failing that this node fetches the part itself.
       }
-    } return readHere(range, MOST_ROW_BYTES); }
+    }
+    return readHere(range, MOST_ROW_BYTES);
+  }
 
   /**
    * With no room it fails at once: to wait would be to hold up a request that has room elsewhere.
@@ -113,9 +117,11 @@ public final class PartRowReader {
   private Optional<RowBlock> readCopy(Range range, long rowBytes) {
     try (PartLease file = await(service.read(range.part()))) {
       for (int count = range.count(); count > 0; count = count == 1 ? 0 : Math.ceilDiv(count, 8)) {
-        SymbolDictionary symbols = boundedDictionary(2 * (count == 1 ? rowBytes : range.textBytes()));
+        SymbolDictionary symbols =
+            boundedDictionary(2 * (count == 1 ? rowBytes : range.textBytes()));
         try {
-          return Optional.of(TableFile.open(range.part(), file.bytes(), symbols).read(range.from(), count))
+          return Optional.of(
+                  TableFile.open(range.part(), file.bytes(), symbols).read(range.from(), count))
               .filter(rows -> rows.rows() == 0 || textBytes(rows, 0) <= rowBytes)
               .map(rows -> fitting(rows, range.textBytes()));
         } catch (LimitExceeded _) {
@@ -141,7 +147,7 @@ public final class PartRowReader {
     }
     int rows = 0;
     long bytes = textBytes(block, 0);
-    
+
     do {
       bytes += ++rows < block.rows() ? textBytes(block, rows) : 0;
     } while (rows < block.rows() && bytes <= textBytes);

@@ -1,7 +1,6 @@
 package org.accrete.server.security;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Optional;

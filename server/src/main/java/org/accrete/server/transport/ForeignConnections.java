@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * Connections to a node's port that another process accepted while the node was down.
  *
  * <p>That process can let go of the port and keep them. Without TLS it could then relay a peer's or
- * a client's proof to the new node, and act in their name. Only Linux lists such connections, so elsewhere a node needs TLS.
+ * a client's proof to the new node, and act in their name. Only Linux lists such connections, so
+ * elsewhere a node needs TLS.
  */
 final class ForeignConnections {
   private static final long POLL_NANOS = 100_000_000;
@@ -38,9 +39,13 @@ final class ForeignConnections {
     awaitNone(Path.of("/proc/net"), address, patience);
   }
 
-  static void awaitNone(Path tables, InetSocketAddress address, Duration patience) throws IOException {
+  static void awaitNone(Path tables, InetSocketAddress address, Duration patience)
+      throws IOException {
     if (!Files.isReadable(tables.resolve("tcp"))) {
-      throw new BindException("without " + tables.resolve("tcp") + ", a node cannot see who else holds connections to its port; start it with --tls");
+      throw new BindException(
+          "without "
+              + tables.resolve("tcp")
+              + ", a node cannot see who else holds connections to its port; start it with --tls");
     }
     long beganNanos = System.nanoTime();
     while (exist(tables, address)) {

@@ -1,8 +1,8 @@
 package org.accrete.server.routes;
 
-import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.accrete.control.api.Caller;
@@ -41,10 +41,14 @@ class ConcurrencyLimitTest {
     CompletableFuture<Boolean> end = new CompletableFuture<>();
     try {
       for (String analyst : List.of("eve", "eve", "mallory", "mallory")) {
-        Thread.ofPlatform().start(() -> limit.run(new Caller(analyst, false), () -> {
-          running.countDown();
-          return end.join();
-        }));
+        Thread.ofPlatform()
+            .start(() ->
+                limit.run(
+                    new Caller(analyst, false),
+                    () -> {
+                      running.countDown();
+                      return end.join();
+                    }));
       }
       running.await();
       assertEquals("done", limit.run(new Caller("ann", false), () -> "done"));

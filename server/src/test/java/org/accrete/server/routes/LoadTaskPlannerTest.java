@@ -184,7 +184,9 @@ class LoadTaskPlannerTest {
     BackupApi.Manifest manifest =
         new BackupApi.Manifest(
             1,
-            "id", null, "sky",
+            "id",
+            null,
+            "sky",
             List.of(new BackupApi.Relation(schema, 1)),
             List.of(new BackupApi.DataFile("r", "r-000000.parquet", 1, 1, "0")));
     Files.write(folder.resolve("backup.json"), Json.encode(manifest));

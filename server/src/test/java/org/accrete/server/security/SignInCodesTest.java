@@ -2,7 +2,6 @@ package org.accrete.server.security;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.time.Instant;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +19,6 @@ class SignInCodesTest {
   @Test
   void aCodeExpires() {
     String code = signInCodes.issue("vera's", 0);
-    assertEquals(
-        Optional.empty(), signInCodes.redeem(code, SignInCodes.LIFETIME.toNanos()));
+    assertEquals(Optional.empty(), signInCodes.redeem(code, SignInCodes.LIFETIME.toNanos()));
   }
 }

@@ -2,6 +2,7 @@ package org.accrete.server.transport;
 
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,7 +15,9 @@ class ForeignConnectionsTest {
   @Test
   void whereConnectionsAreNotListedANodeNeedsTls(@TempDir Path empty) {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
-    BindException refusal = assertThrows(BindException.class, () -> ForeignConnections.awaitNone(empty, address, Duration.ZERO));
+    BindException refusal =
+        assertThrows(
+            BindException.class, () -> ForeignConnections.awaitNone(empty, address, Duration.ZERO));
     assertTrue(String.valueOf(refusal.getMessage()).contains("--tls"));
   }
 }
