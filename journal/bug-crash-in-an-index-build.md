@@ -27,6 +27,9 @@ A standby takes its partition's memory while the owner still has it, which does 
 restores its standbys one after another, or keeps none if it owns partitions. That was run only in the simulator.
 The log has a new field, `ReplicaSet.successor`. Nothing is added to a run without faults.
 
+On four real processes that shared one busy core, a node was killed 25 s into a build of 40 million rows. It owned partitions within 15 s of its return,
+while the build went on, and the answer was that of an undisturbed run.
+
 **What remains.** The first restore still stops the stage, for about a seventh of its age in these drills, whose small chunks make restoring dear.
 A stage of this kind that is several times longer still costs over a minute. Letting the others work meanwhile would not mend that, since the
 worker that restores has its own share to do as well. The cost of checkpoints in a long build was not timed on real processes.
