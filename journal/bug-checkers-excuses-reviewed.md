@@ -7,7 +7,7 @@
 | In the simulator, any fault that was not a crash excused a restart, even an election or a new host | **Too weak.** Now only a partition, a blackout or two faults at once do. Outside, a partition must last a second |
 | A full disk excused a further minute | **Too weak.** It excuses its time and its recovery, as promised, and [the system was mended](bug-idle-after-a-full-disk.md) |
 | A destroyed host excused a minute | As promised for a crash that lasts so long. It now excuses less if the query ends sooner |
-| A stage is repeated after both its holders were away | Kept. P5 speaks of one crash, and the only other choice is to stall until they return. The old checker could not see a restart at all |
+| A stage is repeated after both its holders were away | Kept, but [every query now waits 30 s for them](bug-sealed-table-not-awaited.md). P5 speaks of one crash, and the only other choice is to stall until they return. The old checker could not see a restart at all |
 | A restart beside a paused leader, and a second kill during a recovery, count as several machines | Kept. Two hosts are out at once, which is the promises' own definition, and it excuses less than it did in 0.1.0. [The stall](bug-restart-needs-every-coordinator.md) has its own test |
 | A report counts for no more than the query's age | Kept. No query can have lost more |
 | Two emptied disks are held to 60 s only in a stage of 30 s | Weaker than promised. `BOTH_EMPTIED_LATE` is the strict form, and [has its own entry](bug-two-disks-lost-at-once.md) |

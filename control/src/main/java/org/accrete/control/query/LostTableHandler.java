@@ -29,11 +29,10 @@ import org.accrete.control.state.SealedWork;
  * <p>The nodes that held a derived part usually held some of its sources too. While those are away
  * nothing can be derived again, and whoever brings them back will probably bring the part. So the
  * table is kept until then, and the stage that reads it. While any node is away, the tables of an
- * unfinished query are also kept for a time in proportion to its age.
+ * unfinished query are also kept for half a minute.
  */
 final class LostTableHandler {
-  private static final int AGE_PER_WAIT = 4;
-  private static final long LONGEST_WAIT_MILLIS = 30_000;
+  private static final long WAIT_MILLIS = 30_000;
 
   /** By query, until when it waits for its tables. */
   private final Map<Long, Long> waitUntilMillis = new HashMap<>();
@@ -91,8 +90,7 @@ final class LostTableHandler {
     for (ActiveQuery run : runs) {
       List<Long> held = state.get(SealedWork.class, run.id()).heldTables();
       if (!Collections.disjoint(held, lost)) {
-        long wait = Math.min(LONGEST_WAIT_MILLIS, (now - run.submission.atMillis()) / AGE_PER_WAIT);
-        if (now < waitUntilMillis.computeIfAbsent(run.id(), _ -> now + wait)) {
+        if (now < waitUntilMillis.computeIfAbsent(run.id(), _ -> now + WAIT_MILLIS)) {
           awaited.addAll(held);
         }
       }

@@ -207,6 +207,15 @@ class CachedTablesTest extends QueryScenario {
 
   @Test
   void aSealedTableThatIsReadLaterWaitsForHoldersThatAreBrieflyAway() {
+    loseHoldersOfASealedTableAfter(60_000);
+  }
+
+  @Test
+  void aYoungQueryWaitsForThemToo() {
+    loseHoldersOfASealedTableAfter(1_000);
+  }
+
+  private void loseHoldersOfASealedTableAfter(long ageMillis) {
     String program =
         REACH
             + """
@@ -222,7 +231,7 @@ class CachedTablesTest extends QueryScenario {
     }
     long index = cluster.state().all(CachedIndex.class).getFirst().table();
     assertFalse(stage(query).inputs().contains(index));
-    cluster.pass(60_000);
+    cluster.pass(ageMillis);
 
     cluster.kill(3);
     cluster.unavailable.add(index);
