@@ -121,7 +121,10 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [A passing read error deleted the last copy of a part](bug-passing-read-error.md) | fixed |
 | [One bad bit in each copy deleted both](bug-both-copies-damaged.md) | fixed |
 | [A file whose fsync had failed counted as a copy](bug-failed-fsync.md) | fixed |
-| [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | fixed |
+| [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | partly fixed |
+| [Parity on a bad page was never replaced](bug-unreadable-parity.md) | fixed |
+| [An unwritable folder was taken for a full disk](bug-unwritable-folder.md) | fixed |
+| [A node took more than `--disk`](bug-disk-limit.md) | fixed |
 | [Mending had never met other faults](bug-mending-under-faults.md) | not a bug |
 | [Without TLS, a flipped bit could drop another data set or deliver another query's rows](bug-unchecked-http.md) | fixed |
 | [A disk that kept damaging spills made a query recover for ever](bug-disk-keeps-damaging.md) | fixed |

@@ -14,6 +14,7 @@ import org.accrete.core.env.NodeId;
 import org.accrete.server.process.BuildId;
 import org.accrete.server.process.DataFolder;
 import org.accrete.server.process.FatalExit;
+import org.accrete.server.process.StoreLimit;
 import org.accrete.server.process.ThreadScheduler;
 import org.accrete.server.routes.PartRowReader;
 import org.accrete.storage.local.BudgetedMemory;
@@ -38,7 +39,11 @@ record NodeRuntime(
       throws IOException {
     NodeId self = new NodeId(settings.advertise());
     ThreadScheduler threads = new ThreadScheduler(settings.threads(), FatalExit::because);
-    FileDisk disk = new FileDisk(folder.tables(), settings.diskBytes(), FatalExit::withoutDisk);
+    FileDisk disk =
+        new FileDisk(
+            folder.tables(),
+            StoreLimit.of(folder.consensus(), settings.diskBytes()),
+            FatalExit::withoutDisk);
     BudgetedMemory memory =
         new BudgetedMemory(MemoryPlan.of(settings.memoryBytes()).budgetBytes(), disk);
     Node node =

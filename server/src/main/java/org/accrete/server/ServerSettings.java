@@ -17,7 +17,7 @@ import org.accrete.core.env.NodeId;
  * @param coordinators the first coordinators, at most five; later on, any members
  * @param hostId nodes with the same one may be lost together
  * @param memoryBytes the bound on the whole process; see {@link MemoryPlan}
- * @param diskBytes the most that its tables, checkpoints and spills may take; 0 for no limit
+ * @param diskBytes the most that its folder may take; 0 for no limit
  * @param expectedNodes how many nodes the cluster waits for before it forms
  * @param partitions fixed when the cluster forms; 0 to have it follow the nodes and their threads
  * @param credentials the folder that {@code Credentials.create} made

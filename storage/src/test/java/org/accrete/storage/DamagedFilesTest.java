@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.accrete.core.table.Part;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.storage.files.PartFiles;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +96,20 @@ class DamagedFilesTest {
   }
 
   @Test
+  void rotBeyondItsParityAndThenTheLossOfTheOtherMachine() throws IOException {
+    Part large = cluster.commit(cluster.inventTable(20_000, 0));
+    disk(0).flip(large, 700, WHOLE_BYTE);
+    disk(0).flip(large, 700 + 2 * FlakyDisk.PAGE_BYTES, WHOLE_BYTE);
+    cluster.node(1).kill();
+    cluster.place(0, 2);
+    cluster.runFor(100);
+    ExpectedFailure.of(
+        "bug-unread-rot.md",
+        "the part is lost",
+        () -> assertTrue(cluster.holders(large).contains(2), "the part is lost"));
+  }
+
+  @Test
   void aLastCopySurvivesAPageThatCannotBeRead() {
     Part large = cluster.commit(cluster.inventTable(20_000, 0));
     disk(0).badPages.put(PartFiles.name(large), 2L);
@@ -131,6 +146,14 @@ class DamagedFilesTest {
   @Test
   void theScrubberRenewsParityThatHasRotted() throws IOException {
     disk(0).write(PartFiles.parityOf(PartFiles.name(part)), 500, cluster.bytes(part).asSlice(0, 9));
+    cluster.runFor(35);
+    disk(0).flip(part, 700, WHOLE_BYTE);
+    assertSurvivesAlone(part);
+  }
+
+  @Test
+  void andParityOnAPageThatCannotBeRead() throws IOException {
+    disk(0).badPages.put(PartFiles.parityOf(PartFiles.name(part)), 0L);
     cluster.runFor(35);
     disk(0).flip(part, 700, WHOLE_BYTE);
     assertSurvivesAlone(part);

@@ -10,6 +10,9 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that starts nodes. */
 public final class NodeSizeOptions {
+  /** Nearly half of this is set aside for the coordinators' log. */
+  private static final long LEAST_DISK_BYTES = 32 << 20;
+
   @Option(
       names = {"--threads", "-j", "--jobs"},
       paramLabel = "T",
@@ -49,6 +52,9 @@ public final class NodeSizeOptions {
     if (memoryBytes != null && memoryBytes < MachineResources.LEAST_NODE_BYTES) {
       throw CommandFailure.badInput(
           "--memory must be at least " + Units.bytes(MachineResources.LEAST_NODE_BYTES));
+    }
+    if (diskBytes != null && diskBytes > 0 && diskBytes < LEAST_DISK_BYTES) {
+      throw CommandFailure.badInput("--disk must be at least " + Units.bytes(LEAST_DISK_BYTES));
     }
     if (partitions != null && partitions < 0) {
       throw CommandFailure.badInput("--partitions cannot be negative");

@@ -30,6 +30,7 @@ public final class PartFiles {
       Pattern.compile(FOLDER + "/(\\d+)-(\\d+)-(\\d+)-(\\d+)-(\\d+)-(\\p{XDigit}{8})");
 
   private static final String DRAFT = ".new";
+  private static final String RENEWED = ".renewed";
   private static final long UNKNOWN_REVISION = Long.MIN_VALUE;
   private static final int CHECK_BYTES = Chunking.DEFAULT.chunkBytes();
   private static final int SECTOR_BYTES = 4096;
@@ -97,7 +98,7 @@ public final class PartFiles {
    * waits for that of its parity, which is made again after a power cut.
    */
   public void finish(Part part, boolean needsFsync) throws IOException {
-    expect(writeParity(part, draft(part), monitor::writePart));
+    expect(writeParity(part, draft(part), parityOf(draft(part)), monitor::writePart));
     if (revision(part) != UNKNOWN_REVISION) {
       // The files that they replace may be all that a power cut would leave of the part.
       disk.sync(draft(part));
@@ -113,16 +114,22 @@ public final class PartFiles {
     }
   }
 
-  /** Gives a good file its parity, if that is missing or damaged. The next check tries again. */
+  /**
+   * Gives a good file its parity, if that is missing or damaged. The next check tries again. It is
+   * a new file, since writing into a page that cannot be read gives an error that stops the node.
+   */
   private void renewParity(Part part) {
     String parity = parityOf(name(part));
+    String renewed = parity + RENEWED;
     try {
       if (!hasSoundParity(part) && disk.freeBytes() >= ParityFile.bytes(part)) {
-        writeParity(part, name(part), disk::write);
+        expect(writeParity(part, name(part), renewed, disk::write));
+        disk.rename(renewed, parity);
         backgroundSync.syncLater(parity);
       }
     } catch (IOException refused) {
       // The file is a copy all the same.
+      deleteLeftover(renewed);
     }
   }
 
@@ -135,11 +142,10 @@ public final class PartFiles {
     }
   }
 
-  private boolean writeParity(Part part, String name, Access writer) throws IOException {
+  private boolean writeParity(Part part, String name, String parity, Access writer)
+      throws IOException {
     return ParityFile.write(
-        part,
-        (at, into) -> disk.read(name, at, into),
-        (at, bytes) -> writer.at(parityOf(name), at, bytes));
+        part, (at, into) -> disk.read(name, at, into), (at, bytes) -> writer.at(parity, at, bytes));
   }
 
   /**

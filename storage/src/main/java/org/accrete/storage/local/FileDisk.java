@@ -23,7 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.accrete.core.env.Disk;
 
@@ -32,6 +32,8 @@ import org.accrete.core.env.Disk;
  * full, so that a coordinator's log on the same disk can still record the failure.
  */
 public final class FileDisk implements Disk {
+  public static final LongSupplier NO_LIMIT = () -> Long.MAX_VALUE;
+
   private static final long RESERVE_BYTES = 256 << 20;
 
   /** On a small volume the reserve is this fraction instead. */
@@ -42,13 +44,17 @@ public final class FileDisk implements Disk {
 
   private static final int NATIVE_SLICE_BYTES = 8 << 20;
 
-  private static final Pattern BROKEN = Pattern.compile("Input/output error|Read-only file system");
+  /** A file takes a whole number of these on most file systems. */
+  private static final int BLOCK_BYTES = 4096;
+
+  private static final List<String> BROKEN =
+      List.of(Libc.describe(Libc.EIO), Libc.describe(Libc.EROFS));
 
   private final Path root;
   private final Consumer<IOException> onLoss;
   private final FileStore volume;
   private final long reserveBytes;
-  private final long limitBytes;
+  private final LongSupplier limitBytes;
   private final Unmapper unmapper;
   private final DirectReads directReads;
   private final Map<String, Long> sizes = new ConcurrentHashMap<>();
@@ -56,24 +62,28 @@ public final class FileDisk implements Disk {
   /** The sum of those sizes, and of the spill file's blocks. */
   private final AtomicLong liveBytes = new AtomicLong();
 
+  /** What the files leave unused of their last blocks. */
+  private final AtomicLong slackBytes = new AtomicLong();
+
   public FileDisk(Path root) throws IOException {
-    this(root, 0, _ -> {});
+    this(root, NO_LIMIT, _ -> {});
   }
 
   /**
    * {@code onLoss} hears, before the writer does, of a failure that means the disk is gone or
    * broken rather than full.
    *
-   * @param limitBytes the most that the files may take; 0 for all that the volume has
+   * @param limitBytes the most that the files may take just now
    */
-  public FileDisk(Path root, long limitBytes, Consumer<IOException> onLoss) throws IOException {
+  public FileDisk(Path root, LongSupplier limitBytes, Consumer<IOException> onLoss)
+      throws IOException {
     this.onLoss = onLoss;
     this.root = Files.createDirectories(root.toAbsolutePath());
     this.volume = Files.getFileStore(this.root);
-    this.reserveBytes = Math.min(RESERVE_BYTES, volume.getTotalSpace() / RESERVE_DIVISOR);
-    this.limitBytes = limitBytes > 0 ? limitBytes : Long.MAX_VALUE;
+    this.reserveBytes = reserveOf(volume.getTotalSpace());
+    this.limitBytes = limitBytes;
     directReads = new DirectReads(volume.getBlockSize());
-    unmapper = new Unmapper(Math.min(this.limitBytes, volume.getTotalSpace()));
+    unmapper = new Unmapper(Math.min(limitBytes.getAsLong(), volume.getTotalSpace()));
     try (Stream<Path> files = Files.walk(this.root, 2)) {
       files
           .filter(Files::isRegularFile)
@@ -81,18 +91,24 @@ public final class FileDisk implements Disk {
     }
   }
 
+  /** What is left free of a volume of this size. */
+  public static long reserveOf(long volumeBytes) {
+    return Math.min(RESERVE_BYTES, volumeBytes / RESERVE_DIVISOR);
+  }
+
   @Override
   public void write(String name, long position, MemorySegment bytes) throws IOException {
-    requireRoom(bytes.byteSize());
+    claim(bytes.byteSize(), () -> grewTo(name, position + bytes.byteSize()));
     int sliceBytes = bytes.isNative() ? NATIVE_SLICE_BYTES : HEAP_SLICE_BYTES;
     try (FileChannel file = create(name)) {
       for (long done = 0; done < bytes.byteSize(); ) {
         MemorySegment slice = bytes.asSlice(done, Math.min(sliceBytes, bytes.byteSize() - done));
         done += file.write(slice.asByteBuffer(), position + done);
-        grewTo(name, position + done);
       }
     } catch (IOException e) {
-      throw noted(e);
+      forget(name); // Not all that was claimed has been written.
+      grewTo(name, path(name).toFile().length());
+      throw noted(e, name);
     }
   }
 
@@ -134,10 +150,16 @@ public final class FileDisk implements Disk {
 
   @Override
   public void rename(String from, String to) throws IOException {
-    Files.move(root.resolve(from), root.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    try {
+      Files.move(root.resolve(from), root.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    } catch (NoSuchFileException deletedMeanwhile) {
+      throw deletedMeanwhile;
+    } catch (IOException e) {
+      throw noted(e, to);
+    }
     unmapper.deleted(to);
     Long replaced = sizes.put(to, Objects.requireNonNullElse(sizes.remove(from), 0L));
-    liveBytes.addAndGet(-Objects.requireNonNullElse(replaced, 0L));
+    resized(Objects.requireNonNullElse(replaced, 0L), 0);
   }
 
   @Override
@@ -159,7 +181,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public long freeBytes() throws IOException {
-    return Math.min(usableBytes() - reserveBytes, limitBytes - usedBytes());
+    return Math.min(usableBytes() - reserveBytes, limitBytes.getAsLong() - takenBytes());
   }
 
   /** Deleted files count for as long as they are mapped. */
@@ -181,7 +203,7 @@ public final class FileDisk implements Disk {
     if (Files.deleteIfExists(root.resolve(name))) {
       unmapper.deleted(name);
     }
-    liveBytes.addAndGet(-Objects.requireNonNullElse(sizes.remove(name), 0L));
+    forget(name);
   }
 
   @Override
@@ -195,13 +217,27 @@ public final class FileDisk implements Disk {
     }
   }
 
-  void requireRoom(long bytes) throws IOException {
-    long free = freeBytes();
-    if (free < bytes) {
-      throw new IOException(
-          "the disk under %s is full (%d MiB used by this node, %d MiB free)"
-              .formatted(root, usedBytes() >> 20, Math.max(0, free) >> 20));
+  /**
+   * Throws unless there is room for so many bytes, and has them counted before they are written, so
+   * that writers do not pass the limit together.
+   */
+  void claim(long bytes, Runnable count) throws IOException {
+    long free = usableBytes() - reserveBytes;
+    long limit = limitBytes.getAsLong();
+    synchronized (this) {
+      free = Math.min(free, limit - takenBytes());
+      if (free >= bytes) {
+        count.run();
+        return;
+      }
     }
+    throw new IOException(
+        "the disk under %s is full (%d MiB used by this node, %d MiB free)"
+            .formatted(root, usedBytes() >> 20, Math.max(0, free) >> 20));
+  }
+
+  private long takenBytes() {
+    return usedBytes() + slackBytes.get();
   }
 
   /** The spill file has gained so many bytes, or lost them. */
@@ -214,9 +250,18 @@ public final class FileDisk implements Disk {
         name,
         (_, known) -> {
           long before = known == null ? 0 : known;
-          liveBytes.addAndGet(Math.max(0, size - before));
+          resized(before, Math.max(before, size));
           return Math.max(before, size);
         });
+  }
+
+  private void forget(String name) {
+    resized(Objects.requireNonNullElse(sizes.remove(name), 0L), 0);
+  }
+
+  private void resized(long before, long after) {
+    liveBytes.addAndGet(after - before);
+    slackBytes.addAndGet(Math.floorMod(-after, BLOCK_BYTES) - Math.floorMod(-before, BLOCK_BYTES));
   }
 
   long totalBytes() throws IOException {
@@ -250,7 +295,19 @@ public final class FileDisk implements Disk {
   }
 
   IOException noted(IOException failure) {
-    if (failure instanceof NoSuchFileException || BROKEN.matcher(failure.toString()).find()) {
+    return noted(failure, root);
+  }
+
+  /** For a failure to change this file. A wrong permission on the file alone is no loss. */
+  IOException noted(IOException failure, String name) {
+    Path folder = requireNonNull(root.resolve(name).getParent());
+    return noted(failure, Files.isDirectory(folder) ? folder : root);
+  }
+
+  private IOException noted(IOException failure, Path folder) {
+    if (failure instanceof NoSuchFileException
+        || BROKEN.stream().anyMatch(failure.toString()::contains)
+        || !Files.isWritable(folder)) {
       onLoss.accept(failure);
     }
     return failure;

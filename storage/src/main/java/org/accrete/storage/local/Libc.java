@@ -1,7 +1,9 @@
 package org.accrete.storage.local;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -9,6 +11,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import org.accrete.core.memory.Pager;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,9 @@ final class Libc {
 
   /** Elsewhere the flags are BSD's, and there are no huge pages or holes. */
   private static final boolean LINUX = System.getProperty("os.name", "").equals("Linux");
+
+  static final int EIO = 5;
+  static final int EROFS = 30;
 
   private static final int READ_WRITE = 0x3;
   private static final int SHARED = 0x1;
@@ -45,6 +51,8 @@ final class Libc {
   private static final MethodHandle MADVISE =
       link("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle OPEN = link("open", JAVA_INT, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle STRERROR = link("strerror", JAVA_LONG, JAVA_INT);
+  private static final MethodHandle STRLEN = link("strlen", JAVA_LONG, JAVA_LONG);
   private static final @Nullable MethodHandle FALLOCATE =
       LINUX ? link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG) : null;
 
@@ -99,6 +107,13 @@ final class Libc {
       long name = arena.allocateFrom(file.toString()).address();
       return (int) call(() -> (int) OPEN.invokeExact(name, OPEN_READ_WRITE));
     }
+  }
+
+  /** An error's text in the process's language, which is all that the JDK tells of its number. */
+  static String describe(int error) {
+    long text = call(() -> (long) STRERROR.invokeExact(error));
+    byte[] bytes = segment(text, call(() -> (long) STRLEN.invokeExact(text))).toArray(JAVA_BYTE);
+    return new String(bytes, Charset.forName(System.getProperty("native.encoding"), UTF_8));
   }
 
   static void punchHole(int descriptor, long offset, long bytes) {

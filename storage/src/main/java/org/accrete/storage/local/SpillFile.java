@@ -25,6 +25,7 @@ final class SpillFile {
 
   private final FileDisk disk;
   private final long base;
+  private final String name = "spills/" + UUID.randomUUID();
   private volatile @Nullable Open open;
 
   /** The offsets of the blocks that take space on the disk. */
@@ -85,7 +86,7 @@ final class SpillFile {
     try {
       return open().channel().write(bytes.asByteBuffer(), position);
     } catch (IOException e) {
-      throw disk.noted(e);
+      throw disk.noted(e, name);
     }
   }
 
@@ -98,16 +99,13 @@ final class SpillFile {
   }
 
   private void occupy(MemorySegment block) throws IOException {
-    disk.requireRoom(block.byteSize());
-    if (occupied.add(offset(block))) {
-      disk.spilled(block.byteSize());
-    }
+    disk.claim(
+        block.byteSize(), () -> disk.spilled(occupied.add(offset(block)) ? block.byteSize() : 0));
   }
 
   private synchronized Open open() throws IOException {
     Open file = open;
     if (file == null) {
-      String name = "spills/" + UUID.randomUUID();
       FileChannel channel = disk.create(name);
       int descriptor = Libc.open(disk.path(name));
       disk.delete(name);

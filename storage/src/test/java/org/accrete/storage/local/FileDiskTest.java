@@ -17,18 +17,33 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileDiskTest {
+  private static final int BLOCK = 4096;
+
   @TempDir Path folder;
 
   @Test
   void aLimitCountsFilesFromBeforeARestartAndIsLiftedByDeleting() throws IOException {
-    MemorySegment bytes = MemorySegment.ofArray(new byte[600]);
+    MemorySegment bytes = MemorySegment.ofArray(new byte[6 * BLOCK]);
     new FileDisk(folder).write("parts/old", 0, bytes);
-    FileDisk disk = new FileDisk(folder, 1000, _ -> {});
-    assertEquals(400, disk.freeBytes());
+    FileDisk disk = new FileDisk(folder, () -> 10 * BLOCK, _ -> {});
+    assertEquals(4 * BLOCK, disk.freeBytes());
     assertThrows(IOException.class, () -> disk.write("parts/new", 0, bytes));
     disk.delete("parts/old");
     disk.write("parts/new", 0, bytes);
-    assertEquals(600, disk.usedBytes());
+    assertEquals(6 * BLOCK, disk.usedBytes());
+  }
+
+  @Test
+  void aSmallFileTakesAWholeBlockOfTheLimit() throws IOException {
+    MemorySegment bytes = MemorySegment.ofArray(new byte[10]);
+    FileDisk disk = new FileDisk(folder, () -> 2 * BLOCK, _ -> {});
+    disk.write("parts/a", 0, bytes);
+    disk.write("parts/b", 0, bytes);
+    assertThrows(IOException.class, () -> disk.write("parts/c", 0, bytes));
+    disk.rename("parts/a", "parts/b");
+    assertEquals(BLOCK, disk.freeBytes());
+    disk.delete("parts/b");
+    assertEquals(2 * BLOCK, disk.freeBytes());
   }
 
   @Test
@@ -49,7 +64,7 @@ class FileDiskTest {
   @Test
   void syncingADeletedFileIsNotTakenForTheLossOfTheDisk() throws IOException {
     List<IOException> losses = new ArrayList<>();
-    FileDisk disk = new FileDisk(folder.resolve("disk"), 0, losses::add);
+    FileDisk disk = new FileDisk(folder.resolve("disk"), FileDisk.NO_LIMIT, losses::add);
     assertThrows(IOException.class, () -> disk.sync("some/file"));
     assertEquals(List.of(), losses);
     Files.delete(folder.resolve("disk"));

@@ -1,0 +1,84 @@
+package org.accrete.storage.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which failed writes mean that the disk is lost, for an ordinary user who reads German. */
+class LostDiskTest {
+  private static final String FILE = "parts/file";
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void makeTheFolder() throws IOException {
+    Files.createDirectory(folder.resolve("parts"));
+  }
+
+  @Test
+  void aFolderThatMayNotBeWrittenIsLost() throws Exception {
+    assertTrue(folder.resolve("parts").toFile().setReadOnly());
+    assertEquals("lost refused", write());
+  }
+
+  @Test
+  void soIsOneThatGivesAnIoError() throws Exception {
+    Files.createSymbolicLink(folder.resolve(FILE), Path.of("/proc/self/mem"));
+    assertEquals("lost refused", write());
+  }
+
+  @Test
+  void aFullOneIsNot() throws Exception {
+    Files.createSymbolicLink(folder.resolve(FILE), Path.of("/dev/full"));
+    assertEquals("refused", write());
+  }
+
+  @Test
+  void norIsOneWithASingleFileThatMayNotBeWritten() throws Exception {
+    assertTrue(Files.createFile(folder.resolve(FILE)).toFile().setReadOnly());
+    assertEquals("refused", write());
+  }
+
+  /** In a user namespace of its own, even the superuser has to heed permissions. */
+  private String write() throws IOException, InterruptedException {
+    ProcessBuilder command =
+        new ProcessBuilder(
+            "unshare",
+            "--user",
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:-UsePerfData",
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Writer.class.getName(),
+            folder.toString());
+    command.environment().put("LC_ALL", "C.UTF-8");
+    command.environment().put("LANGUAGE", "de");
+    Process writer = command.redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    String said = new String(writer.getInputStream().readAllBytes(), UTF_8);
+    assertEquals(0, writer.waitFor());
+    return said;
+  }
+
+  static final class Writer {
+    private Writer() {}
+
+    public static void main(String[] arguments) throws IOException {
+      FileDisk disk =
+          new FileDisk(Path.of(arguments[0]), FileDisk.NO_LIMIT, _ -> System.out.print("lost "));
+      try {
+        disk.write(FILE, 0, MemorySegment.ofArray(new byte[1]));
+      } catch (IOException _) {
+        System.out.print("refused");
+      }
+    }
+  }
+}
