@@ -54,6 +54,9 @@ final class ActiveQuery {
 
   boolean heavy;
 
+  /** Whether its stage is suspended. It stays admitted, but is in line for a heavy place. */
+  boolean suspended;
+
   /** Made when the query is first seen running. */
   @Nullable TimelineSampler sampler;
 

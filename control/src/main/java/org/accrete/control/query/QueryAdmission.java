@@ -37,11 +37,15 @@ final class QueryAdmission {
 
   private QueryAdmission() {}
 
+  static boolean isRunning(ActiveQuery run) {
+    return run.admitted && !run.suspended;
+  }
+
   /** The order in which to offer places. */
   static Comparator<ActiveQuery> fairOrder(Collection<ActiveQuery> runs) {
     Map<String, Integer> running = new HashMap<>();
     runs.stream()
-        .filter(run -> run.admitted)
+        .filter(QueryAdmission::isRunning)
         .forEach(r -> running.merge(r.analyst(), 1, Integer::sum));
     return Comparator.comparingInt((ActiveQuery run) -> running.getOrDefault(run.analyst(), 0))
         .thenComparingLong(ActiveQuery::id);
@@ -79,11 +83,12 @@ final class QueryAdmission {
   /** Gives a query that was let in as a small one a place for heavy ones, if there is one. */
   static boolean takeHeavyPlace(ActiveQuery run, Collection<ActiveQuery> runs) {
     run.heavy =
-        hasHeavyPlace(run, runs.stream().filter(other -> other.admitted && other.heavy).toList());
+        hasHeavyPlace(run, runs.stream().filter(other -> other.heavy).toList());
     return run.heavy;
   }
 
-  private static boolean hasHeavyPlace(ActiveQuery run, List<ActiveQuery> heavy) {
+  private static boolean hasHeavyPlace(ActiveQuery run, List<ActiveQuery> allHeavy) {
+    List<ActiveQuery> heavy = allHeavy.stream().filter(QueryAdmission::isRunning).toList();
     boolean hasOne =
         heavy.stream().anyMatch(other -> other.heavy && other.analyst().equals(run.analyst()));
     return heavy.size() < MOST_HEAVY

@@ -144,6 +144,7 @@ final class QueryScheduler {
 
   void step() {
     space.step().ifPresent(verdict -> stop(verdict.run(), QueryState.FAILED, verdict.reason()));
+    runs.values().forEach(run -> run.suspended = isSuspended(run));
     List<ActiveQuery> queue = new ArrayList<>();
     for (ActiveQuery run : List.copyOf(runs.values())) {
       Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
@@ -160,6 +161,8 @@ final class QueryScheduler {
         historyRecorder.observe(run, stage.get());
         if (!waitsIfHeavy(run, stage.get()) && !replanIfSkewed(run, stage.get())) {
           replanIfMisestimated(run, stage.get());
+        } else if (run.suspended) {
+          queue.add(run);
         }
       } else if (run.admitted) {
         advance(run);
@@ -210,8 +213,7 @@ final class QueryScheduler {
     if (run.heavy
         || !(stage.suspended() || progress.filter(ServiceClass::hasProvedHeavy).isPresent())) {
       return false;
-    } else if (QueryAdmission.takeHeavyPlace(run, runs.values())) {
-      workingState.put(stage.withHeavyPlace());
+    } else if (!stage.suspended() && takeHeavyPlace(run, stage)) {
       return false;
     } else if (isCheapToRepeat(stage, progress)) {
       run.requeued = true;
@@ -224,6 +226,18 @@ final class QueryScheduler {
       }
     }
     return true;
+  }
+
+  private boolean isSuspended(ActiveQuery run) {
+    return state.find(RunningStage.class, run.id()).filter(RunningStage::suspended).isPresent();
+  }
+
+  private boolean takeHeavyPlace(ActiveQuery run, RunningStage stage) {
+    if (QueryAdmission.takeHeavyPlace(run, runs.values())) {
+      run.suspended = false;
+      workingState.put(stage.withHeavyPlace());
+    }
+    return run.heavy;
   }
 
   private boolean isCheapToRepeat(RunningStage stage, Optional<StageProgress> progress) {
@@ -287,8 +301,12 @@ final class QueryScheduler {
     queue.sort(QueryAdmission.fairOrder(runs.values()).reversed());
     while (!queue.isEmpty()) {
       ActiveQuery next = queue.removeLast();
-      advance(next);
-      if (next.admitted) {
+      if (next.suspended) {
+        takeHeavyPlace(next, state.get(RunningStage.class, next.id()));
+      } else {
+        advance(next);
+      }
+      if (QueryAdmission.isRunning(next)) {
         queue.sort(QueryAdmission.fairOrder(runs.values()).reversed());
       }
     }

@@ -318,12 +318,44 @@ class QueryingTest extends QueryScenario {
     assertEquals(queries.subList(8, 10), queued(queries));
   }
 
+  @Test
+  void aFreedPlaceGoesToTheAnalystWithFewestWhetherSuspendedOrNot() {
+    List<Long> adas = startTenRecursions();
+    adas.forEach(query -> snapshot(query, List.of()));
+    stagesAfterWork(5_000_000);
+    submit(BOB, request(REACH));
+    long requeued = submit(BOB, request(REACH));
+    assertEquals(QueryState.QUEUED, cluster.status(requeued).state());
+
+    finish(adas.getFirst());
+    finish(adas.get(1));
+    assertEquals(QueryState.RUNNING, cluster.status(requeued).state());
+    assertEquals(adas.subList(8, 10), queued(adas.subList(2, 10)));
+    finish(adas.get(2));
+    assertEquals(adas.subList(9, 10), queued(adas.subList(3, 10)));
+  }
+
+  @Test
+  void aNewLeaderKnowsWhichStagesHaveThePlaces() {
+    List<Long> adas = startTenRecursions();
+    adas.forEach(query -> snapshot(query, List.of()));
+    stagesAfterWork(5_000_000);
+    long bobs = submit(BOB, request(REACH));
+    finish(adas.getFirst());
+
+    cluster.replaceLeader();
+    cluster.pass(2000);
+    showCaughtUpAndHeavy();
+    assertEquals(QueryState.RUNNING, cluster.status(bobs).state());
+    assertEquals(adas.subList(8, 10), queued(adas.subList(1, 10)));
+  }
+
   private void showCaughtUpAndHeavy() {
     long epoch = cluster.state().epoch().number();
     show(epoch, StageProgress.Phase.RUNNING, new StageUsage(5_000_000, 0, 0), 0, List.of());
   }
 
-  /** Those that are shown as queued, which must be those that the workers are told to suspend. */
+  /** Those that are shown as queued, which must be those that the log has as suspended. */
   private List<Long> queued(List<Long> queries) {
     List<Long> queued =
         queries.stream()
