@@ -319,6 +319,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [A new cluster waited for a node that had joined and died](bug-expected-node-lost.md) | fixed |
 | [More than eight heavy queries ran at once](bug-more-than-eight-heavy-queries.md) | fixed |
 | [Suspended queries went ahead of other analysts' queued ones](bug-suspended-queries-jump-the-queue.md) | fixed |
+| [A query's time in the queue was charged to a crash](bug-queue-charged-to-a-crash.md) | fixed |
 | [A node of 0.1.0 was refused, and logged no reason](bug-old-node-refused-silently.md) | fixed |
 | [`FaultRunTest` could fail by chance on a busy machine](bug-fault-run-margin.md) | partly fixed; what is left has no test |
 

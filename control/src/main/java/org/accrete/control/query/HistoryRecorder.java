@@ -154,6 +154,15 @@ final class HistoryRecorder {
         >= faultMillis - Math.max(stage.startedAtMillis(), lastFaultMillis);
   }
 
+  /** A query that has nothing to do again, and waits only for others, has got over its faults. */
+  void waitsItsTurn(ActiveQuery run) {
+    if (!run.rebuilding
+        && run.abandonedStage.isEmpty()
+        && state.get(QueryHistoryEntry.class, run.id()).openRecovery().isPresent()) {
+      recovered(run);
+    }
+  }
+
   void recovered(ActiveQuery run) {
     run.rebuilding = false;
     run.abandonedStage = Optional.empty();

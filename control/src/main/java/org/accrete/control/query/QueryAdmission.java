@@ -82,8 +82,7 @@ final class QueryAdmission {
 
   /** Gives a query that was let in as a small one a place for heavy ones, if there is one. */
   static boolean takeHeavyPlace(ActiveQuery run, Collection<ActiveQuery> runs) {
-    run.heavy =
-        hasHeavyPlace(run, runs.stream().filter(other -> other.heavy).toList());
+    run.heavy = hasHeavyPlace(run, runs.stream().filter(other -> other.heavy).toList());
     return run.heavy;
   }
 

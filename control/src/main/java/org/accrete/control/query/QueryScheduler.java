@@ -398,7 +398,7 @@ final class QueryScheduler {
     } else if (!hasRoom(run, next)) {
       run.admitted = false;
     } else if (!QueryAdmission.admit(run, next.stage(), runs.values(), workingState.millis())) {
-      run.waitReason = QueryAdmission.NO_PLACE;
+      waitItsTurn(run, QueryAdmission.NO_PLACE);
     } else if (workingState.tryReserveLog(bytes)) {
       run.waitReason = "";
       run.pendingPlan = null;
@@ -418,8 +418,13 @@ final class QueryScheduler {
       return false;
     }
     Optional<String> wait = SpaceAdmission.reasonToWait(run, size, space.space(), runs.values());
-    wait.ifPresent(reason -> run.waitReason = reason);
+    wait.ifPresent(reason -> waitItsTurn(run, reason));
     return wait.isEmpty();
+  }
+
+  private void waitItsTurn(ActiveQuery run, String reason) {
+    run.waitReason = reason;
+    historyRecorder.waitsItsTurn(run);
   }
 
   private void complete(ActiveQuery run, Map<String, Table> answers) {

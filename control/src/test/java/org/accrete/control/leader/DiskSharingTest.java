@@ -132,6 +132,17 @@ class DiskSharingTest extends QueryScenario {
     assertEquals(QueryState.RUNNING, cluster.status(query).state());
   }
 
+  @Test
+  void theWaitForMemoryIsNotChargedToACrash() {
+    long memoryBytes = LeaderFixture.NODES.stream().mapToLong(NodeIdentity::memoryBytes).sum();
+    submit(BOB, request(ENDLESS));
+    cluster.pass(1000);
+    long query = submit(ADA, request(ENDLESS));
+    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, memoryBytes * 4 / 10), 0, List.of());
+    cluster.pass(1000);
+    assertWaitIsNotChargedToACrash(query);
+  }
+
   private static long tableOf(QueryResult result) {
     return result.relations().getFirst().parts().getFirst().table();
   }

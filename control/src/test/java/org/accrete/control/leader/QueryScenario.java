@@ -14,6 +14,7 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Seal;
+import org.accrete.core.query.QueryState;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageUsage;
 
@@ -102,6 +103,16 @@ abstract class QueryScenario {
                 List.of(),
                 copyingPercent));
     cluster.pass(50);
+  }
+
+  /** For a query that has begun, and has gone back to the queue. */
+  void assertWaitIsNotChargedToACrash(long query) {
+    cluster.kill(3);
+    cluster.pass(10_000);
+    double lostSeconds = cluster.status(query).recoveries().getFirst().lostSeconds();
+    cluster.pass(600_000);
+    assertEquals(QueryState.QUEUED, cluster.status(query).state());
+    assertEquals(lostSeconds, cluster.status(query).recoveries().getFirst().lostSeconds());
   }
 
   RunningStage outputStage(long query) {

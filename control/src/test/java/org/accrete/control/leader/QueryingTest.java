@@ -350,6 +350,13 @@ class QueryingTest extends QueryScenario {
     assertEquals(adas.subList(8, 10), queued(adas.subList(1, 10)));
   }
 
+  @Test
+  void theWaitForAPlaceIsNotChargedToACrash() {
+    long queued = startTenRecursions().getLast();
+    stagesAfterWork(5_000_000);
+    assertWaitIsNotChargedToACrash(queued);
+  }
+
   private void showCaughtUpAndHeavy() {
     long epoch = cluster.state().epoch().number();
     show(epoch, StageProgress.Phase.RUNNING, new StageUsage(5_000_000, 0, 0), 0, List.of());

@@ -1,0 +1,11 @@
+# A query's time in the queue was charged to a crash
+
+**How it showed.** A query had proved heavy and gone back to the queue when a worker was killed. It had lost nothing, but its `lost_seconds` grew for as long as it waited,
+and had reached 87 when it next ran.
+
+**Cause.** Every query that has begun is told of a fault, and only a running stage could say that it had got over it.
+
+**Fix.** A query that is refused a place or room has got over its faults, unless it has a lost table or stage to make again. If a leader dies between two of a query's stages and another
+query takes its place, that wait is now not charged either.
+
+**Test.** `QueryingTest.theWaitForAPlaceIsNotChargedToACrash` and `DiskSharingTest.theWaitForMemoryIsNotChargedToACrash`.
