@@ -7,7 +7,7 @@ the connection open.
 
 **Cause.** In that case the node sees a fresh connection with the same bytes as a new drop, which it must obey.
 
-**No fix is possible,** short of refusing every change that has no id. The command, Python and the console always send one. The
+**No fix is possible,** short of refusing every change that has no id, which would break the documented API and any script that uses it. The command, Python and the console always send one. The
 API's page now names this case.
 
-**Test.** `HeldUpRequestsTest` has the cases that a node can tell apart.
+**Test.** `HeldUpRequestsTest` has the cases that a node can tell apart. `aDropWithNoIdThatAProxyHeldLeavesALaterLoadAlone` is expected to fail.

@@ -18,6 +18,7 @@ import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.Schema;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,24 @@ class HeldUpRequestsTest {
       assertTrue(readUntil(slow, "\n").startsWith("HTTP/1.1 " + status));
     }
     assertEquals(name, nodes.client().dataset(name).name());
+  }
+
+  /** The proxy connects only now, so the node cannot tell its copy from a new request. */
+  @Test
+  void aDropWithNoIdThatAProxyHeldLeavesALaterLoadAlone() throws Exception {
+    String target = "/api/v1/datasets/proxied";
+    assertEquals(404, nodes.send(0, nodes.operator(), "DELETE", target, NOTHING).status());
+    load("proxied");
+    try (Socket proxy = connect()) {
+      write(
+          proxy,
+          "DELETE %s HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n"
+              .formatted(target, nodes.operator()));
+      readUntil(proxy, "\n");
+    }
+    int status = nodes.send(0, nodes.operator(), "GET", target, NOTHING).status();
+    ExpectedFailure.of(
+        "bug-request-without-an-id.md", "but was: <404>", () -> assertEquals(200, status));
   }
 
   @Test
