@@ -238,7 +238,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [handovers waited for fixed times, whatever they would gain](bug-handover-waits.md) | fixed |
 | [a slow leader evicted every other node](bug-slow-leader-evicts-everyone.md) | fixed |
 | [a node whose disk had been full stayed idle for the rest of a query](bug-idle-after-a-full-disk.md) | fixed |
-| [`lost_seconds` left out handovers, unsaved work and long outages](bug-lost-seconds-leaves-out-handovers.md) | fixed |
+| [`lost_seconds` left out handovers, unsaved work and long outages](bug-lost-seconds-leaves-out-handovers.md) | partly fixed |
 | [the loss of a node sent a query back to the queue](bug-lost-node-requeues-a-query.md) | fixed |
 | [a new leader gave up a long recursion](bug-new-leader-replans.md) | fixed |
 | [undoing a drain changed owners without an epoch](bug-owners-changed-within-an-epoch.md) | fixed |

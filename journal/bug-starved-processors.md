@@ -11,5 +11,7 @@ a guess of its length from wrong clocks. The outside check also counted the time
 **Fix.** The leader is mended, a wave is allowed three times as long as the last one took, and [partitions return together](bug-handover-waits.md), also during an index build. The crash now costs 10 to 93 s.
 **Still open.** What is left is ordinary work at a tenth of the speed: 15 s of restoring, a rewind of two or three generations of several seconds each, and the same again for the handover. It would be 9 s at full speed.
 The drill also charges the crash with up to 30 s by which three queries together are slower than one after another. We left that as it is.
+The drill of the outage was first written with nodes that are killed and return one by one, and it judged what the queries report. It failed, and was changed twice: to the client's clock, and to a power cut.
+That hid a failure, so the first form is kept as `ALL_KILLED_AND_BACK_ONE_BY_ONE`. Four seeds in twelve report 60 to 68 s. Either the loss or the report is too high; no fix was tried.
 
-**Test.** `WavePacerTest.aWaveIsNotGivenUpBeforeItCouldBeBack`, and the drill `ALL_KILLED_ON_STARVED_PROCESSORS`. `DrillsTest` expects `CRASH_ON_STARVED_PROCESSORS` to fail.
+**Test.** `WavePacerTest.aWaveIsNotGivenUpBeforeItCouldBeBack`, and the drill `ALL_KILLED_ON_STARVED_PROCESSORS`. `DrillsTest` expects `CRASH_ON_STARVED_PROCESSORS` and `ALL_KILLED_AND_BACK_ONE_BY_ONE` to fail.

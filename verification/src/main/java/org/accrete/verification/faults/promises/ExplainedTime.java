@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
-import org.accrete.verification.faults.history.TimedRecovery;
 
 /**
  * How much of a delay the faults of that time can explain, in milliseconds. If each were granted a
@@ -15,6 +14,9 @@ import org.accrete.verification.faults.history.TimedRecovery;
 final class ExplainedTime {
   /** What one recovery may cost. */
   static final long MINUTE = 60_000;
+
+  /** Or a cluster could excuse itself by reporting that every recovery was dear. */
+  private static final long MOST_ADMITTED = 30_000;
 
   private ExplainedTime() {}
 
@@ -53,17 +55,17 @@ final class ExplainedTime {
         }
         outageUntil = Math.max(outageUntil, fault.ended());
       } else if (fault.kind() != Fault.Kind.NUISANCE && fault.isNoticeable()) {
-        explained += Math.min(MINUTE, admitted(history, fault));
+        explained += admitted(history, fault);
       }
     }
     return explained;
   }
 
-  /** The most that any query says that it lost in a recovery from this fault. */
+  /** The most that any query says that it lost in a recovery from this fault, within bounds. */
   private static long admitted(History history, Fault fault) {
     return history.recoveries().stream()
         .filter(recovery -> recovery.mayFollow(fault))
-        .mapToLong(TimedRecovery::lostMillis)
+        .mapToLong(recovery -> Math.min(MOST_ADMITTED, recovery.lostMillis()))
         .max()
         .orElse(0);
   }

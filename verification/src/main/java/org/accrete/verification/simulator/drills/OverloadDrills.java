@@ -4,6 +4,7 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.FaultType;
@@ -50,6 +51,22 @@ final class OverloadDrills {
     cluster.inject(FaultType.EMPTY_DISK, cluster.random().pick(cluster.nodes()), outageNanos);
     double waited = (cluster.timeline().now() - startNanos) / 1e9 + secondsToEnd(cluster, queries);
     cluster.assertAtMost("seconds that the outage cost", waited - undisturbed, MINUTE);
+  }
+
+  /** The same, but each node returns in its own time, and the queries' own reports are judged. */
+  static void allKilledAndBackOneByOne(DrillCluster cluster) {
+    List<Long> queries =
+        submitThrice(
+            cluster, DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 150, 150), 1));
+    cluster.advance(cluster.random().between(1, 15) * SECOND);
+    NodeId emptied = cluster.random().pick(cluster.nodes());
+    for (NodeId node : cluster.nodes()) {
+      FaultType fault = node.equals(emptied) ? FaultType.EMPTY_DISK : FaultType.KILL;
+      cluster.inject(fault, node, cluster.random().logUniform(3 * SECOND, 15 * SECOND));
+    }
+    for (long query : queries) {
+      cluster.assertAtMost("seconds lost", CrashDrills.mostLost(cluster.finish(query)), MINUTE);
+    }
   }
 
   private static List<Long> submitThrice(DrillCluster cluster, Example job) {

@@ -16,6 +16,9 @@ import org.accrete.verification.simulator.FaultType;
 final class StageKindDrills {
   private static final double MINUTE = 60;
 
+  /** What a crash cost by the client's clock, and by the query's own report. */
+  private record Cost(double seconds, double reported) {}
+
   private StageKindDrills() {}
 
   static void inARecursion(DrillCluster cluster) {
@@ -60,13 +63,18 @@ final class StageKindDrills {
     crashLate(cluster, DrillPrograms.component(cluster.random(), 70_000));
   }
 
+  static void inComponentsAndAllIsReported(DrillCluster cluster) {
+    Cost cost = crashLate(cluster, DrillPrograms.component(cluster.random(), 70_000));
+    cluster.assertAtMost("seconds lost and not reported", cost.seconds() - cost.reported(), 0);
+  }
+
   private static Example overATree(SeededRandom random, String rules, int tries) {
     return DrillPrograms.withRepeatedWork(
         DrillPrograms.EDGES + rules, Map.of("edge", DrillPrograms.tree(random, 1_200, 400)), tries);
   }
 
   /** Both runs load their own input, so they have the same stages. */
-  private static void crashLate(DrillCluster cluster, Example job) {
+  private static Cost crashLate(DrillCluster cluster, Example job) {
     QueryReport undisturbed = cluster.finish(cluster.submit(job));
     List<QueryReport.Stage> stages = undisturbed.stages();
     QueryReport.Stage longest =
@@ -84,8 +92,11 @@ final class StageKindDrills {
     cluster.inject(FaultType.POWER_CUT, victim, 5 * SECOND);
     double waited = (double) (cluster.awaitEnd(query) - startNanos) / SECOND;
 
-    int stagesRun = cluster.finish(query).stages().size();
-    cluster.assertAtMost("stages run again", stagesRun - stages.size(), 0);
-    cluster.assertAtMost("seconds that the crash cost", waited - undisturbed.seconds(), MINUTE);
+    QueryReport ended = cluster.finish(query);
+    double cost = waited - undisturbed.seconds();
+    cluster.assertAtMost("stages run again", ended.stages().size() - stages.size(), 0);
+    cluster.assertAtMost("seconds that the crash cost", cost, MINUTE);
+    return new Cost(
+        cost, ended.recoveries().stream().mapToDouble(QueryReport.Recovery::lostSeconds).sum());
   }
 }

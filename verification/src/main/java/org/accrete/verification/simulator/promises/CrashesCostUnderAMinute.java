@@ -26,6 +26,9 @@ import org.accrete.verification.simulator.promises.FaultLog.Fault;
 final class CrashesCostUnderAMinute extends QueryPromise {
   private static final long MINUTE = 60 * SECOND;
 
+  /** Or a cluster could excuse itself by reporting that every recovery was dear. */
+  private static final long MOST_ADMITTED = 30 * SECOND;
+
   /** A shorter disturbance evicts nobody. */
   private static final long NOTICEABLE = SECOND;
 
@@ -156,12 +159,12 @@ final class CrashesCostUnderAMinute extends QueryPromise {
     };
   }
 
-  /** The most that any query says that it lost in a recovery from this fault, up to a minute. */
+  /** The most that any query says that it lost in a recovery from this fault, within bounds. */
   private long admitted(Fault fault) {
     return recoveries.values().stream()
         .flatMap(List::stream)
         .filter(recovery -> recovery.mayFollow(fault))
-        .mapToLong(recovery -> Math.min(MINUTE, recovery.lostNanos()))
+        .mapToLong(recovery -> Math.min(MOST_ADMITTED, recovery.lostNanos()))
         .max()
         .orElse(0);
   }

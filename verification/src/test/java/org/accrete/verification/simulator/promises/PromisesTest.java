@@ -117,6 +117,13 @@ final class PromisesTest {
   }
 
   @Test
+  void aDearerReportExcusesNoMoreThanHalfAMinute() {
+    Observation crash = fault(FaultSeverity.CRASH, SECOND);
+    assertEquals(1, excusesForALateEnd(60 + 1 + 30, 59, crash, crash).size());
+    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(92, 59, crash, crash));
+  }
+
+  @Test
   void aShortageExcusesNoFailureLongAfterIt() {
     long[] now = {0};
     Promise promise = new FailsOnlyWithCause(() -> now[0]);
@@ -139,6 +146,22 @@ final class PromisesTest {
     promise.check(refused);
     now[0] = 37 * SECOND;
     assertThrows(Promise.Broken.class, () -> promise.check(refused));
+  }
+
+  @Test
+  void aPartitionExcusesNoQueryThatBeganLongAfterTheShortage() {
+    failForRoomAfterAPartition(16 * SECOND);
+    assertThrows(Promise.Broken.class, () -> failForRoomAfterAPartition(17 * SECOND));
+  }
+
+  private static void failForRoomAfterAPartition(long submittedAt) {
+    long[] now = {0};
+    Promise promise = new FailsOnlyWithCause(() -> now[0]);
+    promise.check(fault(FaultSeverity.SHORTAGE, SECOND));
+    promise.check(fault(FaultSeverity.PARTITION, SECOND));
+    now[0] = submittedAt;
+    promise.check(SUBMITTED);
+    promise.check(reported(FAILED, "No space left on device"));
   }
 
   @Test
@@ -193,6 +216,11 @@ final class PromisesTest {
 
   /** The query takes 100 seconds without faults, and says that it lost two. They are 2 s apart. */
   private static List<String> excusesForALateEnd(long lateSeconds, Observation... faults) {
+    return excusesForALateEnd(lateSeconds, 2, faults);
+  }
+
+  private static List<String> excusesForALateEnd(
+      long lateSeconds, long reportedSeconds, Observation... faults) {
     long[] now = {0};
     CrashesCostUnderAMinute promise = new CrashesCostUnderAMinute(() -> now[0], _ -> 100 * SECOND);
     promise.check(SUBMITTED);
@@ -201,7 +229,7 @@ final class PromisesTest {
       now[0] += 2 * SECOND;
     }
     now[0] = (100 + lateSeconds) * SECOND;
-    promise.check(reported(COMPLETE, "", new QueryReport.Recovery("a crash", 2, 2)));
+    promise.check(reported(COMPLETE, "", new QueryReport.Recovery("a crash", 2, reportedSeconds)));
     return promise.excuses();
   }
 
