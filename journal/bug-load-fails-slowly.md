@@ -4,8 +4,8 @@
 minutes, and not one.
 
 **Cause.** After a failure `ParallelJobs` still started the jobs with lower numbers, to find the first bad row. Each waited for its
-own timeout.
+own timeout. So did the jobs that had been sent already and were waiting for their turn at a node, which alone took up to 33 seconds.
 
-**Fix.** That is done only after bad input.
+**Fix.** That is done only after bad input. And the first job that the cluster fails aborts the load, which ends those that wait.
 
-**Test.** `ParallelJobsTest`.
+**Test.** `ParallelJobsTest` and `LoaderTest.aLoadThatHasFailedIsAbortedWithoutWaitingForItsOtherTasks`.

@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.Schema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.workloads.GeneratorSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One load, spread over all nodes. It is all or nothing: nothing is seen before the commit. Blocks
@@ -37,6 +39,7 @@ public final class Loader {
   private final AtomicInteger nextBlock = new AtomicInteger();
   private final AtomicLong rows = new AtomicLong();
   private final Map<String, ApiRequest> tasksBySplit = new ConcurrentHashMap<>();
+  private final AtomicReference<@Nullable ClusterError> abortedFor = new AtomicReference<>();
 
   Loader(
       ClusterConnection connection,
@@ -158,19 +161,36 @@ public final class Loader {
           interleaving.roundRobinOrder(),
           threads,
           number -> {
-            job.accept(number);
+            runJob(load, job, number);
             progress.update(rows.get(), (double) done.incrementAndGet() / interleaving.jobs());
           });
       if (!clusterBy.isEmpty()) {
         awaitClustering(load, threads);
       }
     } catch (RuntimeException failure) {
-      abandon(load, failure);
+      if (abortedFor.get() == null) {
+        abandon(load, failure);
+      }
       throw failure;
     }
     LoadApi.Commit commit = new LoadApi.Commit(blocks.get());
     return connection.call(
         ApiRequest.post(load + "/commit", commit).withNewId().asCostly(), DatasetInfo.class);
+  }
+
+  /**
+   * The first job that the cluster fails aborts the load at once. Otherwise those that wait for
+   * their turn at a node would each take as long again to fail.
+   */
+  private void runJob(String load, IntConsumer job, int number) {
+    try {
+      job.accept(number);
+    } catch (ClusterError error) {
+      if (error.kind() == ErrorResponse.Kind.FAILED && abortedFor.compareAndSet(null, error)) {
+        abandon(load, error);
+      }
+      throw Objects.requireNonNullElse(abortedFor.get(), error);
+    }
   }
 
   /** A node that is lost meanwhile takes its blocks with it, so their tasks are run again. */

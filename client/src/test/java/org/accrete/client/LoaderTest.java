@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
@@ -13,6 +15,7 @@ import org.accrete.client.api.Json;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.ProgramText;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class LoaderTest {
   private static final String THOROUGH = "thorough";
@@ -34,6 +37,41 @@ class LoaderTest {
     FakeNodes nodes = cluster(FakeNodes.refusal(ErrorResponse.Kind.FAILED, "they differ"));
     assertEquals("they differ", assertThrows(ClusterError.class, () -> read(nodes)).getMessage());
     assertEquals(List.of(), nodes.asked("/commit"));
+  }
+
+  /** On full disks, each task that waits for its turn would take another ten seconds to fail. */
+  @Test
+  @Timeout(30)
+  void aLoadThatHasFailedIsAbortedWithoutWaitingForItsOtherTasks() {
+    CountDownLatch queued = new CountDownLatch(1);
+    CountDownLatch aborted = new CountDownLatch(1);
+    List<LoadApi.Task> tasks = List.of(new LoadApi.Task("queued"), new LoadApi.Task("running"));
+    FakeNodes.Behaviour node =
+        FakeNodes.healthy(request -> {
+          if (request.target().endsWith("/sources/files")) {
+            return HttpReply.json(new LoadApi.Source(List.of(), tasks, List.of()));
+          } else if (request.method().equals("DELETE")) {
+            aborted.countDown();
+          } else if (new String(request.body(), UTF_8).contains("queued")) {
+            queued.countDown();
+            return FakeNodes.after(
+                aborted, FakeNodes.refusal(ErrorResponse.Kind.NOT_FOUND, "gone"));
+          } else if (request.target().endsWith("/tasks")) {
+            return FakeNodes.after(queued, FakeNodes.refusal(ErrorResponse.Kind.FAILED, "full"));
+          }
+          return HttpReply.json(new LoadApi("1"));
+        });
+    ClusterStatus.Member worker =
+        new ClusterStatus.Member(
+            "one", "", 0, "", ClusterStatus.State.UP, true, true, false, 1, 1, List.of(), 1);
+    HttpReply status =
+        HttpReply.json(
+            new ClusterStatus(
+                "", 0, true, 0, 0, 0, true, List.of(worker), "", false, 1, 1, List.of(), null));
+    FakeNodes nodes =
+        new FakeNodes()
+            .with("one", each -> each.target().endsWith("/cluster") ? status : node.answer(each));
+    assertEquals("full", assertThrows(ClusterError.class, () -> read(nodes)).getMessage());
   }
 
   private static void read(FakeNodes nodes) {
