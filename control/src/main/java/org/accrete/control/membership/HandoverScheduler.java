@@ -318,7 +318,7 @@ final class HandoverScheduler {
     return context
         .progress()
         .apply(stage.id())
-        .filter(seen -> seen.redoing() || seen.epoch() < state.epoch().number())
+        .filter(seen -> stage.isRedoing(seen, state.epoch().number()))
         .isPresent();
   }
 

@@ -108,11 +108,9 @@ final class HistoryRecorder {
     }
     boolean open = state.get(QueryHistoryEntry.class, run.id()).openRecovery().isPresent();
     boolean redoing =
-        progress(stage)
-            .filter(seen -> seen.redoing() || seen.epoch() < state.epoch().number())
-            .isPresent();
+        progress(stage).filter(seen -> stage.isRedoing(seen, state.epoch().number())).isPresent();
     double copying = progress(stage).map(StageProgress::copyingPercent).orElse(0) / 100.0;
-    double slowedBy = Math.max(copying, rebalancer.wastedFraction());
+    double slowedBy = stage.suspended() ? 0 : Math.max(copying, rebalancer.wastedFraction());
     cost.accrue(stage.startedAtMillis(), workingState.millis(), open ? 0 : redoing ? 1 : slowedBy);
     if (!open && !redoing && copying == 0 && rebalancer.isSettled()) {
       cost.end();

@@ -9,6 +9,7 @@ import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
 import org.accrete.core.wire.Tag;
 import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.port.StageProgress;
 
 /**
  * A query's running stage.
@@ -113,6 +114,11 @@ public record RunningStage(
         heavy,
         value,
         afterFault);
+  }
+
+  /** Whether it is busy with a rewind. A suspended stage leaves that until it resumes. */
+  public boolean isRedoing(StageProgress seen, long epoch) {
+    return !suspended && (seen.redoing() || seen.epoch() < epoch);
   }
 
   public List<Long> inputs() {

@@ -108,6 +108,10 @@ abstract class QueryScenario {
   /** For a query that has begun, and has gone back to the queue. */
   void assertWaitIsNotChargedToACrash(long query) {
     cluster.kill(3);
+    assertLostSecondsStandStill(query);
+  }
+
+  void assertLostSecondsStandStill(long query) {
     cluster.pass(10_000);
     double lostSeconds = cluster.status(query).recoveries().getFirst().lostSeconds();
     cluster.pass(600_000);

@@ -343,6 +343,7 @@ class QueryingTest extends QueryScenario {
     long bobs = submit(BOB, request(REACH));
     finish(adas.getFirst());
 
+    cluster.progress = Optional.empty();
     cluster.replaceLeader();
     cluster.pass(2000);
     showCaughtUpAndHeavy();
@@ -355,6 +356,21 @@ class QueryingTest extends QueryScenario {
     long queued = startTenRecursions().getLast();
     stagesAfterWork(5_000_000);
     assertWaitIsNotChargedToACrash(queued);
+  }
+
+  /** A handover's rewind leaves it facts to fire again, which it cannot do until it resumes. */
+  @Test
+  void theWaitOfASuspendedStageIsNotChargedToACrash() {
+    List<Long> queries = startTenRecursions();
+    queries.forEach(query -> snapshot(query, List.of()));
+    stagesAfterWork(5_000_000);
+    cluster.kill(3);
+    cluster.pass(10_000);
+    showCaughtUp(50);
+    long epoch = cluster.state().epoch().number();
+    show(epoch, StageProgress.Phase.RECOVERING, new StageUsage(5_000_000, 0, 0), 0, List.of());
+    assertEquals(queries.subList(8, 10), queued(queries));
+    assertLostSecondsStandStill(queries.getLast());
   }
 
   private void showCaughtUpAndHeavy() {
