@@ -70,6 +70,7 @@ class DamagedFilesTest {
         + " columns=many/plain[0]:many/down[1]:many/text:@many/attribute_9",
     "narrow_new.hdf5, a b text:symbol c,"
         + " columns=many/plain[0]:many/down[1]:many/text:@many/attribute_9",
+    "wide_new_nested.hdf5, a, columns=haloes/SO_1600_99_mass",
     "packed.hdf5, a b, columns=shuffled_lz4:lz4"
   })
   void hdf5Layouts(String name, String columns, String option) throws Exception {

@@ -225,6 +225,15 @@ class Hdf5Test {
         TestInputs.of(sample("packed.hdf5"), dataset).rows());
   }
 
+  /** A 6 in a member's name is also the byte with which a compound begins. */
+  @ParameterizedTest
+  @ValueSource(strings = {"wide_old.hdf5", "wide_old_nested.hdf5", "wide_new_nested.hdf5"})
+  void aCompoundMayHaveManyMembersOfAnyName(String name) throws Exception {
+    assertEquals(
+        List.of("7", "8"),
+        TestInputs.of(sample(name), "mass", "columns=haloes/SO_1600_99_mass").rows());
+  }
+
   /** Each compound claims 65,535 members, of which the first is the next compound. */
   @Test
   void compoundsThatClaimVeryManyMembersAreRefused(@TempDir Path folder) throws Exception {

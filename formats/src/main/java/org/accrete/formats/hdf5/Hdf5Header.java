@@ -37,8 +37,6 @@ final class Hdf5Header {
   private static final int HAS_CREATION_ORDER = 4;
   private static final int HAS_ATTRIBUTE_LIMITS = 0x10;
   private static final int HAS_TIMES = 0x20;
-  private static final int COMPOUND = 6;
-  private static final int MOST_MEMBERS = 1 << 21;
 
   private record Raw(int kind, boolean shared, ByteBuffer body) {}
 
@@ -135,16 +133,7 @@ final class Hdf5Header {
       long address = Utils.readBytesAsUnsignedLong(body, file.getSizeOfOffsets());
       return type(new Hdf5Header(file, address).bodies(DATATYPE).getFirst(), false);
     }
-    // jHDF makes room for the members that a compound claims, and compounds nest. Every byte that
-    // could begin one is counted.
-    long members = 0;
-    for (int at = 0; at + 2 < body.limit(); at++) {
-      members += (body.get(at) & 0xCF) == COMPOUND ? body.getChar(at + 1) : 0;
-    }
-    if (members > MOST_MEMBERS) {
-      throw new HdfException("its type is damaged, or has too many members");
-    }
-    return DataType.readDataType(body);
+    return BoundedType.read(body);
   }
 
   /** The next bytes of a buffer. */

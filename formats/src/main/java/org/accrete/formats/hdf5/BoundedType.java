@@ -1,0 +1,69 @@
+package org.accrete.formats.hdf5;
+
+import io.jhdf.Utils;
+import io.jhdf.exceptions.HdfException;
+import io.jhdf.object.datatype.DataType;
+import java.nio.ByteBuffer;
+
+/**
+ * Reads a type. jHDF makes room for all the members that a compound claims, and compounds nest, so
+ * the type is walked first to see that its members are there.
+ */
+final class BoundedType {
+  // The classes of type that hold other types.
+  private static final int COMPOUND = 6;
+  private static final int ENUMERATION = 8;
+  private static final int VARIABLE_LENGTH = 9;
+  private static final int ARRAY = 10;
+
+  private static final int HEADER_BYTES = 8;
+  private static final int MOST_DEPTH = 32;
+
+  /** In version 1, a member's shape lies between its offset and its type. */
+  private static final int SHAPE_BYTES = 28;
+
+  private BoundedType() {}
+
+  static DataType read(ByteBuffer bytes) {
+    skip(bytes.duplicate().order(bytes.order()), 0);
+    return DataType.readDataType(bytes);
+  }
+
+  private static void skip(ByteBuffer bytes, int depth) {
+    int start = bytes.position();
+    int version = Byte.toUnsignedInt(bytes.get(start)) >> 4;
+    int kind = bytes.get(start) & 0xF;
+    if (depth > MOST_DEPTH) {
+      throw new HdfException("its type is damaged, or is nested too deeply");
+    }
+    bytes.position(start + HEADER_BYTES);
+    if (kind == COMPOUND) {
+      skipMembers(bytes, start, version, depth);
+      return;
+    } else if (kind == ARRAY) {
+      int rank = Byte.toUnsignedInt(bytes.get());
+      bytes.position(bytes.position() + (version == 2 ? 3 + 8 * rank : 4 * rank));
+    }
+    if (kind == ARRAY || kind == ENUMERATION || kind == VARIABLE_LENGTH) {
+      skip(bytes, depth + 1);
+    }
+    // What it holds has been checked, so jHDF can find its end.
+    DataType.readDataType(bytes.position(start));
+  }
+
+  private static void skipMembers(ByteBuffer bytes, int start, int version, int depth) {
+    int members = bytes.getChar(start + 1);
+    if (members > bytes.remaining() / HEADER_BYTES) {
+      throw new HdfException("its type is damaged, or has too many members");
+    }
+    int alignment = version < 3 ? Long.BYTES : 1;
+    int offsetBytes = version < 3 ? 4 : Utils.bytesNeededToHoldNumber(bytes.getInt(start + 4));
+    for (int member = 0; member < members; member++) {
+      int name = bytes.position();
+      Utils.readUntilNull(bytes);
+      int nameBytes = Math.ceilDiv(bytes.position() - name, alignment) * alignment;
+      bytes.position(name + nameBytes + offsetBytes + (version == 1 ? SHAPE_BYTES : 0));
+      skip(bytes, depth + 1);
+    }
+  }
+}
