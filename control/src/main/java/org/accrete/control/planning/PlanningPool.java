@@ -210,8 +210,10 @@ public final class PlanningPool {
 
     private void onFullHeap(boolean wasGreedy) {
       greedyRunsInARow = wasGreedy ? greedyRunsInARow + 1 : 0;
-      boolean isLasting = !wasGreedy && ++fullHeaps >= FULL_HEAPS_IN_A_LASTING_SHORTAGE;
-      unwatchedChecks = isLasting ? 2 * checksInRun : 0;
+      // After a greedy run the next goes just as far, or it could not end in the same way.
+      if (!wasGreedy && ++fullHeaps >= FULL_HEAPS_IN_A_LASTING_SHORTAGE) {
+        unwatchedChecks = 2 * checksInRun;
+      }
       onLackOfMemory(greedyRunsInARow == RUNS_TO_BLAME);
     }
 

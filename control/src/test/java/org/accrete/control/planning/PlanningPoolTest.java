@@ -148,6 +148,13 @@ class PlanningPoolTest implements Scheduler {
   }
 
   @Test
+  void aGreedyPlanIsBlamedInAHeapThatOthersKeepNearlyFull()
+      throws IOException, InterruptedException {
+    String output = runWithASmallHeap(GreedyPlanInAFullHeap.class);
+    assertTrue(output.contains("more memory than the leader has"), output);
+  }
+
+  @Test
   void aPlanWhoseAllocationAlwaysFailsIsBlamed() {
     CompletableFuture<long[]> huge = pool.submit("eve", () -> new long[Integer.MAX_VALUE]);
     CompletionException failure = assertThrows(CompletionException.class, huge::join);
@@ -256,6 +263,31 @@ class PlanningPoolTest implements Scheduler {
           };
       System.out.println(
           "the plan gave " + test.pool.submit("ada", plan).exceptionally(_ -> -1).join());
+    }
+  }
+
+  /** It is greedy only in a run that goes past the place where it first finds the heap full. */
+  static final class GreedyPlanInAFullHeap {
+    private static final List<List<byte[]>> OTHERS = new ArrayList<>();
+
+    private GreedyPlanInAFullHeap() {}
+
+    static void main() {
+      PlanningPoolTest test = new PlanningPoolTest();
+      AtomicInteger runs = new AtomicInteger();
+      Supplier<Integer> plan =
+          () -> {
+            OTHERS.clear();
+            if (runs.incrementAndGet() > 16) {
+              throw new IllegalStateException("it starts again for ever");
+            }
+            test.spend(1);
+            OTHERS.add(othersFillTheHeap());
+            test.spend(1);
+            OTHERS.clear();
+            return test.fillTheHeap();
+          };
+      System.out.println(test.pool.submit("eve", plan).handle((_, failure) -> failure).join());
     }
   }
 
