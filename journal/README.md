@@ -181,11 +181,13 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [an endless large query held up other analysts' large queries](bug-endless-large-query.md) | fixed |
 | [the leader's planner had no bound on its heap](bug-planner-heap.md) | fixed |
 | [a small query failed because another's plan filled the heap](bug-plan-fails-beside-a-greedy-one.md) | fixed; [a second fix](bug-honest-plan-fails.md) replaced the first |
+| [a greedy plan in a nearly full heap started again for ever](bug-greedy-plan-never-blamed.md) | fixed |
 | [small queries of a relation with 900 appends failed for want of heap](bug-many-appends-fill-the-heap.md) | fixed |
 | [a node with little memory joined, and answers were deleted](bug-small-node-deletes-answers.md) | fixed |
 | [one analyst's large replies broke the leader's links](bug-large-replies-break-links.md) | fixed |
 | [control characters made a listing larger than its reservation](bug-escapes-swell-listings.md) | fixed |
 | [another analyst's snapshot kept a stage on a poor plan](bug-outsiders-snapshot-pins-a-plan.md) | fixed |
+| [a snapshot could have shown two values for one key](bug-snapshot-of-a-copied-count.md) | fixed |
 | **The compiler and the planner** | |
 | [a second query split the first one's components](bug-components-over-a-rebuilt-view.md) | fixed |
 | [each append started a running components query again](bug-appends-restart-a-query.md) | fixed |
@@ -282,6 +284,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Reading wide HDF5 on a node ended the node](bug-hdf5-heap.md) | fixed |
 | [Bit shuffle with LZ4 gave wrong values](bug-bit-shuffle-last-block.md) | fixed |
 | [HDF5 files with addresses of four bytes were refused](bug-narrow-hdf5-addresses.md) | fixed |
+| [A valid HDF5 compound of many members was refused](bug-wide-compound-refused.md) | fixed |
 | [A load took minutes to report that the cluster had failed](bug-load-fails-slowly.md) | fixed |
 | [The smallest floats printed with a digit too many](bug-tiny-floats.md) | fixed |
 | [`gadget4-trees` gave other trees than GADGET-4 for several particle types](bug-gadget4-several-types.md) | fixed |

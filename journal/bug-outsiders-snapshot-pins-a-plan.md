@@ -7,7 +7,7 @@ a wrong estimate. The answer was right, but could come much later.
 back what was shown.
 
 **Fix.** Only a snapshot that the query's owner asked for keeps a stage on its plan. The log has a new field for that. A stage now merges with its predecessor's snapshots whenever it
-partitions the relation alike, as previews of components already did. If it does not, snapshots repeat the rows that were last shown until the relation is complete. That is
+partitions and [merges](bug-snapshot-of-a-copied-count.md) the relation alike, as previews of components already did. If it does not, snapshots repeat the rows that were last shown until the relation is complete. That is
 the cost: there, another analyst's snapshot makes the owner's stale, where it used to make her query slow.
 
 **Test.** `QueryingTest.anotherAnalystsSnapshotDoesNotKeepAStageOnItsHub` and `aStageThatWasPlannedAgainBuildsOnItsPredecessorsSnapshot`.

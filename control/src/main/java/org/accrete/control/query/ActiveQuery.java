@@ -125,6 +125,12 @@ final class ActiveQuery {
         : Optional.empty();
   }
 
+  /** Whether no row of the relation is ever replaced. False until the program is compiled. */
+  boolean isKnownToBeASet(String relation) {
+    return compiled.state() == Future.State.SUCCESS
+        && !compiled.resultNow().program().relation(relation).mark().improves();
+  }
+
   void discardPlan() {
     if (pendingPlan != null) {
       pendingPlan.next().cancel(false);

@@ -79,9 +79,7 @@ public final class QueryManager implements ClusteringQueries {
             budget);
     intake = new SubmissionIntake(context, workingState, budget, queryScheduler);
     lostTables = new LostTableHandler(workingState, replicaTracker, stages, historyRecorder);
-    snapshots =
-        new SnapshotManager(
-            workingState, replicaTracker, stages, queryScheduler::checkRoomForSnapshot);
+    snapshots = new SnapshotManager(workingState, replicaTracker, stages, queryScheduler);
     statusReporter = new StatusReporter(workingState, queryScheduler, historyRecorder, lostTables);
   }
 

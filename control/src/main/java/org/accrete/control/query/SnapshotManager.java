@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryResult;
@@ -39,9 +38,8 @@ import org.accrete.runtime.port.StageDecisions;
  *
  * <p>No snapshot takes anything back, because each shows the query's {@link SnapshotWatermark}, and
  * an entry of that is replaced only by a table merged with it or by the relation's final table. A
- * stage that was planned again takes none unless it routes its rows as its predecessor did. If an
- * entry's table is on no live node, snapshots are refused until it is back or the relation is
- * sealed.
+ * stage that was planned again takes none unless it routes and merges its rows alike. If an entry's
+ * table is on no live node, snapshots are refused until it is back or the relation is sealed.
  */
 final class SnapshotManager {
   private static final long TIMEOUT_MILLIS = 120_000;
@@ -53,16 +51,15 @@ final class SnapshotManager {
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
   private final StageLifecycle stages;
-  private final ObjLongConsumer<String> checkRoom;
+  private final QueryScheduler queries;
   private final Map<Long, String> refusals = new HashMap<>();
 
-  /** {@code checkRoom} refuses an analyst another snapshot of a query, if that would not fit. */
   SnapshotManager(
       WorkingState workingState,
       ReplicaTracker replicaTracker,
       StageLifecycle stages,
-      ObjLongConsumer<String> checkRoom) {
-    this.checkRoom = checkRoom;
+      QueryScheduler queries) {
+    this.queries = queries;
     this.workingState = workingState;
     this.state = workingState.state();
     this.replicaTracker = replicaTracker;
@@ -73,7 +70,7 @@ final class SnapshotManager {
   DeferredReply take(Caller caller, SubmissionEntry submission, Supplier<Optional<String>> stall) {
     long query = submission.query();
     if (state.find(SealedWork.class, query).isPresent()) {
-      checkRoom.accept(caller.analyst(), query);
+      queries.checkRoomForSnapshot(caller.analyst(), query);
     }
     Optional<RunningStage> running = state.find(RunningStage.class, query);
     Optional<Long> ordered = running.flatMap(this::order);
@@ -200,7 +197,17 @@ final class SnapshotManager {
     return isAtHand(latest.table())
         && (latest.stage() == stage.id()
             || (store.route() instanceof Route.Hashed
-                && store.route().equals(state.table(latest.table()).route())));
+                && store.route().equals(state.table(latest.table()).route())
+                && keepsOnlyTheBest(stage.query(), store)));
+  }
+
+  /** A plan may copy a merged relation's final rows into a set, where older values would stay. */
+  private boolean keepsOnlyTheBest(long query, Store store) {
+    Store.Merge merge = store.merge().ofFacts();
+    return merge == Store.Merge.MIN
+        || merge == Store.Merge.MAX
+        || !(store.seal().orElseThrow().role() instanceof Seal.Output(String relation, _))
+        || queries.find(query).filter(run -> run.isKnownToBeASet(relation)).isPresent();
   }
 
   /**

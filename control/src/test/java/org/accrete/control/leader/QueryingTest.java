@@ -18,9 +18,11 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.query.CopyingPlanner;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SnapshotWatermark;
@@ -444,6 +446,21 @@ class QueryingTest extends QueryScenario {
     showHub(2_000_000, 2_000_000);
     assertEquals(1, stage(query).plan().hubs());
     assertEquals(2, snapshot(query, List.copyOf(shown)).sequence());
+  }
+
+  /** The planner may count in a store, or copy finished counts into a set. */
+  @Test
+  void aCopyOfFinalValuesIsNotUnitedWithASnapshotOfEarlierOnes() {
+    long query = submit(ADA, request(COUNTING.replace(".output reach", ".output size")));
+    RunningStage counting = outputStage(query);
+    QueryResult first = snapshot(LeaderFixture.BOB, query, List.of());
+    cluster.decide(engine -> CopyingPlanner.replace(engine, counting));
+    assertNotEquals(counting.id(), stage(query).id());
+
+    var reply = cluster.send(new LeaderRequest.TakeSnapshot(ADA, query));
+    assertTrue(stage(query).snapshot().isEmpty(), "a key would have two rows");
+    assertEquals(
+        first.relations(), ((LeaderReply.Outputs) reply.get().orElseThrow()).result().relations());
   }
 
   private void showHub(long rows, long allWork) {
