@@ -238,6 +238,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [handovers waited for checkpoints that never came](bug-handovers-starved.md) | fixed |
 | [a crash in a long index build costs over a minute](bug-crash-in-an-index-build.md) | partly fixed |
 | [handovers waited for fixed times, whatever they would gain](bug-handover-waits.md) | fixed |
+| [a handover that had waited long could begin a stage of minutes again](bug-handover-undoes-minutes.md) | fixed |
 | [a slow leader evicted every other node](bug-slow-leader-evicts-everyone.md) | fixed |
 | [a node whose disk had been full stayed idle for the rest of a query](bug-idle-after-a-full-disk.md) | fixed |
 | [`lost_seconds` left out handovers, unsaved work and long outages](bug-lost-seconds-leaves-out-handovers.md) | partly fixed |

@@ -77,10 +77,13 @@ final class HandoverPolicy {
     return Math.max(gainRate * horizonMillis, gainOfSome(1));
   }
 
-  /** What it gains to take this share of the gain now, and not wait for something more. */
+  /**
+   * What it gains to take this share of the gain now, and not wait for something more. That is
+   * bounded, since it is also how much of a stage's work a handover may undo.
+   */
   double gainOfSome(double share) {
     boolean overdue = nowMillis - waitingSinceMillis >= OVERDUE_MILLIS;
-    return Math.max(share * foregoneMillis, overdue ? (double) OVERDUE_GAIN_MILLIS : 0);
+    return overdue ? OVERDUE_GAIN_MILLIS : Math.min(share * foregoneMillis, OVERDUE_GAIN_MILLIS);
   }
 
   /** For stages that have checkpoints at the new owners. An overdue handover always pays for it. */

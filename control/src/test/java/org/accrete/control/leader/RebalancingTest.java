@@ -1,10 +1,14 @@
 package org.accrete.control.leader;
 
 import static org.accrete.control.leader.LeaderFixture.ADA;
+import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.core.query.QueryState;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageUsage;
 import org.junit.jupiter.api.Test;
@@ -90,6 +94,23 @@ class RebalancingTest extends QueryScenario {
     cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
     restartNode();
     cluster.pass(600_000);
+    assertEquals(3, cluster.owners());
+  }
+
+  @Test
+  void aStageOfMinutesIsNotBegunAgainHoweverLongANodeHasWaited() {
+    long first = submit(ADA, request(REACH));
+    cluster.pass(120_000);
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    restartNode();
+    cluster.pass(600_000);
+    long second = submit(BOB, request(REACH.replace("edge(x, y)", "edge(y, x)")));
+    cluster.pass(300_000);
+    assertEquals(QueryState.RUNNING, cluster.status(second).state());
+    assertEquals(3, cluster.owners());
+
+    cluster.ask(new LeaderRequest.Cancel(ADA, first), LeaderReply.Queries.class);
+    cluster.pass(10_000);
     assertEquals(3, cluster.owners());
   }
 

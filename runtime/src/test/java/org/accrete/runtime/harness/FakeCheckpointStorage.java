@@ -28,6 +28,10 @@ final class FakeCheckpointStorage implements CheckpointStorage {
     });
   }
 
+  long countStreams(int partition) {
+    return streams.keySet().stream().filter(stream -> stream.partition() == partition).count();
+  }
+
   @Override
   public void append(Stream stream, byte[] chunk) throws IOException {
     if (isFull || cutShort.contains(stream)) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.accrete.core.columns.RowBlock;
@@ -29,6 +30,7 @@ final class StandbyTest {
   private final EngineCluster cluster = new EngineCluster(2, 1, 2, (_, _, _, _) -> List.of());
   private final FakeCoordinators coordinators = cluster.coordinators;
   private final FakeNode successor = cluster.node(B);
+  private int rewindPoint;
 
   @BeforeEach
   void runForAWhile() {
@@ -62,6 +64,26 @@ final class StandbyTest {
     announce();
     cluster.tick();
     assertFalse(isReady());
+    handOver();
+    finish();
+
+    StandbyTest withoutStandby = new StandbyTest();
+    withoutStandby.runForAWhile();
+    withoutStandby.handOver();
+    assertTrue(rewindPoint >= withoutStandby.rewindPoint);
+  }
+
+  @Test
+  void aStandbyOfHalfACheckpointGivesWayToTheStreamBeforeIt() {
+    announce();
+    ticksUntil(this::isReady);
+    Random random = new Random(1);
+    successor.disk.loseTheEnds(random);
+    ticksUntil(() -> successor.disk.countStreams(MOVING) == 2);
+    successor.disk.loseTheEnds(random);
+    long followedNanos = cluster.nanos() + 2 * FakeNode.LIMITS.generationNanos();
+    ticksUntil(() -> cluster.nanos() > followedNanos);
+    assertEquals(2, successor.disk.countStreams(MOVING));
     handOver();
     finish();
   }
@@ -127,7 +149,8 @@ final class StandbyTest {
     coordinators.handOver(MOVING);
     int ticks = ticksUntil(() -> !coordinators.events.isEmpty());
     Rewound rewound = assertInstanceOf(Rewound.class, coordinators.events.removeFirst());
-    assertTrue(rewound.rewind().point() > 0);
+    rewindPoint = rewound.rewind().point();
+    assertTrue(rewindPoint > 0);
     return ticks;
   }
 

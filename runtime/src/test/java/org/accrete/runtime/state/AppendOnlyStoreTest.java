@@ -1,6 +1,7 @@
 package org.accrete.runtime.state;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.table.RowGrouper;
+import org.accrete.core.table.SortedRunBuffer;
 import org.junit.jupiter.api.Test;
 
 /** A row is a key, its own number, and a constant. */
@@ -63,6 +65,20 @@ final class AppendOnlyStoreTest {
     save(Integer.MAX_VALUE);
     restore();
     assertTrue(store.facts().size() >= 500);
+    store.close();
+  }
+
+  /** Fewer rows are sealed in one bin, whatever their runs say. */
+  @Test
+  void restoredRunsKeepTheirBins() {
+    mergeSome(2 * SortedRunBuffer.RUN_ROWS);
+    List<Long> expected = sealed(store);
+    store.beginCheckpoint();
+    for (ByteSink out = new ByteSink(); store.save(out); ) {
+      stream.add(out.take());
+    }
+    restore();
+    assertIterableEquals(expected, sealed(store));
     store.close();
   }
 
