@@ -17,8 +17,8 @@
 **Cause.** Each had been written to let a failing run pass, or to match what the system did.
 
 **Fix.** As in the table. A further crash still excuses the loss that the cluster reports for it, so [a fuller `lost_seconds`](bug-lost-seconds-leaves-out-handovers.md) excuses more than the old one did.
-So both checkers now grant a reported recovery 30 s at most, where they granted 60. Below that, the excuse still follows the report.
+So both checkers now grant a reported recovery 30 s at most, where they granted 60, and the simulator grants a further crash 15 s. The runs of crashes need 5 s for each. Below that, the excuse still follows the report.
 
-**Test.** `PromisesTest`: `aFaultOfOneHostNeverExcusesARestart`, `aSecondFaultExcusesOnlyWhatItExplains`, `aDearerReportExcusesNoMoreThanHalfAMinute`,
+**Test.** `PromisesTest`: `aFaultOfOneHostNeverExcusesARestart`, `aSecondFaultExcusesOnlyWhatItExplains`, `aDearerReportDoesNotExcuseMore`,
 `aPartitionDuringAShortageHoldsUpTheFailureForOneLostCommit` and `aPartitionExcusesNoQueryThatBeganLongAfterTheShortage`.
 `CheckersTest.aRestartThatIsOwnedUpToIsExcusedOnlyByTheLossOfTwoHosts`, and `PlantedFlawsTest`.

@@ -29,6 +29,9 @@ final class CrashesCostUnderAMinute extends QueryPromise {
   /** Or a cluster could excuse itself by reporting that every recovery was dear. */
   private static final long MOST_ADMITTED = 30 * SECOND;
 
+  /** Crashes come in long runs, so their excuses add up. No drill needs over a third of this. */
+  private static final long MOST_ADMITTED_FOR_A_CRASH = 15 * SECOND;
+
   /** A shorter disturbance evicts nobody. */
   private static final long NOTICEABLE = SECOND;
 
@@ -161,10 +164,11 @@ final class CrashesCostUnderAMinute extends QueryPromise {
 
   /** The most that any query says that it lost in a recovery from this fault, within bounds. */
   private long admitted(Fault fault) {
+    long most = fault.isCrash() ? MOST_ADMITTED_FOR_A_CRASH : MOST_ADMITTED;
     return recoveries.values().stream()
         .flatMap(List::stream)
         .filter(recovery -> recovery.mayFollow(fault))
-        .mapToLong(recovery -> Math.min(MOST_ADMITTED, recovery.lostNanos()))
+        .mapToLong(recovery -> Math.min(most, recovery.lostNanos()))
         .max()
         .orElse(0);
   }

@@ -117,10 +117,13 @@ final class PromisesTest {
   }
 
   @Test
-  void aDearerReportExcusesNoMoreThanHalfAMinute() {
+  void aDearerReportDoesNotExcuseMore() {
     Observation crash = fault(FaultSeverity.CRASH, SECOND);
-    assertEquals(1, excusesForALateEnd(60 + 1 + 30, 59, crash, crash).size());
-    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(92, 59, crash, crash));
+    assertEquals(1, excusesForALateEnd(60 + 1 + 15, 59, crash, crash).size());
+    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(77, 59, crash, crash));
+    Observation pause = fault(FaultSeverity.DISTURBANCE, SECOND);
+    assertEquals(1, excusesForALateEnd(60 + 1 + 30, 59, crash, pause).size());
+    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(92, 59, crash, pause));
   }
 
   @Test
