@@ -4,6 +4,7 @@
 #   sbatch --nodes 16 --time 8:00:00 accrete.sbatch [OPTIONS FOR EVERY NODE]
 #
 # ACCRETE is the command, and CREDENTIALS a folder; every machine must see both.
+# The first three machines must be able to write in that folder.
 # The data lives on each machine's own disk, under LOCAL_DISK. No later job uses it, and this one
 # does not delete it, so choose a folder that your site clears after each job. To keep a data set, pass
 # --backups FOLDER, and see docs/backup.md.

@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.accrete.control.leader.Leader;
 import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.tree.TreeNode;
 import org.jspecify.annotations.Nullable;
 
@@ -58,10 +59,13 @@ final class LeaderLifecycle {
   /** Whether the log includes the last state that this node acted on. */
   private boolean mayLead(long now) {
     reasonNotToLead =
-        context
-            .committedState()
-            .reasonNotToLead(context.self().id(), treeNode.sharedState().position());
+        reasonIfLogLacks(treeNode.sharedState().position())
+            .or(() -> context.folder().recordedElsewhere().flatMap(this::reasonIfLogLacks));
     retryAt = now + context.timings().heartbeatNanos();
     return reasonNotToLead.isEmpty();
+  }
+
+  private Optional<String> reasonIfLogLacks(HistoryPosition position) {
+    return context.committedState().reasonNotToLead(context.self().id(), position);
   }
 }

@@ -40,6 +40,30 @@ class WrongStartTest {
     }
   }
 
+  /** The folder that was given up has got further than the one that went on from the backup. */
+  @Test
+  void norDoesOneOnTheFolderThatARestoreGaveUp() throws Exception {
+    try (InProcessCluster nodes = new InProcessCluster(root, 1, Encryption.OFF_LOOPBACK)) {
+      load(nodes, "early");
+      copyFolders(nodes, 1, "backup");
+      for (int each = 0; each < 8; each++) {
+        load(nodes, "abandoned" + each);
+      }
+      stopAndCopy(nodes, 1, "abandoned");
+      Files.delete(root.resolve("backup0/last-seen"));
+      startOn(nodes, 1, "backup");
+      load(nodes, "precious");
+      stopAndCopy(nodes, 1, "right");
+
+      startOn(nodes, 1, "abandoned");
+      awaitRefusal(nodes, 1, "old folders");
+
+      nodes.stop(0);
+      startOn(nodes, 1, "right");
+      assertEquals(List.of("early", "precious"), datasets(nodes));
+    }
+  }
+
   @Test
   void threeOnOldFoldersWaitForTheRightOnes() throws Exception {
     try (InProcessCluster nodes = new InProcessCluster(root, 3, Encryption.OFF_LOOPBACK)) {

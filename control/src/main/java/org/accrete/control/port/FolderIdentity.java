@@ -1,6 +1,7 @@
 package org.accrete.control.port;
 
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -18,6 +19,14 @@ public interface FolderIdentity {
   /** Completes when a start on an older folder would no longer forget what has been recorded. */
   default CompletableFuture<Void> sync() {
     return CompletableFuture.completedFuture(null);
+  }
+
+  /**
+   * A position that was recorded outside the folder, and that the node must not lead without.
+   * {@link #lastSeen} may have a higher version and yet lack it, if a restore gave that folder up.
+   */
+  default Optional<HistoryPosition> recordedElsewhere() {
+    return Optional.empty();
   }
 
   /** Whether the node is known never to have been in a cluster. */

@@ -2,6 +2,7 @@ package org.accrete.server.process;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,32 +22,52 @@ import org.accrete.core.env.NodeId;
  * vanish when the right folders returned.
  *
  * <p>So a coordinator also records how far it has got beside the credentials, and starts from the
- * later of the two positions. It then follows no log that lacks that position, and leads from none.
+ * later of the two positions. It then follows no log that lacks that position, and leads from none
+ * that lacks either.
  */
 public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
   private static final Logger LOG = Logger.getLogger(CoordinatorRecord.class.getName());
   private static final long BETWEEN_WRITES_NANOS = 100_000_000;
 
   /** The credentials may be on a network file system, whose outage must not stop the cluster. */
-  private static final long LONGEST_SYNC_SECONDS = 5;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
 
-  private final ScheduledExecutorService writer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("record").daemon().factory());
+  private final ScheduledExecutorService writer;
+  private final Duration longestWait;
   private final AtomicBoolean writeQueued = new AtomicBoolean();
+  private final AtomicBoolean failing = new AtomicBoolean();
   private final FolderIdentity folder;
   private final RecordFile file;
   private final NodeId self;
+  private final Optional<HistoryPosition> inForce;
   private final LastSeen atStart;
   private final Optional<String> reasonNotToFound;
   private volatile boolean keepsRecord;
   private volatile boolean joined;
   private volatile long writeAtNanos = System.nanoTime();
-  private boolean failing;
 
   /** Adds to what the node's folder says of itself. The seeds are the cluster's founders. */
   public CoordinatorRecord(DataFolder data, Path credentials, NodeId self, List<NodeId> seeds) {
+    this(
+        data,
+        credentials,
+        self,
+        seeds,
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("record").daemon().factory()),
+        LONGEST_WAIT);
+  }
+
+  CoordinatorRecord(
+      DataFolder data,
+      Path credentials,
+      NodeId self,
+      List<NodeId> seeds,
+      ScheduledExecutorService writer,
+      Duration longestWait) {
     this.self = self;
+    this.writer = writer;
+    this.longestWait = longestWait;
     folder = data.identity();
     file = new RecordFile(credentials, self, data.root(), seeds);
     boolean founder = seeds.contains(self);
@@ -62,9 +83,11 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
       reason = Optional.of(describeFailure(e));
     }
     keepsRecord = founder || recorded.isPresent();
+    inForce = recorded.filter(position -> couldFound || bindsTheFolder(position));
     atStart =
-        recorded
-            .filter(position -> couldFound || isAheadOfTheFolder(position))
+        inForce
+            .filter(position ->
+                couldFound || position.version() > folder.lastSeen().position().version())
             .map(position -> new LastSeen(position, folder.lastSeen().coordinators()))
             .orElse(folder.lastSeen());
     reasonNotToFound = reason.or(this::describeEmptyFolder).filter(_ -> couldFound);
@@ -86,6 +109,11 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
     return joined ? folder.lastSeen() : atStart;
   }
 
+  @Override
+  public Optional<HistoryPosition> recordedElsewhere() {
+    return inForce.filter(_ -> !joined);
+  }
+
   /** Only joining writes the record, so a start on another cluster's folder leaves it alone. */
   @Override
   public void record(LastSeen latest) {
@@ -102,20 +130,27 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
   @Override
   public CompletableFuture<Void> sync() {
     return CompletableFuture.runAsync(this::write, writer)
-        .completeOnTimeout(null, LONGEST_SYNC_SECONDS, TimeUnit.SECONDS);
+        .orTimeout(longestWait.toNanos(), TimeUnit.NANOSECONDS)
+        .exceptionally(failure -> {
+          warnOnce(failure);
+          return null;
+        });
   }
 
   @Override
   public void close() {
-    writer.close();
+    writer.shutdown();
+    try {
+      var _ = writer.awaitTermination(longestWait.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** A folder of the cluster is at version 0 if the operator has deleted its {@code last-seen}. */
-  private boolean isAheadOfTheFolder(HistoryPosition recorded) {
+  private boolean bindsTheFolder(HistoryPosition recorded) {
     HistoryPosition own = folder.lastSeen().position();
-    return recorded.cluster() == own.cluster()
-        && own.version() > 0
-        && recorded.version() > own.version();
+    return recorded.cluster() == own.cluster() && own.version() > 0;
   }
 
   private void write() {
@@ -124,17 +159,20 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
       if (joined) {
         file.write(folder.lastSeen().position());
       }
-      failing = false;
+      failing.set(false);
     } catch (IOException e) {
-      if (!failing) {
-        LOG.warning(
-            ("cannot write in %s (%s). Until this node can, it may not notice a start on an old or"
-                    + " empty folder")
-                .formatted(file.folder(), e));
-      }
-      failing = true;
+      warnOnce(e);
     }
     writeAtNanos = System.nanoTime() + BETWEEN_WRITES_NANOS;
+  }
+
+  private void warnOnce(Throwable cause) {
+    if (!failing.getAndSet(true)) {
+      LOG.warning(
+          ("cannot write in %s (%s). Until this node can, it may not notice a start on an old or"
+                  + " empty folder")
+              .formatted(file.folder(), cause));
+    }
   }
 
   private String describeFailure(IOException cause) {

@@ -2,14 +2,22 @@ package org.accrete.server.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
 import org.accrete.core.env.NodeId;
@@ -101,6 +109,32 @@ class CoordinatorRecordTest {
               "new/credentials/founded", "new/credentials", "new", "volume/accrete", "volume")) {
         assertTrue(synced.contains(root.toRealPath().resolve(folder).toString()), folder);
       }
+    }
+  }
+
+  @Test
+  void aFileSystemThatHangsIsReportedAndDoesNotKeepTheNodeFromStopping() throws IOException {
+    List<String> warnings = new CopyOnWriteArrayList<>();
+    Logger log = Logger.getLogger(CoordinatorRecord.class.getName());
+    log.setLevel(Level.WARNING);
+    log.setFilter(event -> !warnings.add(event.getMessage()));
+    CompletableFuture<Void> outage = new CompletableFuture<>();
+    ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor();
+    writer.execute(outage::join);
+    try (DataFolder data = new DataFolder(root.resolve("successor"))) {
+      CoordinatorRecord identity =
+          new CoordinatorRecord(data, root, SELF, OTHERS, writer, Duration.ofMillis(10));
+      identity.record(new LastSeen(at(1), FOUNDERS));
+      identity.sync().join();
+      identity.sync().join();
+      assertEquals(1, warnings.size());
+      assertTrue(warnings.getFirst().contains("cannot write"), warnings.toString());
+      assertTimeoutPreemptively(Duration.ofMinutes(1), identity::close);
+    } finally {
+      outage.complete(null);
+      writer.close();
+      log.setFilter(null);
+      log.setLevel(null);
     }
   }
 
