@@ -130,6 +130,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [A disk that kept damaging spills made a query recover for ever](bug-disk-keeps-damaging.md) | fixed |
 | [Four limits of disks and partitions that break no promise](bug-limits-of-space-and-partitions.md) | not a bug |
 | [Coordinators on old folders answered, and acknowledged loads](bug-old-coordinators.md) | fixed, unless every machine that runs is restored whole, for which no fix is possible |
+| [After a restart of everything, coordinators did not wait for a worker after all](bug-silent-workers-vouch.md) | fixed |
 | [Coordinators served from the folders that a restore had given up](bug-abandoned-folders-return.md) | fixed |
 | [Credentials on a hung file system went unreported, and kept a coordinator from stopping](bug-record-hangs.md) | fixed |
 | [Founders on empty folders acknowledged loads into a second cluster](bug-second-cluster.md) | fixed, unless their records are deleted too, for which no fix is possible |

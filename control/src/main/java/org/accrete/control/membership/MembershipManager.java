@@ -314,7 +314,9 @@ public final class MembershipManager {
     }
     ClusterView before = state.view();
     change(losses, joiners);
-    refusedNodes.requireAWitness(before);
+    if (before.live().stream().map(Member::identity).noneMatch(this::isKnownToRun)) {
+      refusedNodes.requireAWitness(before);
+    }
     workingState.skipOutage();
     if (restarted) {
       listening.begin(workingState.millis());
@@ -401,6 +403,11 @@ public final class MembershipManager {
     return link.epoch == state.epoch().number()
         && Stream.of(link.from, link.to)
             .allMatch(end -> state.view().isLive(end) && !detector.isSuspected(end));
+  }
+
+  /** Being a member is not enough: silent ones may be evicted only in later epochs. */
+  private boolean isKnownToRun(NodeIdentity identity) {
+    return isMember(identity) && !detector.isSuspected(identity.id());
   }
 
   private boolean isMember(NodeIdentity identity) {

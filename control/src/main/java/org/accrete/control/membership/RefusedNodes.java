@@ -79,20 +79,17 @@ final class RefusedNodes {
   }
 
   /**
-   * Takes the view from before a term's first epoch. If every process is new, the coordinators'
-   * machines may have been restored whole, and only a worker could tell. So one must be heard,
-   * unless the loss of one host explains their silence.
+   * Takes the view from before a term's first epoch, none of whose processes is known to be
+   * running. The coordinators' machines may have been restored whole, and only a worker could tell.
+   * So one must be heard, unless the loss of one host explains their silence.
    */
   void requireAWitness(ClusterView before) {
-    ClusterView now = workingState.state().view();
     List<NodeId> workers =
         before.live().stream()
             .filter(m -> !m.coordinator() && !m.draining())
             .map(Member::id)
             .toList();
-    if (before.live().stream().noneMatch(m -> now.isLive(m.id(), m.identity().incarnation()))
-        && !heardAWitness
-        && before.hosts(workers.stream()) > 1) {
+    if (!heardAWitness && before.hosts(workers.stream()) > 1) {
       workingState.put(new HistoryConflict(workers.getFirst(), HistoryPosition.NONE, false));
     }
   }

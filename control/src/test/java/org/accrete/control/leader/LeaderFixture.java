@@ -213,11 +213,17 @@ final class LeaderFixture implements Consensus {
 
   /** Every process ends, and these nodes start again. The first of them leads. */
   void restartOnly(List<NodeIdentity> nodes) {
+    restartOnly(nodes, 0);
+  }
+
+  /** The same, but that leader is paused for so long as soon as it is elected. */
+  void restartOnly(List<NodeIdentity> nodes, long pauseMillis) {
     up.clear();
     nodes.stream().map(this::restarted).forEach(node -> up.put(node.id(), node));
     self = up.values().iterator().next();
     leader = nextLeader();
     up.values().forEach(leader.membership()::joinRequested);
+    clock.advance(pauseMillis);
     pass(20_000);
   }
 

@@ -118,6 +118,16 @@ class WrongFolderTest extends QueryScenario {
     assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
   }
 
+  /** The pause delays their eviction, so the silent workers are members in the first epoch. */
+  @Test
+  void aWorkerThatIsNotYetEvictedVouchesForNothing() {
+    cluster.start(STRANGER);
+    cluster.restartOnly(LeaderFixture.NODES.subList(0, 3), 1_000);
+    assertUnavailable(answerToAClient());
+    cluster.start(STRANGER);
+    assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
+  }
+
   @Test
   void thatWorkerMayHaveANewAddressButNotANewFolderToo() {
     restartWithoutTwoWorkers();
