@@ -337,12 +337,15 @@ None of these has a test that is expected to fail. Each links the page that reco
 | finding | state |
 | --- | --- |
 | **Lost data** | |
+| after a restart of everything, a known worker whose folder was emptied counts as a witness for [old coordinators](bug-old-coordinators.md) | found by reading; not tried, no test |
+| a backup of a coordinator that lacks `last-seen` counts as the operator's consent to a restore | found by reading; not tried, no test |
 | [damage to both copies of a block, beyond what their parity mends, loses it](bug-unread-rot.md) | by design: there are two copies |
 | [a second loss, before the first is repaired, can cost data](scale-runs.md) | by design |
 | [an analyst who keeps very many results loses some early](bug-others-queries-delete-answers.md) | by design |
 | **Wrong answers and figures** | |
 | [the reference evaluator shares the parser, checker and digest with the engine](reference-evaluator.md), and [Soufflé was never run](front-end.md) | a blind spot; [aggregates](bug-witness-doubles-a-sum.md) have gained an independent check, and [a second evaluator](reference-evaluator.md#a-second-opinion) was run once and found nothing |
 | **Files** | |
+| compressed chunks and compound types in HDF5 2.0's own format [are refused](../docs/formats.md) | a clear error; not tried, no test |
 | [a relation that has no file on the planning node is left out of a load](bug-missing-input-files.md) | by design; the load now names it |
 | [a symbol that holds the delimiter or a line end is written raw](bug-text-read-back.md) | by design, as in Soufflé |
 | the blocks of [a load of 900 snapshots](bug-many-snapshots-fill-the-heap.md) may pass the coordinators' share for an open load | by design: it was run, and needs nodes of 2G |
@@ -350,6 +353,9 @@ None of these has a test that is expected to fail. Each links the page that reco
 | analysts can read each other's data, and [the operator's token changes only with the credentials](bug-revoked-token-at-a-stale-node.md) | by design |
 | [a node that is cut off gives its own metrics to a revoked token](bug-revoked-token-on-exempt-routes.md) | by design |
 | **Crashes, hangs and slow queries** | |
+| an inbox that overflows into a slow spill can hold up a network thread | found by reading; no test |
+| time spent suspended counts towards [a stage's two hours](bug-endless-large-query.md), and a query that runs beside such a stage may have to yield when it ends | found by reading; no test |
+| a vanished part's parity stays until a restart, and an upgrade's parity can take the last 3% of a full disk | found by reading; no test |
 | [a stage that derives a hundred relations may not fit a small node's heap](../docs/limits.md#the-heap) | by design: the query fails alone |
 | [a deep recursion whose index exceeds the page cache all but stops](deep-graph.md#still-open) | only slow, by a factor of 40 |
 | [some spellings of a closure, a band join or a maximum](optimiser.md), and [one-way labels on a long path](sharing-runs.md), may not end in any useful time | only slow |
@@ -368,6 +374,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [a query was recovering for 64 s after a power cut](runs-of-crashes.md) | seen once; the change was timed only in the simulator |
 | [one seed of a run of crashes on 24 nodes cost 66 s](bug-another-even-placement.md) | the seed passes now; its cause was not traced |
 | **Never explained** | |
+| nodes logged that their log "is out of use: its server stopped" under kills and drains | seen six times, with no harm; not traced |
 | [a leader exited without a word under 99,000 facts](limits.md) | seen once, never reproduced |
 | [two nodes exited after an eviction, and a leader committed nothing for 13 s](outside-checks.md) | each seen once, never reproduced |
 | with one coordinator emptied and another restarted, the third called no election for 37 s | seen once, before the fixes of the log; [288 more tries](coordinators.md#two-stalls-that-were-seen-once) did not show it |
