@@ -161,7 +161,8 @@ public final class LocalFaultInjector {
       case KILL_DURING_RECOVERY -> {
         ProcessSignals.kill(List.of(first));
         Thread.sleep(random.logUniform(20, 1500));
-        killForAWhile(victims);
+        // The first one's process id may be another process's by now.
+        killForAWhile(victims.subList(1, victims.size()));
       }
       case EMPTY_DISK, OLD_DISK -> {
         killForAWhile(victims);
