@@ -374,7 +374,9 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [a healthy leader was replaced during an index build](replacing-coordinators.md) | seen once, never reproduced |
 | [a query was recovering for 64 s after a power cut](runs-of-crashes.md) | seen once; the change was timed only in the simulator |
 | [one seed of a run of crashes on 24 nodes cost 66 s](bug-another-even-placement.md) | the seed passes now; its cause was not traced |
+| on starved cores, [a full disk or a stuck step fails a load or a query late, a command gives up late, and a small disk's reserve was 0.2 MiB short](../docs/promises.md#results-on-one-machine) | seen in the last check; not traced, no test |
 | **Never explained** | |
+| [the console showed no marked snapshot within 30 s](checks-on-one-machine.md#the-last-check) | seen once, on starved cores |
 | nodes logged that their log "is out of use: its server stopped" under kills and drains | seen six times, with no harm; not traced |
 | [a leader exited without a word under 99,000 facts](limits.md) | seen once, never reproduced |
 | [two nodes exited after an eviction, and a leader committed nothing for 13 s](outside-checks.md) | each seen once, never reproduced |

@@ -15,10 +15,10 @@ Scripts tried the promises that no history reaches, on `2201181f` and `e9f66cbf`
 A node of release 0.1.0 that is refused by newer ones logs no reason. Eleven heavy queries ran at once, since a stage that is already long when it
 proves heavy is not sent back to the queue. [The list](../docs/promise-list.md) has the rest.
 
-## The last check
+## The check of `98f92cdb`
 
-It ran on `98f92cdb`, with all parts at once on 32 cores, beside the project's tests. Two looks at the load average gave 157 and 83. No run was repeated.
-[docs/promises.md](../docs/promises.md#results-on-one-machine) describes each complaint and excuse.
+It ran with all parts at once on 32 cores, beside the project's tests. Two looks at the load average gave 157 and 83. No run was repeated.
+The stages with one title were two different indexes, and the command gave up as is documented, so neither counts as a breach.
 
 | run | seed | minutes | faults | queries | complaints |
 | --- | --- | --- | --- | --- | --- |
@@ -33,3 +33,53 @@ The faults include three added nodes and five drains. All scripts for single pro
 A trial of the scripts came first, on `3d18a2af`: a history of 17 faults and 78 queries (seed 8104), which had no complaint. Two new scripts failed in it, and were corrected, since they asked for more than is promised.
 One expected a 400 for a time limit above the ceiling, and got a 403. The other expected the output `../escaped.csv` under its relation's name, and found it as `escaped.csv`, inside OUT.
 The script for a stuck step was removed. It stalled the log's writes, but those are made by a thread of their own, so no step ever waited.
+
+## The check of `982424d7`
+
+It had a few cores of a busy machine. A first history, seed 9100, ended after eight faults with no verdict, and is not counted.
+
+| run | seed | minutes | faults | queries | complaints |
+| --- | --- | --- | --- | --- | --- |
+| history: 21 kinds of fault, on small data | 9111 | 15.2 | 48 | 181 | No new answer for 72 to 109 s, eight times |
+| `bin/fault-run` | 9112 | | 28 | 227 | None. 16 excuses: 15 delays of 60 to 254 s, and a query that lost a derived table when two nodes were killed |
+| history: components | 9113 | 12.5 | 58 | 85 | No new answer for 76 to 91 s, five times |
+
+Those are 134 faults and 493 queries, with no wrong answer and no lost data. Of 127 reproductions of mended bugs, 118 passed, four of them in adapted copies. One was stopped,
+and eight that judge time were not run. A further history, on `7e0f7fc0` (seed 9201, 30 faults, 221 queries), saw a query seal a stage twice.
+
+New scripts reached P20, P24, P50, P66, P69, P70, P71 and P88. These were found broken:
+
+| promise | what happened | in the last check |
+| --- | --- | --- |
+| P5 | [A sealed table was given up while its holders were briefly away](bug-sealed-table-not-awaited.md) | held |
+| P60 | A node took an immutable folder for a full disk, and stayed | held |
+| P69 | [A node took 74 MiB under `--disk 64M`](bug-disk-limit.md) | 58 MiB, but a small disk's reserve was 0.2 MiB short |
+| P71 | [Loads onto full disks took 25 to 79 s to fail](bug-load-fails-slowly.md) | 15 to 33 s |
+| P82 | Off loopback, a node without credentials made new ones | held |
+| P88 | A console link lasted longer if the clock was put back | held |
+| P36 | [The newest snapshot outlived its time](bug-newest-snapshot-outlives-its-time.md) | the same |
+
+## The last check
+
+It ran on `52d317fb`, with all parts at once on 32 cores, beside the project's tests. The load average was 200 to 270 for ten of its minutes.
+[docs/promises.md](../docs/promises.md#results-on-one-machine) describes the complaints and excuses.
+
+| run | seed | minutes | faults | queries | complaints |
+| --- | --- | --- | --- | --- | --- |
+| history: every kind of fault | 9300 | 13.5 | 34 | 362 | Two queries reported 65 s lost |
+| `bin/fault-run`, with 500K rows | 9301 | about 7 | 22 | 361 | None. 6 excuses, all for delays, of 64 to 122 s |
+| history: components | 9302 | 12.3 | 51 | 80 | 20 delays: up to 128 s to a new answer, and up to 259 s lost |
+| history: coordinators, disks and clocks | 9303 | 12.5 | 32 | 189 | No new answer for 89 s. Two queries reported 102 s lost |
+| history: clustered loads | 9304 | 12.2 | 47 | 75 | Nine delays, of up to 81 s. A command gave up while no node was listening |
+
+The reported losses are far above the 38 s of `98f92cdb`. The machine was busier, and [`lost_seconds` now includes more](bug-lost-seconds-leaves-out-handovers.md). Whether recovery itself has become slower
+was not measured. Nine reproductions of mended bugs passed.
+
+Two parts ran twice:
+
+- **`bin/fault-run`** was killed after four faults, [probably by itself](bug-fault-run-kills-a-stale-pid.md), and was started again with the same seed. The table has the second run. The checkers' only complaints about the first record
+  come from its end: ten queries and a replacement were under way, and a node was down.
+- **The console's script** saw no marked snapshot. A copy that printed the page then passed, on freer cores. The first result stands.
+
+The script for P72 was changed beforehand, since `--disk 12M` is now refused: it uses 32M, and twice the rows. The scripts for P70 and P87 each failed a test of their own set-up: no query was seen queued,
+and no bound token reached the stranger. Those clauses count as not tried.
