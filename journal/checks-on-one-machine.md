@@ -83,3 +83,7 @@ Two parts ran twice:
 
 The script for P72 was changed beforehand, since `--disk 12M` is now refused: it uses 32M, and twice the rows. The scripts for P70 and P87 each failed a test of their own set-up: no query was seen queued,
 and no bound token reached the stranger. Those clauses count as not tried.
+
+The part that strikes components had reported up to 259 seconds lost in the last check. To tell a slower recovery from a starved machine, it was then run
+with the same seed on both builds, side by side, with 16 idle cores each. On `52d317fb`, 52 faults cost at most 24 reported seconds and 9 to a new answer.
+On `982424d7`, 57 faults cost at most 26 and 22. Neither broke a promise. That does not undo the result on starved cores.
