@@ -318,6 +318,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [HDF5 chunks that skipped a filter, or were never written, gave garbage](bug-hdf5-skipped-filters.md) | fixed |
 | [A resizable HDF5 dataset was read as other values](bug-hdf5-growing-dataset.md) | fixed |
 | **The checks** | |
+| [A query can fail for a shortage that ended over 15 seconds before](bug-late-failure-after-a-shortage.md) | open |
 | [`bin/fault-run` could kill a process that was not a node](bug-fault-run-kills-a-stale-pid.md) | fixed |
 | [Nine doctored records passed every outside checker](bug-checkers-pass-doctored-records.md) | fixed |
 | [The simulator excused too much, and could not see a restart](bug-simulator-excuses.md) | fixed |

@@ -11,7 +11,7 @@
 | A restart beside a paused leader, and a second kill during a recovery, count as several machines | Kept. Two hosts are out at once, which is the promises' own definition, and it excuses less than it did in 0.1.0. [The stall](bug-restart-needs-every-coordinator.md) has its own test |
 | A report counts for no more than the query's age | Kept. No query can have lost more |
 | Two emptied disks are held to 60 s only in a stage of 30 s | Weaker than promised. `BOTH_EMPTIED_LATE` is the strict form, and [has its own entry](bug-two-disks-lost-at-once.md) |
-| A shortage excuses a failure for 15 s | **Too strict,** once. In seed 9005 a query failed during a shortage, and a partition held up the leader's commit for its timeout of 20 s. No promise bounds the wait during a partition. Such a partition now adds that time, but only for work that had begun within the 15 s: a second review found that it excused any query |
+| A shortage excuses a failure for 15 s | Kept. It was lengthened after seed 9005 failed, and then restored: [that seed](bug-late-failure-after-a-shortage.md) is an expected failure |
 | The flaw `NARROWED_ROWS_REMEMBERED_AS_SENT` had been moved from `NARROWED_JOIN` to a unit test | **Too weak.** That drill derives both sides of its join in one firing, so they had nearly always met before the crash. In `NARROWED_JOIN_WITH_LATER_FACTS` one is derived from the other, and every seed tried catches the flaw |
 
 **Cause.** Each had been written to let a failing run pass, or to match what the system did.

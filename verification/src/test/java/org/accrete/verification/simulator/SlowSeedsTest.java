@@ -1,13 +1,14 @@
 package org.accrete.verification.simulator;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.LongStream;
 import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
-/** Ambushed seeds whose queries advance steadily, but need more time than the deadline allows. */
+/** Seeds whose queries end as they should, but later than the checkers allow. */
 final class SlowSeedsTest {
   @Test
   void endWithinTheDeadline() {
@@ -27,5 +28,15 @@ final class SlowSeedsTest {
         "bug-slow-ambushed-seeds.md",
         "FinishesOnceFaultsStop",
         () -> assertEquals(List.of(), failures));
+  }
+
+  @Test
+  void aShortageFailsAQueryPromptlyDuringAPartition() {
+    ScenarioBatch.silenceNodes();
+    ScenarioResult result = RandomScenario.withFaults(9005).run();
+    ExpectedFailure.of(
+        "bug-late-failure-after-a-shortage.md",
+        "FailsOnlyWithCause",
+        () -> assertTrue(result.failure().isEmpty(), result::verdict));
   }
 }

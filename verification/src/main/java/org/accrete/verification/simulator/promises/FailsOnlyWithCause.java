@@ -20,7 +20,6 @@ import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
  * much was destroyed. Nothing excuses an internal exception.
  *
  * <p>A shortage excuses only a failure that names one, and that came while it lasted or just after.
- * If a partition held up the news, so does a query that had begun by then.
  */
 final class FailsOnlyWithCause extends QueryPromise {
   private static final Pattern SHORTAGE =
@@ -30,12 +29,6 @@ final class FailsOnlyWithCause extends QueryPromise {
 
   /** How long the news of a refused write may take to reach the leader, and end the work. */
   private static final long AFTERMATH = 15 * SECOND;
-
-  /** A leader whose commit a fault has swallowed decides nothing for so long. */
-  private static final long LOST_COMMIT = 20 * SECOND;
-
-  /** A refusal ends all of a client's work, which began with the simulation. */
-  private static final long CLIENTS_BEGIN = 0;
 
   private final Set<String> excuses = new TreeSet<>();
   private final Set<Long> cancelled = new HashSet<>();
@@ -58,9 +51,7 @@ final class FailsOnlyWithCause extends QueryPromise {
       case Observation.Cancelling(long query) -> cancelled.add(query);
       case Observation.DisksLimited() -> disksLimited = true;
       case Observation.Refused(String request, String reason) ->
-          require(
-              isExcused(request, reason, CLIENTS_BEGIN, now),
-              () -> request + " was refused: " + reason);
+          require(isExcused(request, reason, now), () -> request + " was refused: " + reason);
       case Observation.Reported(QueryReport status) ->
           require(
               isJustified(status),
@@ -75,19 +66,11 @@ final class FailsOnlyWithCause extends QueryPromise {
           blamesFailingRule(status)
               || (exampleOf(status.id()).expected() instanceof Outcome.Endless
                   && status.reason().contains("time limit"))
-              || isExcused(
-                  "query " + status.id(), status.reason(), startTime(status), failureTime(status));
+              || isExcused("query " + status.id(), status.reason(), failureTime(status));
       case CANCELLED -> cancelled.contains(status.id());
       case STALLED -> !status.reason().isBlank();
       default -> true;
     };
-  }
-
-  /** At the latest: the reply to its submission may have been held up too. */
-  private long startTime(QueryReport status) {
-    long now = clock.getAsLong();
-    return Math.min(
-        submittedAt.getOrDefault(status.id(), now), now - (long) (status.seconds() * SECOND));
   }
 
   /** A client that was cut off may hear of it much later. */
@@ -108,10 +91,10 @@ final class FailsOnlyWithCause extends QueryPromise {
     return excuses;
   }
 
-  private boolean isExcused(String subject, String reason, long begun, long time) {
-    boolean wasShort = disksLimited || wasInForce(FaultSeverity.SHORTAGE, begun, time);
+  private boolean isExcused(String subject, String reason, long time) {
+    boolean wasShort = disksLimited || wasInForce(FaultSeverity.SHORTAGE, time);
     boolean explained =
-        (wasInForce(FaultSeverity.DISASTER, begun, time) && !reason.isBlank())
+        (wasInForce(FaultSeverity.DISASTER, time) && !reason.isBlank())
             || (wasShort && SHORTAGE.matcher(reason).find());
     if (!explained || INTERNAL.matcher(reason).find()) {
       return false;
@@ -120,21 +103,7 @@ final class FailsOnlyWithCause extends QueryPromise {
     return true;
   }
 
-  private boolean wasInForce(FaultSeverity severity, long begun, long time) {
-    return faults.since(Long.MIN_VALUE).stream()
-        .filter(fault -> fault.severity() == severity)
-        .filter(fault -> fault.matters(Math.min(begun, time) - AFTERMATH))
-        .anyMatch(fault -> fault.matters(time - aftermath(fault)));
-  }
-
-  /** A partition at the same time holds up the news. */
-  private long aftermath(FaultLog.Fault cause) {
-    return AFTERMATH
-        + faults.since(cause.begun()).stream()
-            .filter(each -> each.severity() == FaultSeverity.PARTITION)
-            .filter(each -> each.begun() <= cause.ended() + SECOND)
-            .mapToLong(each -> Math.max(0, each.ended() - cause.ended()) + LOST_COMMIT)
-            .max()
-            .orElse(0);
+  private boolean wasInForce(FaultSeverity severity, long time) {
+    return faults.since(time - AFTERMATH).stream().anyMatch(fault -> fault.severity() == severity);
   }
 }

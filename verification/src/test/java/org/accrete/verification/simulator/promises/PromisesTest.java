@@ -139,35 +139,6 @@ final class PromisesTest {
   }
 
   @Test
-  void aPartitionDuringAShortageHoldsUpTheFailureForOneLostCommit() {
-    long[] now = {0};
-    Promise promise = new FailsOnlyWithCause(() -> now[0]);
-    Observation refused = new Observation.Refused("a load", "No space left on device");
-    promise.check(fault(FaultSeverity.SHORTAGE, SECOND));
-    promise.check(fault(FaultSeverity.PARTITION, SECOND));
-    now[0] = 36 * SECOND;
-    promise.check(refused);
-    now[0] = 37 * SECOND;
-    assertThrows(Promise.Broken.class, () -> promise.check(refused));
-  }
-
-  @Test
-  void aPartitionExcusesNoQueryThatBeganLongAfterTheShortage() {
-    failForRoomAfterAPartition(16 * SECOND);
-    assertThrows(Promise.Broken.class, () -> failForRoomAfterAPartition(17 * SECOND));
-  }
-
-  private static void failForRoomAfterAPartition(long submittedAt) {
-    long[] now = {0};
-    Promise promise = new FailsOnlyWithCause(() -> now[0]);
-    promise.check(fault(FaultSeverity.SHORTAGE, SECOND));
-    promise.check(fault(FaultSeverity.PARTITION, SECOND));
-    now[0] = submittedAt;
-    promise.check(SUBMITTED);
-    promise.check(reported(FAILED, "No space left on device"));
-  }
-
-  @Test
   void aStageThatIsSealedAgainIsARestartUnlessItAlwaysIs() {
     Observation crash = fault(FaultSeverity.CRASH, SECOND);
     assertEquals(Set.of(), excusesForSealing("a a b", "a a b", crash));
