@@ -156,6 +156,29 @@ class Hdf5Test {
         chunks("number", path).rows());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "single[1]",
+        "fixed[1]",
+        "grows_down[1]",
+        "grows_both_ways[1]",
+        "haloes/id",
+        "packed_haloes/id",
+        "waves/id"
+      })
+  void readsTheFormatOfVersion2(String path) throws Exception {
+    assertEquals(
+        IntStream.range(0, 20).mapToObj(row -> "" + (3 * row + 1)).toList(),
+        TestInputs.of(sample("version_2.hdf5"), "v", "columns=" + path).rows());
+  }
+
+  @Test
+  void aComplexNumberIsNotAColumn() throws Exception {
+    TestInputs.of(sample("version_2.hdf5"), "v:float", "columns=waves/amplitude")
+        .fails("/waves/amplitude holds something other than");
+  }
+
   @Test
   void undoesOnlyTheFiltersThatAChunkWentThrough() throws Exception {
     List<String> column = IntStream.range(0, 20).mapToObj(row -> "" + (3 * row + 1)).toList();

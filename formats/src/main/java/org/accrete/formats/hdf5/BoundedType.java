@@ -7,7 +7,8 @@ import java.nio.ByteBuffer;
 
 /**
  * Reads a type. jHDF makes room for all the members that a compound claims, and compounds nest, so
- * the type is walked first to see that its members are there.
+ * the type is walked first to see that its members are there. The walk also rewrites what is newer
+ * than jHDF into an older form of the same layout.
  */
 final class BoundedType {
   // The classes of type that hold other types.
@@ -15,6 +16,11 @@ final class BoundedType {
   private static final int ENUMERATION = 8;
   private static final int VARIABLE_LENGTH = 9;
   private static final int ARRAY = 10;
+  private static final int COMPLEX = 11;
+
+  // Versions 4 and 5 only add kinds of reference, and complex numbers.
+  private static final int JHDF_VERSION = 3;
+  private static final int NEWEST_VERSION = 5;
 
   private static final int HEADER_BYTES = 8;
   private static final int MOST_DEPTH = 32;
@@ -25,12 +31,27 @@ final class BoundedType {
   private BoundedType() {}
 
   static DataType read(ByteBuffer bytes) {
-    skip(bytes.duplicate().order(bytes.order()), 0);
-    return DataType.readDataType(bytes);
+    ByteBuffer copy = ByteBuffer.allocate(bytes.remaining()).order(bytes.order()).put(bytes);
+    skip(copy.rewind(), 0);
+    return DataType.readDataType(copy.rewind());
+  }
+
+  /** A complex number becomes a sequence of its parts, which is no more a column than it is. */
+  private static void downgrade(ByteBuffer bytes, int start) {
+    int version = Byte.toUnsignedInt(bytes.get(start)) >> 4;
+    int kind = bytes.get(start) & 0xF;
+    if (version > JHDF_VERSION && version <= NEWEST_VERSION) {
+      if (kind == COMPLEX) {
+        bytes.putInt(start, JHDF_VERSION << 4 | VARIABLE_LENGTH);
+      } else {
+        bytes.put(start, (byte) (JHDF_VERSION << 4 | kind));
+      }
+    }
   }
 
   private static void skip(ByteBuffer bytes, int depth) {
     int start = bytes.position();
+    downgrade(bytes, start);
     int version = Byte.toUnsignedInt(bytes.get(start)) >> 4;
     int kind = bytes.get(start) & 0xF;
     if (depth > MOST_DEPTH) {

@@ -38,6 +38,9 @@ final class Hdf5Header {
   private static final int HAS_ATTRIBUTE_LIMITS = 0x10;
   private static final int HAS_TIMES = 0x20;
 
+  /** A message's kind, size and flags. */
+  private static final int FRAME_BYTES = 4;
+
   private record Raw(int kind, boolean shared, ByteBuffer body) {}
 
   private final HdfBackingStorage file;
@@ -100,17 +103,23 @@ final class Hdf5Header {
 
   /** The messages of a kind that holds no type. */
   <T extends Message> List<T> parsed(int kind, Class<T> shape) {
-    return bodies(kind).stream()
-        .map(body ->
-            ByteBuffer.allocate(4 + body.limit())
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .put((byte) kind)
-                .putChar((char) body.limit())
-                .put((byte) 0)
-                .put(body)
-                .flip())
-        .map(framed -> shape.cast(Message.readObjectHeaderV2Message(framed, file, false)))
-        .toList();
+    return bodies(kind).stream().map(body -> shape.cast(parse(kind, body))).toList();
+  }
+
+  private Message parse(int kind, ByteBuffer body) {
+    ByteBuffer framed =
+        ByteBuffer.allocate(FRAME_BYTES + body.limit())
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .put((byte) kind)
+            .putChar((char) body.limit())
+            .put((byte) 0)
+            .put(body);
+    // jHDF knows no layout of version 5. It differs from 4 only in how many bytes a chunk's size
+    // takes in the index, and each index states the length of its entries.
+    if (kind == LAYOUT && framed.get(FRAME_BYTES) == 5) {
+      framed.put(FRAME_BYTES, (byte) 4);
+    }
+    return Message.readObjectHeaderV2Message(framed.flip(), file, false);
   }
 
   DataType elementType() {
