@@ -60,6 +60,11 @@ class DamagedFilesTest {
   }
 
   @Test
+  void parquetFromHadoop() throws Exception {
+    fuzz(copy("hadoop_lz4.parquet"), "id listed:symbol", "format=parquet");
+  }
+
+  @Test
   void parquetWithoutChecksums() throws Exception {
     fuzz(copy("encodings.parquet"), ParquetTest.ENCODINGS, "format=parquet");
   }
@@ -71,6 +76,7 @@ class DamagedFilesTest {
     "narrow_new.hdf5, a b text:symbol c,"
         + " columns=many/plain[0]:many/down[1]:many/text:@many/attribute_9",
     "wide_new_nested.hdf5, a, columns=haloes/SO_1600_99_mass",
+    "version_2.hdf5, a b c, columns=grows_down[1]:packed_haloes/id:waves/id",
     "packed.hdf5, a b, columns=shuffled_lz4:lz4"
   })
   void hdf5Layouts(String name, String columns, String option) throws Exception {

@@ -159,6 +159,17 @@ class ParquetTest {
   }
 
   @Test
+  void readsHadoopsLz4InSmallAndLargePages() throws Exception {
+    Path file = TestInputs.sample("hadoop_lz4.parquet");
+    assertEquals(
+        IntStream.range(0, 100).mapToObj(i -> "" + i).toList(), TestInputs.of(file, "id").rows());
+    List<String> texts =
+        IntStream.range(0, 100).mapToObj(i -> (i % 50 + ",").repeat(5000)).toList();
+    assertEquals(texts, TestInputs.of(file, "long:symbol").rows());
+    assertEquals(texts, TestInputs.of(file, "listed:symbol").rows());
+  }
+
+  @Test
   void readsTheEncodingsThatOnlyArrowWrites() throws Exception {
     assertEquals(
         IntStream.range(-20, 20)

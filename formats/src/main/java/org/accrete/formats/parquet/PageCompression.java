@@ -48,19 +48,20 @@ final class PageCompression {
   }
 
   /**
-   * Under this name Hadoop writes blocks that follow their two sizes, and others one bare block.
+   * Under this name some write one bare block. Hadoop writes frames: the plain size, and then as
+   * many blocks as that takes, each after its packed size.
    */
   private static void expandOldLz4(ByteBuffer packed, byte[] plain) throws IOException {
     try {
       Lz4.expand(packed.slice(), packed.remaining(), plain, 0, plain.length);
     } catch (LZ4Exception _) {
-      ByteBuffer blocks = packed.slice();
+      ByteBuffer frames = packed.slice();
       int done = 0;
-      while (blocks.hasRemaining()) {
-        int count = blocks.getInt();
-        if (count != 0) {
-          Lz4.expand(blocks, blocks.getInt(), plain, done, count);
-          done += count;
+      while (frames.hasRemaining()) {
+        int count = frames.getInt();
+        require(count >= 0 && count <= plain.length - done, "a frame is larger than its page");
+        for (int end = done + count; done < end; ) {
+          done += Lz4.expandWithin(frames, frames.getInt(), plain, done, end - done);
         }
       }
       requireSize(done, plain);
