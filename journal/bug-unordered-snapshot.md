@@ -8,7 +8,6 @@ particles landed in the wrong haloes.
 **Fix.** The ordered series replaces the original. `GroupOrderCheck` also finds the first 256 subhaloes' most bound particles among
 their own. Where that cannot be done, as with `fof_tab`, `PositionCheck` demands that most sampled particles lie nearest to their
 own group. On a real GADGET-4 run it passed all 22 snapshots that have groups, and refused all of them once they were sorted by id,
-or by cell. Files that were stripped of both the ids and the positions are read on trust: every order of their particles is then a
-valid input, so no check is possible.
+or by cell. Files that were stripped of both [are refused](bug-stripped-snapshot.md).
 
-**Test.** `SimulationTest.onlyASnapshotInGroupOrderIsRead` and `withoutMostBoundParticlesTheOrderIsCheckedByPositions`.
+**Test.** `SimulationTest.onlyASnapshotInGroupOrderIsRead` and `withoutMostBoundParticlesTheOrderIsCheckedByPositions`, which fails if `PositionCheck` lets everything pass.

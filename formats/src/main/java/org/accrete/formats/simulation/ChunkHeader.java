@@ -47,9 +47,11 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
   private static final String CODE = "Code";
   private static final String VIRTUAL = "Virtual";
   private static final String BOX_SIZE = "BoxSize";
+  private static final String COMMIT = "Git_commit";
 
   static ChunkHeader read(Path path) {
-    List<String> names = new ArrayList<>(List.of(HIGH_WORDS, MASSES, CODE, VIRTUAL, BOX_SIZE));
+    List<String> names =
+        new ArrayList<>(List.of(HIGH_WORDS, MASSES, CODE, VIRTUAL, BOX_SIZE, COMMIT));
     Stream.of(CHUNKS, SCALE_FACTOR).forEach(names::addAll);
     Stream.of(Count.values())
         .flatMap(count -> Stream.of(count.here, count.total))
@@ -75,6 +77,11 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
   /** Whether this is the file in which SWIFT joins the chunks, and which holds no rows itself. */
   boolean isVirtual() {
     return find(List.of(VIRTUAL), 0).filter(flag -> flag.intValue() != 0).isPresent();
+  }
+
+  /** GADGET-4 and AREPO name the commit that they were built from. Made-up files do not. */
+  boolean isFromASimulationCode() {
+    return attributes.containsKey(COMMIT);
   }
 
   boolean has(Count count) {

@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * Checks that a snapshot's particles lie where its catalogue says, by finding the first subhaloes'
  * most bound particles among their own. The lengths alone fit any snapshot that is long enough.
- * Where there are no such ids, {@link PositionCheck} is used.
+ * Where there are no such ids, {@link PositionCheck} is used. A snapshot that was stripped of what
+ * both need is refused, unless its name vouches for it.
  */
 final class GroupOrderCheck {
   static final String REMEDY =
@@ -13,6 +14,14 @@ final class GroupOrderCheck {
 
   private static final String MOST_BOUND = "SubhaloIDMostbound";
   private static final int SUBHALOES_CHECKED = 256;
+
+  /** What the most bound particles showed, from the least to the most. */
+  private enum Evidence {
+    NONE,
+    /** One was found at the very start of its subhalo, but no subhalo could have failed. */
+    SOME_FOUND,
+    ALL_FOUND
+  }
 
   /** Where one type's particles are. */
   private record OfType(HaloCursor halo, JoinedColumn ids) {
@@ -29,19 +38,29 @@ final class GroupOrderCheck {
 
   /** {@code particles} are all the types that the snapshot has, whichever are loaded. */
   static void run(JoinedTable groups, JoinedTable subhaloes, List<JoinedTable> particles) {
-    boolean byIds =
-        !subhaloes.equals(groups)
-            && subhaloes.has(MOST_BOUND)
-            && checkMostBound(groups, subhaloes, particles);
-    if (!byIds) {
-      PositionCheck.run(groups, particles);
+    Evidence ids =
+        !subhaloes.equals(groups) && subhaloes.has(MOST_BOUND)
+            ? checkMostBound(groups, subhaloes, particles)
+            : Evidence.NONE;
+    boolean shown =
+        ids == Evidence.ALL_FOUND
+            || PositionCheck.run(groups, particles)
+            || ids == Evidence.SOME_FOUND;
+    ChunkHeader snapshot = particles.getFirst().chunks().header();
+    ChunkHeader catalogue = groups.chunks().header();
+    if (!shown
+        && (snapshot.isFromASimulationCode() || catalogue.isFromASimulationCode())
+        && !SimulationFolder.isNamedAsOrdered(snapshot.file())) {
+      throw snapshot.error(
+          "nothing shows that it is in group order, as " + catalogue.file() + " needs",
+          "Keep Coordinates and GroupPos, or SubhaloIDMostbound, when you strip the files. If you"
+              + " know that it is in that order, add -groupordered to its base name.");
     }
   }
 
-  /** Returns whether any subhalo could be checked. */
-  private static boolean checkMostBound(
+  private static Evidence checkMostBound(
       JoinedTable groups, JoinedTable subhaloes, List<JoinedTable> particles) {
-    boolean checked = false;
+    Evidence evidence = Evidence.NONE;
     try (OpenColumns columns = new OpenColumns()) {
       JoinedColumn mostBound = columns.ids(subhaloes, MOST_BOUND);
       JoinedColumn lengths = columns.integers(subhaloes, "SubhaloLen");
@@ -58,8 +77,8 @@ final class GroupOrderCheck {
         // A snapshot, or a download of it, may leave a type out, and the most bound particle with
         // it.
         boolean whole = length > 0 && length == lengths.get(number);
-        checked |= whole;
-        if (whole && !holds(types, length, mostBound.get(number))) {
+        long id = mostBound.get(number);
+        if (whole && !holds(types, length, id)) {
           throw particles
               .getFirst()
               .chunks()
@@ -68,10 +87,15 @@ final class GroupOrderCheck {
                   "subhalo %d of %s does not find its most bound particle here"
                       .formatted(number, groups.chunks().header().file()),
                   REMEDY);
+        } else if (whole) {
+          evidence = Evidence.ALL_FOUND;
+        } else if (evidence == Evidence.NONE
+            && types.stream().anyMatch(type -> type.hasAt(0, id))) {
+          evidence = Evidence.SOME_FOUND;
         }
       }
     }
-    return checked;
+    return evidence;
   }
 
   /** It is nearly always the first of its type. */

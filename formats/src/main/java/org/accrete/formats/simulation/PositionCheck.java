@@ -2,7 +2,6 @@ package org.accrete.formats.simulation;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -34,24 +33,16 @@ final class PositionCheck {
 
   private PositionCheck() {}
 
-  /** Files that have been stripped of their positions hold nothing that could show their order. */
-  static void run(JoinedTable groups, List<JoinedTable> particles) {
-    Optional<JoinedTable> commonest =
-        particles.stream()
+  /** Returns whether there was anything to check. A zoom's commonest type may be in no group. */
+  static boolean run(JoinedTable groups, List<JoinedTable> particles) {
+    return groups.has(CENTRES)
+        && particles.stream()
             .filter(type -> type.has(COORDINATES))
-            .max(Comparator.comparingLong(JoinedTable::rows));
-    if (commonest.isPresent() && groups.has(CENTRES) && !mostAreAtHome(groups, commonest.get())) {
-      throw commonest
-          .get()
-          .chunks()
-          .header()
-          .error(
-              "its particles do not lie at their groups in " + groups.chunks().header().file(),
-              GroupOrderCheck.REMEDY);
-    }
+            .sorted(Comparator.comparingLong(JoinedTable::rows).reversed())
+            .anyMatch(type -> check(groups, type));
   }
 
-  private static boolean mostAreAtHome(JoinedTable groups, JoinedTable type) {
+  private static boolean check(JoinedTable groups, JoinedTable type) {
     double side = type.chunks().header().boxSize();
     int atHome = 0;
     int astray = 0;
@@ -79,7 +70,14 @@ final class PositionCheck {
         }
       }
     }
-    return atHome >= astray;
+    if (atHome < astray) {
+      throw type.chunks()
+          .header()
+          .error(
+              "its particles do not lie at their groups in " + groups.chunks().header().file(),
+              GroupOrderCheck.REMEDY);
+    }
+    return atHome > 0;
   }
 
   private static List<JoinedColumn> axes(OpenColumns columns, JoinedTable table, String dataset) {

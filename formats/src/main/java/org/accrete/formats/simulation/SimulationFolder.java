@@ -148,6 +148,12 @@ public final class SimulationFolder {
     }
   }
 
+  /** Whether a snapshot's name says that a halo finder wrote it again, in group order. */
+  static boolean isNamedAsOrdered(Path chunk) {
+    Matcher file = FILE.matcher(name(chunk));
+    return file.matches() && ORDERED.matcher(file.group(1)).matches();
+  }
+
   private List<SnapshotFiles> snapshots() {
     NavigableMap<Integer, Found> particles = particleSeries();
     NavigableMap<Integer, Found> catalogues = catalogueSeries();

@@ -153,6 +153,32 @@ class SimulationTest {
     assertFails(SnapshotSelection.ALL, "do not lie at their groups");
   }
 
+  @Test
+  void aStrippedSnapshotIsReadOnlyIfItsNameSaysThatItIsOrdered() throws IOException {
+    ToySimulation toy =
+        new ToySimulation(folder, Code.GADGET4_GROUPS_ONLY, 0, 1).withCommit().add(0, 9, 9);
+    Path ordered = folder.resolve("snap-groupordered_000.hdf5");
+    Files.move(folder.resolve("snap_000.hdf5"), ordered);
+    assertEquals(toy.expected, read(folder, SnapshotSelection.ALL));
+
+    Files.delete(ordered);
+    toy.writeUnordered("snap_000");
+    assertFails(SnapshotSelection.ALL, "nothing shows that it is in group order");
+  }
+
+  /** Every one of these subhaloes has some of the type that is missing. */
+  @Test
+  void mostBoundParticlesShowTheOrderOfADownloadThatLacksAType() throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).withCommit().add(0, 4, 900);
+    SnapshotSelection darkMatter = new SnapshotSelection(0, 0, Set.of(), List.of(1));
+    Map<String, Set<String>> whole = read(folder, darkMatter);
+    toy.writeWithout(0, "snap_000");
+    assertEquals(whole, read(folder, darkMatter));
+
+    toy.writeUnordered("snap_000");
+    assertFails(darkMatter, "nothing shows that it is in group order");
+  }
+
   @ParameterizedTest
   @CsvSource({"run_1, run_2", "., output"})
   void twoRunsAreNeverMixed(String first, String second) throws IOException {

@@ -57,10 +57,17 @@ final class ToySimulation {
   private long nextId;
   private String leftOut = "";
   private boolean hasPositions;
+  private boolean hasCommit;
 
   /** Gives particles and groups their positions. Group 0 lies across the box's edge. */
   ToySimulation withPositions() {
     hasPositions = true;
+    return this;
+  }
+
+  /** Says in each header which build of the code wrote it, as the real codes do. */
+  ToySimulation withCommit() {
+    hasCommit = true;
     return this;
   }
 
@@ -254,6 +261,9 @@ final class ToySimulation {
     if (code == Code.SWIFT) {
       header.putAll(
           Map.of("Code", "SWIFT", "Time", 13.8, "Scale-factor", new double[] {scaleFactor()}));
+    }
+    if (hasCommit) {
+      header.put("Git_commit", "unknown");
     }
     if (particles) {
       header.put("NumPart_Total", particleCounts());
