@@ -4,6 +4,6 @@
 
 **Cause.** [Only a request's body had a checksum](bug-unchecked-frames.md). A digest covers an answer's rows, but not the id by which they were asked for. Plain HTTP is served only on loopback, so this takes a faulty relay or tunnel, or bad memory.
 
-**Fix.** The command and Python send `Accrete-Checksum` with each plain request, over its method, target and length. On a mismatch the node closes the connection, and the client sends the request again. Every reply has the same header, over its status and body, and those clients take a wrong or missing one for a broken connection (`HttpChecksum`). It costs a CRC-32 of each reply. Other programs may leave it out, and the console does.
+**Fix.** The command and Python send `Accrete-Checksum` with each plain request, over its method, target and length. On a mismatch the node closes the connection, and the client sends the request again. Every reply has the same header, over its status and body, and those clients take a wrong or missing one for a broken connection (`HttpChecksum`). It costs a CRC-32 of each reply. Other programs may leave it out. [The console](bug-console-unchecked-http.md) came later.
 
 **Test.** `DamagedHttpTest` and `test_damage.py`. The impostors of `AccessTest` and `test_connection.py` now send a right checksum, so that it is still their proof that gives them away.

@@ -47,6 +47,13 @@ def cluster(folder, allowed):
         yield started
 
 
+@pytest.fixture(scope="module")
+def plain(tmp_path_factory):
+    """One node without TLS."""
+    with running(tmp_path_factory.mktemp("plain") / "cluster", 1) as started:
+        yield started
+
+
 @pytest.fixture
 def doomed(tmp_path):
     """Four nodes for one test to break."""

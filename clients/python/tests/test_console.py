@@ -43,6 +43,62 @@ def test_the_token_goes_to_no_other_machine_in_plain_text(browser, cluster):
     assert browser.driver.execute_script(script, origins) == origins[2:]
 
 
+TAMPERED = """
+  const [code, path, body, place, sound, damaged] = arguments;
+  const api = await import("/api.js");
+  await api.redeem(code);
+  const send = fetch;
+  let struck = false;
+  const strike = (at, text) => {
+    if (struck || at !== place || !text?.includes(sound)) return text;
+    struck = true;
+    return text.replace(sound, damaged);
+  };
+  window.fetch = async (url, request) => {
+    const reply = await send(strike("target", `${url}`), {
+      ...request,
+      body: strike("body", request.body),
+    });
+    const text = strike("reply", await reply.text());
+    const forged = strike("impostor", text) !== text;
+    return forged ? refusalOf(url) : new Response(text, reply);
+  };
+  // What a node says to a stranger has a right checksum, and no proof.
+  const refusalOf = (url) => send(url);
+  const answer = await (body ? api.post(path, body) : api.getRows(path)).catch((e) => e.message);
+  return struck ? answer : "nothing was tampered with";
+"""
+
+
+def tampered(browser, cluster, path, body, *change):
+    """Makes one request with the console's code, from a page that makes none of its own."""
+    origin, code = cluster.console().split("#invitation=")
+    browser.driver.get(origin + "health")
+    browser.driver.set_script_timeout(180)
+    script = f"return (async () => {{ {TAMPERED} }})()"
+    return browser.driver.execute_script(script, code, path, body, *change)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [("target", "run2", "run3"), ("reply", "2000", "3000"), ("impostor", "2000", "")],
+    ids=lambda change: change[0],
+)
+def test_neither_damage_nor_a_forged_refusal_changes_what_is_read(browser, plain, change):
+    names = [f"{change[0]}-run{number}" for number in (2, 3)]
+    for name, value in zip(names, (2000, 3000)):
+        plain.load(name, {"n": [(value,)]})
+    page = tampered(browser, plain, f"datasets/{names[0]}/relations/n?from=0", None, *change)
+    assert page == {"complete": True, "rows": [["2000"]]}
+
+
+def test_a_damaged_program_is_not_run(browser, plain):
+    program = {"name": "ω", "text": ".decl n(x: number) .output n  n(2)."}
+    submission = {"request_id": "damaged", "program": program}
+    query = tampered(browser, plain, "queries", submission, "body", "n(2)", "n(3)")
+    assert plain.attach(query["id"]).wait()["n"].tolist() == [(2,)]
+
+
 def test_a_link_signs_in_once_and_holds_no_token(browser, cluster, folder):
     token = (folder / "credentials/operator.token").read_text().strip()
     link = accrete.command.run("console", "--no-browser", "--cluster", folder)["url"]

@@ -2,16 +2,7 @@
 
 import http.client
 
-import pytest
-from conftest import running
-
 NUMBER = ".decl n(x: number) .output n  n(%d)."
-
-
-@pytest.fixture(scope="module")
-def plain(tmp_path_factory):
-    with running(tmp_path_factory.mktemp("plain") / "cluster", 1) as started:
-        yield started
 
 
 class Once:

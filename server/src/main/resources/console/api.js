@@ -2,6 +2,7 @@
 // the next node. The token stays in this tab's session storage, and never enters an address.
 
 import { bindToNode, expectedProof, isSafeToAsk } from "./bound-token.js";
+import { checkedFetch } from "./checksum.js";
 
 export const UNAUTHENTICATED = 401;
 export const UNAVAILABLE = 503;
@@ -89,7 +90,7 @@ async function withToken(origin, signal, send) {
 async function ask(origin, path, bearer, request, whole) {
   const challenge = newRequestId();
   const headers = { Authorization: `Bearer ${encodeURI(bearer)}`, "Accrete-Challenge": challenge };
-  const response = await fetch(`${origin}/api/v1/${path}`, { ...request, headers });
+  const response = await checkedFetch(`${origin}/api/v1/${path}`, { ...request, headers });
   const proof = await expectedProof(whole, origin, challenge);
   const unproven = proof && proof !== response.headers.get("Accrete-Proof");
   if (unproven && response.status !== UNAUTHENTICATED) {

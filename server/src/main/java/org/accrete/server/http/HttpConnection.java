@@ -205,8 +205,12 @@ final class HttpConnection {
         // A console goes on at other nodes. There are no cookies, so an unknown client's page gains
         // nothing.
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
-        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, " + BoundToken.CHALLENGE)
-        .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, BoundToken.PROOF)
+        .set(
+            HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
+            "authorization, " + BoundToken.CHALLENGE + ", " + HttpChecksum.HEADER)
+        .set(
+            HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS,
+            BoundToken.PROOF + ", " + HttpChecksum.HEADER)
         .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600);
     proof.ifPresent(each -> response.headers().set(BoundToken.PROOF, each));
     reader.replying();
