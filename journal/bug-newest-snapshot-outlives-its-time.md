@@ -1,12 +1,13 @@
 # The newest snapshot could be read after its two minutes
 
 **How it showed.** Of sixteen snapshots of a running query, fifteen were not found after two minutes. The newest could still be
-read after four, through the node that had read it before.
+read after four, through the node that had read it before. The promise is that snapshots are then deleted.
 
-**Cause.** Its tables are what the next snapshot must not fall behind, so they are kept until there is a next one or the query
-ends. The leader forgets the snapshot on time, but a node that has its list of parts goes on reading them.
+**Cause.** The leader forgets the snapshot on time, but `ResultCache` kept its list of parts for good. Those parts stay until the next snapshot or the query's end, since they are what
+the next must not fall behind (promise 5).
 
-**Fix.** None. The tables cannot be deleted without breaking promise 5, and their rows are right and labelled. Refusing the pages
-would free nothing, and would cut off a slow reader.
+**Fix.** A node that serves a snapshot's page asks the leader whether it still exists, if it has not asked for five seconds. So the snapshot is gone at every node within five seconds
+of the leader's sweep. The parts remain only as the running query's state. If the leader does not answer within a second the page is served, so that an election makes no snapshot unavailable.
+The cost is that question, and that a slow reader of the newest snapshot is now cut off like that of any other.
 
-**Test.** None.
+**Test.** `ResultCacheTest`.

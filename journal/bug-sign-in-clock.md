@@ -6,4 +6,4 @@
 
 **Fix.** It is given the monotonic clock.
 
-**Test.** `SignInCodesTest` tests the lifetime. No test moves the wall clock.
+**Test.** `AuthenticatorTest.aLinkLastsFiveMinutesWhateverTheWallClockSays`, which fails if the codes are given the wall clock.

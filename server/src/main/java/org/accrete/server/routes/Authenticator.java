@@ -1,8 +1,10 @@
 package org.accrete.server.routes;
 
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import org.accrete.client.BoundToken;
 import org.accrete.client.api.AccessToken;
 import org.accrete.control.api.ClusterService;
@@ -17,8 +19,14 @@ final class Authenticator {
   private final String nonce = UUID.randomUUID().toString();
   private final TokenSigner tokens;
   private final ClusterService service;
+  private final InstantSource wallClock;
+  private final LongSupplier nanos;
 
-  Authenticator(TokenSigner tokens, ClusterService service) {
+  /** Tokens expire by the wall clock. Codes age by the monotonic one, which nobody can put back. */
+  Authenticator(
+      TokenSigner tokens, ClusterService service, InstantSource wallClock, LongSupplier nanos) {
+    this.wallClock = wallClock;
+    this.nanos = nanos;
     this.tokens = tokens;
     this.service = service;
   }
@@ -31,7 +39,7 @@ final class Authenticator {
   /** Refuses a token that is not good, and an analyst's until revocations are known. */
   TokenSigner.Verified verify(RequestHandler.Head head) {
     TokenSigner.Verified verified =
-        genuine(head, Instant.now())
+        genuine(head, wallClock.instant())
             .orElseThrow(() ->
                 unauthenticated(
                     "the token is missing, expired or another cluster's; ask the operator for one"
@@ -56,13 +64,13 @@ final class Authenticator {
 
   /** Returns a code that {@link #redeem} exchanges for the request's token. */
   String invite(RequestHandler.Head head) {
-    return signInCodes.issue(verify(head).token(), System.nanoTime());
+    return signInCodes.issue(verify(head).token(), nanos.getAsLong());
   }
 
   AccessToken redeem(String code) {
-    Instant now = Instant.now();
+    Instant now = wallClock.instant();
     return signInCodes
-        .redeem(code, System.nanoTime())
+        .redeem(code, nanos.getAsLong())
         .flatMap(token -> tokens.check(token, now))
         .map(verified -> new AccessToken(verified.caller().analyst(), verified.token()))
         .orElseThrow(() ->

@@ -2,6 +2,7 @@ package org.accrete.server.routes;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -63,13 +64,13 @@ public final class HttpApi implements RequestHandler {
 
   public HttpApi(
       ClusterService service, PartRowReader reader, TokenSigner tokens, LocalNode localNode) {
-    authenticator = new Authenticator(tokens, service);
+    authenticator = new Authenticator(tokens, service, InstantSource.system(), System::nanoTime);
     admission = new Admission(service);
     ProgramCompiler compiler = new ProgramCompiler(localNode);
     this.localNode = localNode;
     heap = new RequestHeap(localNode.heap(), HEAP_TIMEOUT);
     ClusterRoutes cluster = new ClusterRoutes(service, localNode);
-    ResultCache results = new ResultCache(service, compiler);
+    ResultCache results = new ResultCache(service, compiler, System::nanoTime);
     cluster.addTo(routeTable);
     new PolicyRoutes(service, tokens).addTo(routeTable);
     new ProfileRoutes(service).addTo(routeTable);

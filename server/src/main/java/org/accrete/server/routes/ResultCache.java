@@ -2,10 +2,13 @@ package org.accrete.server.routes;
 
 import static org.accrete.server.routes.Futures.await;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.Schema;
 import org.accrete.compiler.Compiler;
@@ -15,9 +18,14 @@ import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.Digest;
 
-/** Results and snapshots. They never change, so a node asks the leader once for all their pages. */
+/**
+ * Results and snapshots. They never change, so a node asks the leader once for all their pages, and
+ * after that only whether a snapshot has expired.
+ */
 final class ResultCache {
   private static final long FINAL = -1;
+  private static final Duration RECHECK_AFTER = Duration.ofSeconds(5);
+  private static final Duration RECHECK_TIMEOUT = Duration.ofSeconds(1);
 
   /** An answer, with the declarations that say what to show of it, and without its program. */
   record CachedResult(QueryResult answer, List<Relation> declared) {
@@ -68,9 +76,12 @@ final class ResultCache {
 
   private final ClusterService service;
   private final ProgramCompiler compiler;
+  private final LongSupplier nanos;
   private final LruCache<Name, CachedResult> cache = new LruCache<>();
+  private final LruCache<Name, Long> recheckAtNanos = new LruCache<>();
 
-  ResultCache(ClusterService service, ProgramCompiler compiler) {
+  ResultCache(ClusterService service, ProgramCompiler compiler, LongSupplier nanos) {
+    this.nanos = nanos;
     this.compiler = compiler;
     this.service = service;
   }
@@ -80,9 +91,37 @@ final class ResultCache {
   }
 
   CachedResult snapshot(RouteRequest request, long query, long sequence) {
-    return cache.get(
-        new Name(query, sequence),
-        () -> describe(request, await(service.snapshot(query, sequence))));
+    Name name = new Name(query, sequence);
+    CachedResult found =
+        cache.get(name, () -> describe(request, await(service.snapshot(query, sequence))));
+    long now = nanos.getAsLong();
+    if (now - recheckAtNanos.get(name, () -> now) >= 0) {
+      refuseIfExpired(name);
+      postponeRecheck(name);
+    }
+    return found;
+  }
+
+  /**
+   * The newest snapshot's tables outlive it, since the next is merged with them. So only the leader
+   * can say that it is gone. While there is no leader, its pages are still served.
+   */
+  private void refuseIfExpired(Name name) {
+    try {
+      await(
+          service
+              .snapshot(name.query(), name.sequence())
+              .copy()
+              .orTimeout(RECHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+    } catch (Refusal refusal) {
+      if (refusal.kind() == Refusal.Kind.NOT_FOUND) {
+        throw refusal;
+      }
+    }
+  }
+
+  private void postponeRecheck(Name name) {
+    recheckAtNanos.put(name, nanos.getAsLong() + RECHECK_AFTER.toNanos());
   }
 
   CachedResult takeSnapshot(RouteRequest request, long query) {
@@ -92,6 +131,7 @@ final class ResultCache {
 
   private CachedResult describe(RouteRequest request, QueryResult result) {
     Name name = new Name(result.query(), result.sequence());
+    postponeRecheck(name);
     // Another request may have compiled the program while this one waited.
     return cache.get(
         name,

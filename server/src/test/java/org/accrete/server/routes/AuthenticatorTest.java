@@ -1,0 +1,66 @@
+package org.accrete.server.routes;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import org.accrete.client.BoundToken;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.Refusal;
+import org.accrete.server.http.RequestHandler;
+import org.accrete.server.security.TokenSigner;
+import org.junit.jupiter.api.Test;
+
+class AuthenticatorTest {
+  private static final InetSocketAddress NODE =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 7100);
+
+  private Instant wall = Instant.parse("2030-01-01T00:00:00Z");
+  private long nanos;
+  private final TokenSigner tokens = TokenSigner.random();
+  private final Authenticator authenticator =
+      new Authenticator(tokens, unusedService(), () -> wall, () -> nanos);
+
+  @Test
+  void aLinkLastsFiveMinutesWhateverTheWallClockSays() {
+    String early = authenticator.invite(showing(tokens.operator()));
+    String late = authenticator.invite(showing(tokens.operator()));
+
+    nanos = Duration.ofSeconds(299).toNanos();
+    wall = wall.plus(Duration.ofHours(1));
+    assertEquals(tokens.operator(), authenticator.redeem(early).token());
+
+    nanos = Duration.ofSeconds(301).toNanos();
+    wall = wall.minus(Duration.ofHours(2));
+    assertThrows(Refusal.class, () -> authenticator.redeem(late));
+  }
+
+  @Test
+  void theRefusalOfAnExpiredTokenIsProvenAndThatOfAForgedOneIsNot() {
+    String expired = tokens.mint("vera", Optional.of(wall.minusSeconds(1)));
+    assertThrows(Refusal.class, () -> authenticator.verify(showing(expired)));
+    assertEquals(
+        Optional.of(BoundToken.proof(expired, NODE, "challenge")),
+        authenticator.prove(showing(expired), "challenge"));
+    assertEquals(Optional.empty(), authenticator.prove(showing("eve.0.forged"), "challenge"));
+  }
+
+  private static RequestHandler.Head showing(String token) {
+    return new RequestHandler.Head("POST", "/api/v1/invitations", token, NODE);
+  }
+
+  private static ClusterService unusedService() {
+    return (ClusterService)
+        Proxy.newProxyInstance(
+            AuthenticatorTest.class.getClassLoader(),
+            new Class<?>[] {ClusterService.class},
+            (_, method, _) -> {
+              throw new AssertionError(method);
+            });
+  }
+}

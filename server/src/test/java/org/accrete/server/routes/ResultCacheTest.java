@@ -1,0 +1,91 @@
+package org.accrete.server.routes;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.Origin;
+import org.accrete.control.api.QueryResult;
+import org.accrete.control.api.Refusal;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.HeapBudget;
+import org.accrete.server.http.RequestHeap;
+import org.accrete.server.security.AllowedFolders;
+import org.accrete.storage.local.BudgetedMemory;
+import org.accrete.storage.local.FileDisk;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ResultCacheTest {
+  private static final QueryResult SNAPSHOT = new QueryResult(1, false, 7, "", List.of());
+
+  private final HeapBudget heap = new HeapBudget(1 << 30);
+  private CompletableFuture<QueryResult> leadersReply = CompletableFuture.completedFuture(SNAPSHOT);
+  private int questions;
+  private long nanos;
+  private ResultCache results;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    LocalNode node =
+        new LocalNode(
+            new NodeId("node:1"),
+            "",
+            1,
+            new BudgetedMemory(16 << 20, new FileDisk(folder)),
+            heap,
+            1,
+            AllowedFolders.NONE,
+            Optional::empty,
+            () -> Duration.ZERO);
+    ClusterService leader =
+        (ClusterService)
+            Proxy.newProxyInstance(
+                ResultCacheTest.class.getClassLoader(),
+                new Class<?>[] {ClusterService.class},
+                (_, _, _) -> {
+                  questions++;
+                  return leadersReply;
+                });
+    results = new ResultCache(leader, new ProgramCompiler(node), () -> nanos);
+  }
+
+  @Test
+  void aSnapshotThatTheLeaderHasForgottenIsGoneHereToo() {
+    assertEquals(SNAPSHOT, readAt(112));
+    leadersReply = CompletableFuture.failedFuture(Refusal.notFound("it is gone"));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertEquals(Refusal.Kind.NOT_FOUND, assertThrows(Refusal.class, () -> readAt(125)).kind());
+    }
+  }
+
+  @Test
+  void pagesShareOneQuestionAndDoNotNeedALeader() {
+    readAt(0);
+    readAt(1);
+    assertEquals(1, questions);
+    leadersReply = CompletableFuture.failedFuture(Refusal.unavailable("there is no leader"));
+    assertEquals(SNAPSHOT, readAt(30));
+    leadersReply = new CompletableFuture<>();
+    assertEquals(SNAPSHOT, readAt(60));
+  }
+
+  private QueryResult readAt(long seconds) {
+    nanos = Duration.ofSeconds(seconds).toNanos();
+    try (RequestHeap.Reservation room = new RequestHeap(heap, Duration.ZERO).open("vera")) {
+      RouteRequest request =
+          new RouteRequest(Origin.of(Caller.OPERATOR, 0), Map.of(), new byte[0], room);
+      return results.snapshot(request, SNAPSHOT.query(), SNAPSHOT.sequence()).answer();
+    }
+  }
+}
