@@ -168,7 +168,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a request with no id, held by a proxy, acts late](bug-request-without-an-id.md) | no fix is possible |
 | [a revoked token could still list queries, and read metrics](bug-revoked-token-on-exempt-routes.md) | fixed |
 | **The replicated state and fair shares** | |
-| [The newest snapshot could be read after its two minutes](bug-newest-snapshot-outlives-its-time.md) | not a bug |
+| [The newest snapshot could be read after its two minutes](bug-newest-snapshot-outlives-its-time.md) | fixed |
 | [the replicated state outgrew its snapshot, and the cluster never started again](bug-state-outgrows-snapshot.md) | fixed |
 | [a decision that was too long for the log, or a state that was too long for a frame, ended each leader](bug-large-log-entries.md) | fixed |
 | [long reasons and names made replies that ended the leader](bug-long-replies.md) | fixed |
@@ -285,6 +285,11 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [lengths inside a Parquet page, or in HDF5's metadata, were trusted](bug-lengths-are-trusted.md) | fixed |
 | [a data set with over 8 MiB of names could not be restored](bug-restore-many-names.md) | fixed |
 | **Files, clients and the rule library** | |
+| [Files in HDF5 2.0's own format were refused](bug-hdf5-version-2.md) | fixed |
+| [Parquet with Hadoop's LZ4 was called damaged](bug-hadoop-lz4.md) | fixed |
+| [A stripped snapshot was loaded with its order unchecked](bug-stripped-snapshot.md) | fixed; impossible for made-up files |
+| [The console did not notice flipped bits on plain HTTP](bug-console-unchecked-http.md) | fixed |
+| [The console seemed to show no marked snapshot](bug-console-showed-no-snapshot.md) | not a bug: a race in the checking script |
 | [Reading wide HDF5 on a node ended the node](bug-hdf5-heap.md) | fixed |
 | [Bit shuffle with LZ4 gave wrong values](bug-bit-shuffle-last-block.md) | fixed |
 | [HDF5 files with addresses of four bytes were refused](bug-narrow-hdf5-addresses.md) | fixed |
@@ -347,7 +352,6 @@ None of these has a test that is expected to fail. Each links the page that reco
 | **Wrong answers and figures** | |
 | [the reference evaluator shares the parser, checker and digest with the engine](reference-evaluator.md), and [Soufflé was never run](front-end.md) | a blind spot; [aggregates](bug-witness-doubles-a-sum.md) have gained an independent check, and [a second evaluator](reference-evaluator.md#a-second-opinion) was run once and found nothing |
 | **Files** | |
-| compressed chunks and compound types in HDF5 2.0's own format [are refused](../docs/formats.md) | a clear error; not tried, no test |
 | [a relation that has no file on the planning node is left out of a load](bug-missing-input-files.md) | by design; the load now names it |
 | [a symbol that holds the delimiter or a line end is written raw](bug-text-read-back.md) | by design, as in Soufflé |
 | the blocks of [a load of 900 snapshots](bug-many-snapshots-fill-the-heap.md) may pass the coordinators' share for an open load | by design: it was run, and needs nodes of 2G |
@@ -377,7 +381,6 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [one seed of a run of crashes on 24 nodes cost 66 s](bug-another-even-placement.md) | the seed passes now; its cause was not traced |
 | on starved cores, [a full disk or a stuck step fails a load or a query late, a command gives up late, and a small disk's reserve was 0.2 MiB short](../docs/promises.md#results-on-one-machine) | seen in the last check; not traced, no test |
 | **Never explained** | |
-| [the console showed no marked snapshot within 30 s](checks-on-one-machine.md#the-last-check) | seen once, on starved cores |
 | nodes logged that their log "is out of use: its server stopped" under kills and drains | seen six times, with no harm; not traced |
 | [a leader exited without a word under 99,000 facts](limits.md) | seen once, never reproduced |
 | [two nodes exited after an eviction, and a leader committed nothing for 13 s](outside-checks.md) | each seen once, never reproduced |

@@ -15,4 +15,5 @@ node. The node must take both or neither. To take neither would end the document
 `--tls` is the remedy.
 
 **Test.** `AccessTest.anImpostorIsNeitherSentTheTokenNorBelieved`, `anImpostorsRefusalIsNotBelievedButTheClustersIs` and
-`test_connection.py`. `AccessTest.aTokenThatCurlSendsToADeadNodesPortIsGoodNowhere` is expected to fail.
+`test_connection.py`; `AuthenticatorTest` for an expired token, and `test_console.py` for the console. The tests of a forged 401 each fail with their part of the fix taken out.
+`AccessTest.aTokenThatCurlSendsToADeadNodesPortIsGoodNowhere` is expected to fail.
