@@ -286,6 +286,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a data set with over 8 MiB of names could not be restored](bug-restore-many-names.md) | fixed |
 | **Files, clients and the rule library** | |
 | [Files in HDF5 2.0's own format were refused](bug-hdf5-version-2.md) | fixed |
+| [A load on the nodes left out rows that only the planning node lacked](bug-planning-node-lacks-a-file.md) | fixed |
 | [Parquet with Hadoop's LZ4 was called damaged](bug-hadoop-lz4.md) | fixed |
 | [A stripped snapshot was loaded with its order unchecked](bug-stripped-snapshot.md) | fixed; impossible for made-up files |
 | [The console did not notice flipped bits on plain HTTP](bug-console-unchecked-http.md) | fixed |
@@ -352,7 +353,6 @@ None of these has a test that is expected to fail. Each links the page that reco
 | **Wrong answers and figures** | |
 | [the reference evaluator shares the parser, checker and digest with the engine](reference-evaluator.md), and [Soufflé was never run](front-end.md) | a blind spot; [aggregates](bug-witness-doubles-a-sum.md) have gained an independent check, and [a second evaluator](reference-evaluator.md#a-second-opinion) was run once and found nothing |
 | **Files** | |
-| [a relation that has no file on the planning node is left out of a load](bug-missing-input-files.md) | by design; the load now names it |
 | [a symbol that holds the delimiter or a line end is written raw](bug-text-read-back.md) | by design, as in Soufflé |
 | the blocks of [a load of 900 snapshots](bug-many-snapshots-fill-the-heap.md) may pass the coordinators' share for an open load | by design: it was run, and needs nodes of 2G |
 | **Security** | |

@@ -83,16 +83,19 @@ record FileFingerprint(long sizes, long samples, long versions) {
    */
   void mustMatch(FileFingerprint other, String which) {
     if (sizes != other.sizes || samples != other.samples) {
-      throw Refusal.failed(
-          which
-              + " differ in "
-              + (sizes == other.sizes ? "content" : "number or size, or in name")
-              + ", so nothing was loaded. Copy them again, or use a folder that all machines"
-              + " share.");
+      throw differ(which, sizes == other.sizes ? "content" : "number or size, or in name");
     } else if (versions != other.versions) {
       throw new Refusal(
           Refusal.Kind.CONFLICT,
           which + " are copies, or have been changed. Load them again with compare_every_byte.");
     }
+  }
+
+  static Refusal differ(String which, String how) {
+    return Refusal.failed(
+        which
+            + " differ in "
+            + how
+            + ", so nothing was loaded. Copy them again, or use a folder that all machines share.");
   }
 }

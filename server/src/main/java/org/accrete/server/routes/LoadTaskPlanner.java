@@ -58,6 +58,9 @@ final class LoadTaskPlanner {
 
   private static final long MOST_GENERATOR_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
+  /** A load's first tasks each list its empty inputs, in this much room together. */
+  private static final int EMPTY_INPUTS_BYTES = 1 << 20;
+
   /** Where the rows of one or more relations come from. */
   sealed interface Origin {}
 
@@ -85,6 +88,7 @@ final class LoadTaskPlanner {
    *
    * @param files as they were seen by {@code issuer}, the node that gave out the task
    * @param place the split's number among all of its relation's in this load
+   * @param empty inputs in which the issuer found no rows, so that no task of theirs compares them
    */
   record TaskDescriptor(
       Origin origin,
@@ -92,7 +96,8 @@ final class LoadTaskPlanner {
       FileFingerprint files,
       int relation,
       int index,
-      BlockOrigin place) {}
+      BlockOrigin place,
+      List<Input> empty) {}
 
   /**
    * A task that is ready to be read.
@@ -122,7 +127,11 @@ final class LoadTaskPlanner {
 
   /** {@code name} says which files these are, for an error. */
   private record Opened(
-      List<RowSource> sources, String name, InputVersions versions, FileFingerprint fingerprint) {}
+      List<RowSource> sources, String name, InputVersions versions, FileFingerprint fingerprint) {
+    boolean isEmpty() {
+      return sources.stream().allMatch(source -> source.splits() == 0);
+    }
+  }
 
   /** Opens an origin once, however many tasks ask at the same time: it may read every file. */
   private final class LazySource {
@@ -229,6 +238,14 @@ final class LoadTaskPlanner {
     if (totals.values().stream().anyMatch(total -> total > MAX_SPLITS)) {
       throw Refusal.badRequest("that is too much for one load; append it in pieces");
     }
+    List<Input> empty = new ArrayList<>();
+    for (int origin = 0; origin < origins.size(); origin++) {
+      if (origins.get(origin) instanceof Input input && opened.get(origin).isEmpty()) {
+        empty.add(input);
+      }
+    }
+    long emptyBytes =
+        empty.stream().mapToLong(each -> Codec.encode(Input.class, each).length).sum();
     Map<RelationSchema, Integer> numbered = new HashMap<>();
     List<LoadApi.Task> tasks = new ArrayList<>();
     for (int origin = 0; origin < origins.size(); origin++) {
@@ -239,10 +256,17 @@ final class LoadTaskPlanner {
         for (int index = 0; index < source.splits(); index++) {
           BlockOrigin place =
               new BlockOrigin(numbered.merge(source.schema(), 1, Integer::sum) - 1, total);
+          boolean hasRoom = (tasks.size() + 1) * emptyBytes <= EMPTY_INPUTS_BYTES;
           tasks.add(
               task(
                   new TaskDescriptor(
-                      origins.get(origin), self, found.fingerprint(), relation, index, place)));
+                      origins.get(origin),
+                      self,
+                      found.fingerprint(),
+                      relation,
+                      index,
+                      place,
+                      hasRoom ? empty : List.of())));
         }
       }
     }
@@ -275,9 +299,13 @@ final class LoadTaskPlanner {
   Split open(LoadApi.Task task) {
     TaskDescriptor descriptor = descriptor(task);
     Opened found = open(descriptor.origin());
-    String which =
-        "the files of %s on nodes %s and %s".formatted(found.name(), self, descriptor.issuer());
-    found.fingerprint().mustMatch(descriptor.files(), which);
+    found.fingerprint().mustMatch(descriptor.files(), which(found, descriptor));
+    for (Input input : descriptor.empty()) {
+      Opened here = openFiles(input);
+      if (!here.isEmpty()) {
+        throw FileFingerprint.differ(which(here, descriptor), "number or size");
+      }
+    }
     RowSource source =
         found.sources().stream()
             .skip(descriptor.relation())
@@ -290,6 +318,10 @@ final class LoadTaskPlanner {
             ? Integer.MAX_VALUE / descriptor.place().splits()
             : BLOCKS_PER_SPLIT;
     return new Split(source, descriptor.index(), descriptor.place(), mostBlocks);
+  }
+
+  private String which(Opened files, TaskDescriptor task) {
+    return "the files of %s on nodes %s and %s".formatted(files.name(), self, task.issuer());
   }
 
   private Opened open(Origin origin) {

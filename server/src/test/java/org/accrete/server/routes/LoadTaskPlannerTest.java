@@ -103,6 +103,22 @@ class LoadTaskPlannerTest {
     assertRefused(tasks, "differ in number or size");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowsThatOnlyThePlanningNodeLacksAreNoticed(boolean hasEmptyFile) throws IOException {
+    write("a", ROW, 0);
+    if (hasEmptyFile) {
+      write("b", "", 0);
+    }
+    ProgramText schema = new ProgramText("r.dl", ".decl a, b(x: number) .input a, b");
+    List<LoadApi.Task> tasks =
+        node("first:1").plan(new LoadApi.ServerFiles(schema, folder.toString())).tasks();
+    assertEquals(1, run(tasks));
+    write("b", OTHER_ROW, 0);
+    Refusal refusal = assertThrows(Refusal.class, () -> run(tasks));
+    assertTrue(refusal.toString().contains("the files of b in"), refusal::toString);
+  }
+
   @Test
   void aFileThatIsRewrittenAfterItWasComparedIsRefused() throws IOException {
     write("a", ROW, 0);

@@ -1,0 +1,11 @@
+# A load on the nodes left out rows that only the planning node lacked
+
+**How it showed.** A relation's file had not been copied to the node that planned the load, or was still empty there. The others had it. The load succeeded without those rows. It named a
+relation with no file, and said nothing of an empty one.
+
+**Cause.** Nodes compare an input's files when they run one of its tasks, and such an input has none.
+
+**Fix.** The other inputs' tasks list the empty ones, and a node that finds rows in one fails the load. So that a plan stays small, only the first tasks carry the list, in 1 MiB together:
+thousands of tasks for one empty input. It costs each of them a listing of the folder. A node that runs no task is not asked, and a load that the planning node runs alone is of its own files.
+
+**Test.** `LoadTaskPlannerTest.rowsThatOnlyThePlanningNodeLacksAreNoticed`.
