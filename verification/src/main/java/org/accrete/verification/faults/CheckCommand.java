@@ -34,11 +34,15 @@ final class CheckCommand implements Callable<Integer> {
 
   /** The exit code. */
   static int check(Path record, Path faults) throws IOException {
+    return Verdict.print(history(record, faults), System.out) ? 0 : 1;
+  }
+
+  static History history(Path record, Path faults) throws IOException {
     List<Fault> done =
         Files.readAllLines(faults).stream()
             .filter(line -> !line.isBlank())
             .map(Fault::parse)
             .toList();
-    return Verdict.print(new History(Recorder.read(record), done), System.out) ? 0 : 1;
+    return new History(Recorder.read(record), done);
   }
 }

@@ -32,16 +32,17 @@ public final class FaultRun {
   boolean help;
 
   public static void main(String[] arguments) {
-    System.exit(run(arguments));
+    System.exit(command().execute(arguments));
   }
 
-  static int run(String... arguments) {
+  static CommandLine command() {
     return new CommandLine(new FaultRun())
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExecutionExceptionHandler((problem, _, _) -> {
-          System.err.println("error: " + problem);
+        .setExecutionExceptionHandler((problem, command, _) -> {
+          command.getErr().print("error: ");
+          problem.printStackTrace(command.getErr());
+          command.getErr().flush();
           return 2;
-        })
-        .execute(arguments);
+        });
   }
 }
