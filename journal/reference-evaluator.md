@@ -35,4 +35,7 @@ an outer variable as an aggregate's target, which makes it local.
 A throw-away evaluator was written in Python from `docs/language.md` alone, with a generator of its own that prints as few brackets as the precedence allows. About 1,200 of its programs ran on
 three real nodes, with the usual thresholds and with tiny ones, between appends, drops and clustered loads. They had all four types, extreme values, nested aggregates, witnesses, merged columns in recursion and the shapes that
 the passes look for; a quarter had to fail. Five were refused because a group depended on its own aggregate. Three answers differed, and each time the Python was wrong. Two of those showed that the page did not say what a witness of two aggregates means, and it now does.
-Eighty-eight expressions with hand-computed values also showed no defect. Components, parameters and `;` were not generated, and no test keeps any of this.
+Eighty-eight expressions with hand-computed values also showed no defect. No test keeps any of this.
+
+A third evaluator took what that one never generated: components with bases, overrides, nested instances and components as arguments; parameters that are set several times; and `;` and `!` nested three deep, with several heads and aggregates.
+It tries every assignment over four values against the formula as written. It found [one wrong answer](bug-override-reaches-into-instances.md), and after the fix 3,000 programs agreed with their interpreted plans.

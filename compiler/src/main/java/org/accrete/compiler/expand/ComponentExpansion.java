@@ -1,8 +1,10 @@
 package org.accrete.compiler.expand;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +49,7 @@ final class ComponentExpansion {
   /** What an instance of a component holds, before its names get their prefix. */
   private record Content(List<Statement> statements, Map<String, Visible> components) {}
 
+  private final Set<Statement> ofInstances = Collections.newSetFromMap(new IdentityHashMap<>());
   private long copiedCharacters;
 
   private ComponentExpansion() {}
@@ -68,7 +71,9 @@ final class ComponentExpansion {
     for (Statement statement : statements) {
       if (statement instanceof Statement.Instance(Token name, ComponentType type)) {
         requireNew("instance", name, instances);
-        expanded.addAll(prefixed(name, content(type, scope, depth + 1).statements()));
+        List<Statement> instance = prefixed(name, content(type, scope, depth + 1).statements());
+        ofInstances.addAll(instance);
+        expanded.addAll(instance);
       } else if (!(statement instanceof Component)) {
         expanded.add(statement);
       }
@@ -119,8 +124,8 @@ final class ComponentExpansion {
     return arguments;
   }
 
-  /** Takes the inherited rules and facts of a relation out. */
-  private static void override(Token relation, List<Statement> inherited) {
+  /** Takes out the bases' rules and facts of a relation, but not those of their instances. */
+  private void override(Token relation, List<Statement> inherited) {
     Cancellation.check();
     if (inherited.stream()
         .noneMatch(each ->
@@ -133,8 +138,10 @@ final class ComponentExpansion {
               "no base component declares `" + relation.text() + "` overridable",
               "write `overridable` after its declaration there");
     }
-    inherited.replaceAll(
-        each -> each instanceof Statement.Clause clause ? withoutHead(clause, relation) : each);
+    inherited.replaceAll(each ->
+        each instanceof Statement.Clause clause && !ofInstances.contains(clause)
+            ? withoutHead(clause, relation)
+            : each);
     inherited.removeIf(each -> each instanceof Statement.Clause clause && clause.heads().isEmpty());
   }
 
