@@ -7,11 +7,14 @@ once a broken halo had a radius of 0. So did one with eleven aggregates that hav
 
 **Fix.** A value carries its error's code to the tests and definitions that read it, and the check does not split there. If a
 rule has more than three ranges and aggregates, they do the same (`StandIns`). A group that failed has one row, of stand-ins for its witnesses, which costs the check
-one more relation for each such aggregate. Two definitions of one variable become a test and a definition that fails only if both do.
+one more relation for each such aggregate.
 
-That last step needs both values first. The check therefore still splits where one definition is computed from the other, as in `a = x / y, b = a + 1, a = b - 1`, or where three
-named values are equated in a chain. More than ten separate groups of that kind pass the limit of 1,024 cases. The query then fails, and gives no wrong answer.
+Values that define each other, as in `a = x / y, b = a + 1, a = b - 1`, still split after that, and so did eleven values that one aggregate reads. Now a check that passes 64 cases starts again with stand-ins throughout,
+and `SingleDefinitions` leaves each variable one definition: all of them become tests, and the variable takes the value of any that succeeds. A cycle of definitions is unrolled, with one round for each of its
+variables that has several. The copy of a range or a witness must equal its original, or one value's error would be charged to another's row.
 
-**Test.** `PlannedErrorsTest.aLongFormulaFailsOnlyInARowThatItsRuleKeeps`, `aRuleOfManyRangesOrAggregatesFailsOnlyInARowThatItKeeps`,
-`aRuleOfManyWitnessesIsCheckedToo` and `aRuleOfManyValuesThatAreComputedTwiceIsCheckedToo`. What is left is expected to fail in
-`aRuleOfManyValuesThatAreComputedFromEachOtherIsCheckedToo`.
+Cases no longer multiply, but a check is still a large plan. With 60 such cycles a query took 37 s to plan on a busy core, and one ring of 50 values took over a minute, which is the limit for planning a stage. A check also keeps one case for each
+computed join key, and counts each case's aggregates towards the limit of 1,024. Such a query fails, and gives no wrong answer.
+
+**Test.** In `PlannedErrorsTest`, the tests from `aLongFormulaFailsOnlyInARowThatItsRuleKeeps` on. `CyclicDefinitionsTest` compares random cycles with the reference evaluator, and fails if there are too few rounds or the copies are not tied.
+`PlannerTest`'s rule with too many cases was one of these cycles, and is now one of 33 join keys and 33 aggregates.

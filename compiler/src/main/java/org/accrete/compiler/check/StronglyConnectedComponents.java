@@ -14,27 +14,26 @@ import java.util.function.Function;
  * The strongly connected components of a graph, by the path-based algorithm. It keeps a stack of
  * its own, since a chain of relations may be longer than the thread's is deep.
  */
-public final class StronglyConnectedComponents {
-  private record Visit(int place, Iterator<String> successors) {}
+public final class StronglyConnectedComponents<T> {
+  private record Visit<T>(int place, Iterator<T> successors) {}
 
   private static final int FINISHED = -1;
 
-  private final Function<String, Set<String>> successors;
-  private final List<String> open = new ArrayList<>();
-  private final Map<String, Integer> placeInOpen = new HashMap<>();
+  private final Function<T, Set<T>> successors;
+  private final List<T> open = new ArrayList<>();
+  private final Map<T, Integer> placeInOpen = new HashMap<>();
   private final Deque<Integer> componentStarts = new ArrayDeque<>();
-  private final Deque<Visit> path = new ArrayDeque<>();
-  private final List<List<String>> found = new ArrayList<>();
+  private final Deque<Visit<T>> path = new ArrayDeque<>();
+  private final List<List<T>> found = new ArrayList<>();
 
-  private StronglyConnectedComponents(Function<String, Set<String>> successors) {
+  private StronglyConnectedComponents(Function<T, Set<T>> successors) {
     this.successors = successors;
   }
 
   /** Each component comes after all those that it reaches. */
-  public static List<List<String>> of(
-      List<String> vertices, Function<String, Set<String>> successors) {
-    StronglyConnectedComponents search = new StronglyConnectedComponents(successors);
-    for (String vertex : vertices) {
+  public static <T> List<List<T>> of(List<T> vertices, Function<T, Set<T>> successors) {
+    StronglyConnectedComponents<T> search = new StronglyConnectedComponents<>(successors);
+    for (T vertex : vertices) {
       search.reach(vertex);
       while (!search.path.isEmpty()) {
         search.advance();
@@ -43,11 +42,11 @@ public final class StronglyConnectedComponents {
     return search.found;
   }
 
-  private void reach(String vertex) {
+  private void reach(T vertex) {
     Integer place = placeInOpen.putIfAbsent(vertex, open.size());
     if (place == null) {
       componentStarts.push(open.size());
-      path.push(new Visit(open.size(), successors.apply(vertex).iterator()));
+      path.push(new Visit<>(open.size(), successors.apply(vertex).iterator()));
       open.add(vertex);
     } else if (place != FINISHED) {
       while (componentStarts.element() > place) {
@@ -60,7 +59,7 @@ public final class StronglyConnectedComponents {
     if (path.element().successors().hasNext()) {
       reach(path.element().successors().next());
     } else if (path.pop().place() == componentStarts.element()) {
-      List<String> component = open.subList(componentStarts.pop(), open.size());
+      List<T> component = open.subList(componentStarts.pop(), open.size());
       component.forEach(member -> placeInOpen.put(member, FINISHED));
       found.add(List.copyOf(component));
       component.clear();

@@ -354,11 +354,11 @@ final class PlannerTest {
   }
 
   @Test
-  void aRuleWithMillionsOfCasesFailsItsQueryAndNotThePlanner() {
+  void aRuleWithTooManyCasesFailsItsQueryAndNotThePlanner() {
     load("a", LARGE, row -> row);
     String tests =
-        IntStream.range(0, 24)
-            .mapToObj(i -> "u%1$d = x + %1$d, w%1$d = u%1$d + 1, u%1$d = w%1$d - 1".formatted(i))
+        IntStream.range(0, 33)
+            .mapToObj(i -> "a(x + %1$d, _), min v%1$d : { a(y, v%1$d) } > %1$d".formatted(i))
             .collect(joining(", "));
     Program program = compile("out(x, y) :- a(x, y), " + tests + ".");
     errors.add(new EvaluationError(0, EvaluationError.Kind.OVERFLOW));

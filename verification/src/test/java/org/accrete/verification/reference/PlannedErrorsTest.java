@@ -16,7 +16,6 @@ import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 
@@ -241,8 +240,35 @@ final class PlannedErrorsTest {
   @Test
   void aRuleOfManyValuesThatAreComputedFromEachOtherIsCheckedToo() {
     Example example = withElevenOf("a%d = (x + %<d) / y, b%<d = a%<d + 1, a%<d = b%<d - 1", 1);
-    ExpectedFailure.of(
-        "bug-guarded-formula-fails.md", "too many aggregates", () -> runOnce(example));
+    runOnce(example);
+  }
+
+  @Test
+  void soIsOneOfManyValuesOfWhichEitherGivesTheOther() {
+    for (String part :
+        List.of(
+            "a%d = (x + %<d) / y, b%<d = x + %<d + 1, b%<d = 2 * a%<d + 1, a%<d = b%<d / 2",
+            "a%d = (x + %<d) / y, b%<d = (y + %<d) / 2, c%<d = %<d / y + 1, a%<d = b%<d, b%<d ="
+                + " c%<d",
+            "a%d = x / y + %<d - %<d, a%<d = y band 1",
+            "a%d = (x + %<d) / y, a%<d = range(0, a%<d + 1)")) {
+      runOnce(withElevenOf(part, 1));
+      runOnce(withElevenOf(part, 3));
+    }
+  }
+
+  @Test
+  void soIsOneWhoseAggregateReadsManyValues() {
+    String text =
+        """
+        .decl e(x: number, y: number) .decl skip, o(x: number) .output o
+        e(1, 0). e(2, 2). skip(%d). skip(7).
+        o(x) :- e(x, y), %s, count : { e(v, _), %s } = 2, count : { skip(x) } = 0.
+        """;
+    String values = repeated(11, ", ", at -> "k%d = (x + %<d) / y".formatted(at));
+    String tests = repeated(11, ", ", at -> "v != -k%d".formatted(at));
+    runOnce(Example.of(text.formatted(1, values, tests), Map.of()));
+    runOnce(Example.of(text.formatted(3, values, tests), Map.of()));
   }
 
   @Test

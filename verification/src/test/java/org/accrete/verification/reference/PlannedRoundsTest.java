@@ -66,6 +66,28 @@ final class PlannedRoundsTest {
     assertTrue(rounds.stream().skip(1).allMatch(PlannedRoundsTest::scansATable));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a(k%d)", "a(k%d), a(j%<d), j%<d < 4", "a(j%d), j%<d < k%<d"})
+  void aRecursionMayPickTheGroupsOfManyCounts(String body) {
+    StringBuilder text =
+        new StringBuilder(
+            """
+            .decl a(y: number) a(3). a(12).
+            .decl r(x: number) .output r
+            r(0).
+            r(x + 1) :- r(x), x < 2
+            """);
+    for (int at = 0; at < 11; at++) {
+      String count = "count : { " + body.formatted(at) + " }";
+      text.append(", k%d = x bxor %<d, %s != 2 - x".formatted(at, count));
+    }
+    Example example = Example.of(text + ".", Map.of());
+    for (PlannerThresholds thresholds : List.of(PlannerThresholds.DEFAULT, NOTHING_IS_SMALL)) {
+      InterpretedQuery query = new InterpretedQuery(2, thresholds, new Random(1));
+      PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+    }
+  }
+
   private static boolean scansATable(StagePlan stage) {
     return stage.pipelines().stream().anyMatch(each -> each.source() instanceof Source.Scan);
   }

@@ -34,6 +34,9 @@ final class AggregateLowering {
   /** Each default doubles a rule's clauses, so with more than this they are filled in first. */
   private static final int MOST_DEFAULTS = 3;
 
+  /** The same, where only a recursion knows the groups, and avoiding that may take rounds. */
+  private static final int MOST_DEFAULTS_IN_RECURSION = 9;
+
   private final RuleLowering lowering;
   private final LoweringScope scope;
   private final Map<Body.Aggregate, Results> overAllGroups = new HashMap<>();
@@ -62,7 +65,8 @@ final class AggregateLowering {
     List<Goal> settled =
         Goal.evaluable(branch.goals().stream().filter(goal -> !scope.isRecursive(goal)).toList());
     if (!Goal.boundBy(settled).containsAll(group)) {
-      if (bindsItsGroup(aggregate)) {
+      boolean maySplit = !aggregate.hasDefault() || defaults <= MOST_DEFAULTS_IN_RECURSION;
+      if (maySplit && bindsItsGroup(aggregate)) {
         return casesOf(aggregate, branch, resultsForAll(aggregate), List.of());
       }
       if (fitsOnePartition(aggregate)) {
@@ -72,8 +76,12 @@ final class AggregateLowering {
       String asked =
           scope.define(
               Definition.of(Merge.SET, List.of(asking)).by(new Definition.PreviousRound()));
-      List<Goal> known = List.of(new Goal.Match(Atom.of(asked, group)));
-      return casesOf(aggregate, branch, results(aggregate, known), known);
+      Atom groups = Atom.of(asked, group);
+      List<Goal> known = List.of(new Goal.Match(groups));
+      Results results = results(aggregate, known);
+      return maySplit
+          ? casesOf(aggregate, branch, results, known)
+          : casesOf(aggregate, branch, filled(aggregate, groups, results), null);
     }
     boolean fill = aggregate.hasDefault() && defaults > MOST_DEFAULTS;
     if (!fill
@@ -308,11 +316,7 @@ final class AggregateLowering {
   }
 
   private static boolean bindsItsGroup(Body.Aggregate aggregate) {
-    List<Goal> certain =
-        aggregate.body().goals().stream()
-            .filter(goal -> !goal.canFail() && !(goal instanceof Goal.Range))
-            .toList();
-    return Goal.boundBy(Goal.evaluable(certain)).containsAll(aggregate.group());
+    return aggregate.body().certain().containsAll(aggregate.group());
   }
 
   /** Whether the rest of the rule is expected to ask for few of the groups that the body has. */

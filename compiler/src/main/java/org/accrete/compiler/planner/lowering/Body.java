@@ -3,6 +3,7 @@ package org.accrete.compiler.planner.lowering;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
@@ -40,6 +41,18 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
           function, newResult, value, body, group, locals, EMPTY, Optional.of(newOutcome));
     }
 
+    Aggregate rename(UnaryOperator<Register> renaming) {
+      return new Aggregate(
+          function,
+          renaming.apply(result),
+          value.map(renaming),
+          body.rename(renaming),
+          group.stream().map(renaming).toList(),
+          locals.stream().map(renaming).toList(),
+          witnesses.rename(renaming),
+          outcome.map(each -> each.rename(renaming)));
+    }
+
     /** Whether its result can overflow, or be NaN. */
     boolean addsUp() {
       return function == Literal.Aggregate.Function.SUM
@@ -58,7 +71,19 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
    *
    * @param witnessing binds the stand-ins of the witnesses, for a group that has a result
    */
-  record Outcome(Register code, Register holds, List<Register> standIns, Body witnessing) {}
+  record Outcome(Register code, Register holds, List<Register> standIns, Body witnessing) {
+    List<Register> variables() {
+      return Lists.concat(List.of(code, holds), standIns);
+    }
+
+    Outcome rename(UnaryOperator<Register> renaming) {
+      return new Outcome(
+          renaming.apply(code),
+          renaming.apply(holds),
+          standIns.stream().map(renaming).toList(),
+          witnessing.rename(renaming));
+    }
+  }
 
   public Body after(List<Goal> first) {
     return new Body(Lists.concat(first, goals), aggregates);
@@ -108,14 +133,19 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
     return rest;
   }
 
-  /** The goals that compute the variable, or an alias of it. */
-  List<Goal.Define> definitionsOf(Register variable) {
-    return Lists.ofKind(Goal.Define.class, goals).stream()
-        .filter(each -> !(each.value() instanceof Register))
-        .filter(each ->
-            each.variable().equals(variable)
-                || goals.contains(new Goal.Define(each.variable(), variable)))
-        .toList();
+  /** The variables that have a value whatever fails. */
+  List<Register> certain() {
+    return Goal.boundBy(
+        Goal.evaluable(
+            goals.stream()
+                .filter(goal -> !goal.canFail() && !(goal instanceof Goal.Range))
+                .toList()));
+  }
+
+  Body rename(UnaryOperator<Register> renaming) {
+    return new Body(
+        goals.stream().map(goal -> goal.rename(renaming)).toList(),
+        aggregates.stream().map(each -> each.rename(renaming)).toList());
   }
 
   /** All but those that are private to an aggregate. */

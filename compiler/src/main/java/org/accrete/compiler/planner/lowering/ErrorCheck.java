@@ -24,11 +24,20 @@ public final class ErrorCheck {
 
   /** A program whose one answer holds the code of the rule's error, if it has one. */
   public static LogicalProgram of(Rule rule, ProgramStatistics statistics) {
+    try {
+      return of(rule, statistics, RuleLowering.Mode.CHECK);
+    } catch (RuleLowering.TooManyCases _) {
+      return of(rule, statistics, RuleLowering.Mode.CHECK_WITH_STAND_INS);
+    }
+  }
+
+  private static LogicalProgram of(
+      Rule rule, ProgramStatistics statistics, RuleLowering.Mode mode) {
     RelationNames names = new RelationNames("check" + rule.number());
     String name = names.next("error check of line %s", rule.position().line());
     LiteralTranslator.Translated translated = LiteralTranslator.forErrorCheck(rule);
     LoweringScope scope = new LoweringScope(statistics, names, List.of());
-    RuleLowering lowering = new RuleLowering(translated, scope, true);
+    RuleLowering lowering = new RuleLowering(translated, scope, mode);
     List<Clause> clauses =
         lowering.errors(name, List.of(), lowering.branches(translated.body(), List.of()));
     scope.define(

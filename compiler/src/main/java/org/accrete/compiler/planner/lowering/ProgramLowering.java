@@ -102,7 +102,9 @@ public final class ProgramLowering {
         clauses.add(Clause.copying(name, givenName(name), relation.types()));
       }
       for (Rule rule : rules.getOrDefault(name, List.of())) {
-        clauses.addAll(new RuleLowering(LiteralTranslator.of(rule), scope, false).clauses());
+        clauses.addAll(
+            new RuleLowering(LiteralTranslator.of(rule), scope, RuleLowering.Mode.DERIVE)
+                .clauses());
       }
       scope.define(
           new Definition(name, relation.types(), merge(relation), form(relation), clauses));

@@ -32,9 +32,23 @@ import org.accrete.core.query.Cancellation;
  * order cannot matter.
  */
 public final class RuleLowering {
+  /** With so few ranges and aggregates, or cases, splitting is cheaper than stand-ins. */
+  private static final int MOST_SPLITS = 3;
+
+  private static final int MOST_SPLIT_CASES = 64;
+
+  /** What the rule is lowered for. */
+  enum Mode {
+    DERIVE,
+    /** An error check that may split, and gives up if that makes many cases. */
+    CHECK,
+    /** An error check whose cases do not multiply, at the price of more goals and relations. */
+    CHECK_WITH_STAND_INS
+  }
 
   private final LiteralTranslator.Translated rule;
   private final LoweringScope scope;
+  private final Mode mode;
   private final boolean isCheck;
   private final AggregateLowering aggregation;
   private int branchesMade;
@@ -56,10 +70,11 @@ public final class RuleLowering {
     }
   }
 
-  RuleLowering(LiteralTranslator.Translated rule, LoweringScope scope, boolean isCheck) {
+  RuleLowering(LiteralTranslator.Translated rule, LoweringScope scope, Mode mode) {
     this.rule = rule;
     this.scope = scope;
-    this.isCheck = isCheck;
+    this.mode = mode;
+    this.isCheck = mode != Mode.DERIVE;
     this.aggregation = new AggregateLowering(this, scope);
   }
 
@@ -93,7 +108,11 @@ public final class RuleLowering {
 
   /** {@code wanted} has the variables that an enclosing aggregate reads. */
   List<Branch> branches(Body written, List<Register> wanted) {
-    Body body = isCheck ? StandIns.ifMany(written, wanted, variables()) : written;
+    Body body =
+        needsStandIns(written)
+            ? SingleDefinitions.of(StandIns.of(written, wanted, variables()), variables())
+            : written;
+    int mostCases = mode == Mode.CHECK ? MOST_SPLIT_CASES : ProgramLimits.MAX_ALTERNATIVES;
     long defaults = body.aggregates().stream().filter(Body.Aggregate::hasDefault).count();
     List<Branch> branches = new ArrayList<>();
     Deque<Partial> waiting = new ArrayDeque<>(List.of(new Partial(Branch.EMPTY, body)));
@@ -104,12 +123,17 @@ public final class RuleLowering {
       next.reversed().forEach(waiting::push);
       if (next.isEmpty()) {
         branches.add(partial.branch());
-        if (++branchesMade > ProgramLimits.MAX_ALTERNATIVES) {
+        if (++branchesMade > mostCases) {
           throw new TooManyCases(rule.rule());
         }
       }
     }
     return branches;
+  }
+
+  private boolean needsStandIns(Body body) {
+    int splits = body.aggregates().size() + Lists.ofKind(Goal.Range.class, body.goals()).size();
+    return mode == Mode.CHECK_WITH_STAND_INS || (mode == Mode.CHECK && splits > MOST_SPLITS);
   }
 
   /** Takes one more goal or aggregate into the branch; empty if there is none that it can take. */
@@ -118,7 +142,6 @@ public final class RuleLowering {
       return List.of(new Partial(branch.and(body.goals().toArray(Goal[]::new)), Body.EMPTY));
     }
     List<Register> bound = Goal.boundBy(branch.goals());
-    List<Goal.Define> postponed = new ArrayList<>();
     for (Goal goal : body.goals()) {
       if (bound.containsAll(goal.reads())) {
         Body rest = body.without(goal);
@@ -129,9 +152,6 @@ public final class RuleLowering {
           Body readers = rest.withoutAliasesOf(define.variable(), bound);
           if (readers.onlyComputesFrom(define.variable())) {
             return List.of(withoutSplitting(branch, define, readers));
-          } else if (!rest.definitionsOf(define.variable()).isEmpty()) {
-            postponed.add(define);
-            continue;
           }
         }
         return cases(branch, goal, rest).map(each -> new Partial(each, rest)).toList();
@@ -147,26 +167,7 @@ public final class RuleLowering {
             .toList();
       }
     }
-    return postponed.isEmpty()
-        ? List.of()
-        : defineOnce(branch, postponed.getFirst(), body.without(postponed.getFirst()), bound);
-  }
-
-  /** Of two definitions of a variable, makes a test and one that fails only if both do. */
-  private List<Partial> defineOnce(
-      Branch branch, Goal.Define first, Body rest, List<Register> bound) {
-    for (Goal.Define second : rest.definitionsOf(first.variable())) {
-      if (bound.containsAll(second.reads())) {
-        List<Goal> both =
-            List.of(
-                new Goal.Test(
-                    Expressions.numeric(ScalarOperator.EQUAL, first.value(), second.value())),
-                new Goal.Define(
-                    first.variable(), new Expression.OrElse(first.value(), second.value())));
-        return List.of(new Partial(branch, rest.without(second).after(both)));
-      }
-    }
-    return cases(branch, first, rest).map(each -> new Partial(each, rest)).toList();
+    return List.of();
   }
 
   /**
@@ -215,10 +216,11 @@ public final class RuleLowering {
     }
     if (isCheck && goal instanceof Goal.Define(var variable, var value) && goal.canFail()) {
       // One split lets the value be a join key. Where no atom has it, a bound one is only tested.
+      Body others = rest.after(branch.goals());
       boolean isTest =
-          isMatched(variable, Lists.concat(branch.goals(), rest.goals()))
-              ? branch.hasFailed()
-              : Goal.boundBy(branch.goals()).contains(variable);
+          (branch.hasFailed() && others.certain().contains(variable))
+              || (!isMatched(variable, others.goals())
+                  && Goal.boundBy(branch.goals()).contains(variable));
       if (isTest) {
         Expression equal = Expressions.numeric(ScalarOperator.EQUAL, variable, value);
         return cases(branch, new Goal.Test(equal), rest);

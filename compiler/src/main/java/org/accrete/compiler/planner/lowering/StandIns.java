@@ -16,9 +16,6 @@ import org.accrete.core.plan.Expression.Register;
  * would double the check's cases.
  */
 final class StandIns {
-  /** With so few, splitting is cheaper than the relations that stand-ins need. */
-  private static final int MOST_SPLITS = 3;
-
   private final Variables variables;
   private final List<Goal> goals = new ArrayList<>();
 
@@ -27,11 +24,7 @@ final class StandIns {
   }
 
   /** {@code wanted} has the variables that are read besides, by an enclosing aggregate. */
-  static Body ifMany(Body body, List<Register> wanted, Variables variables) {
-    if (body.aggregates().size() + Lists.ofKind(Goal.Range.class, body.goals()).size()
-        <= MOST_SPLITS) {
-      return body;
-    }
+  static Body of(Body body, List<Register> wanted, Variables variables) {
     StandIns rewritten = new StandIns(variables);
     for (Goal goal : body.goals()) {
       if (goal instanceof Goal.Range range) {
