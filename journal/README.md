@@ -297,6 +297,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Bit shuffle with LZ4 gave wrong values](bug-bit-shuffle-last-block.md) | fixed |
 | [HDF5 files with addresses of four bytes were refused](bug-narrow-hdf5-addresses.md) | fixed |
 | [A valid HDF5 compound of many members was refused](bug-wide-compound-refused.md) | fixed |
+| [An HDF5 compound with an opaque member was called damaged](bug-opaque-member.md) | fixed |
 | [A load took minutes to report that the cluster had failed](bug-load-fails-slowly.md) | fixed |
 | [The smallest floats printed with a digit too many](bug-tiny-floats.md) | fixed |
 | [`gadget4-trees` gave other trees than GADGET-4 for several particle types](bug-gadget4-several-types.md) | fixed |

@@ -257,6 +257,13 @@ class Hdf5Test {
         TestInputs.of(sample(name), "mass", "columns=haloes/SO_1600_99_mass").rows());
   }
 
+  @Test
+  void anOpaqueMemberIsNoColumnButTheOthersAre() throws Exception {
+    Path file = sample("opaque_member.hdf5");
+    assertEquals(List.of("7", "8"), TestInputs.of(file, "id", "columns=haloes/id").rows());
+    TestInputs.of(file, "id", "columns=haloes/padding").fails("holds something other than");
+  }
+
   /** Each compound claims 65,535 members, of which the first is the next compound. */
   @Test
   void compoundsThatClaimVeryManyMembersAreRefused(@TempDir Path folder) throws Exception {

@@ -11,6 +11,9 @@ import java.nio.ByteBuffer;
  * than jHDF into an older form of the same layout.
  */
 final class BoundedType {
+  private static final int OPAQUE = 5;
+  private static final int REFERENCE = 7;
+
   // The classes of type that hold other types.
   private static final int COMPOUND = 6;
   private static final int ENUMERATION = 8;
@@ -56,6 +59,10 @@ final class BoundedType {
     int kind = bytes.get(start) & 0xF;
     if (depth > MOST_DEPTH) {
       throw new HdfException("its type is damaged, or is nested too deeply");
+    }
+    if (kind == OPAQUE && bytes.get(start + 1) == 0) {
+      // jHDF needs a tag, and h5py writes none. A reference is as short, and is no column either.
+      bytes.putInt(start, 1 << 4 | REFERENCE);
     }
     bytes.position(start + HEADER_BYTES);
     if (kind == COMPOUND) {
