@@ -53,11 +53,13 @@ public final class DrillCluster {
 
   private DrillCluster(long seed, DrillSettings settings, Consumer<DrillCluster> equip) {
     random = new SeededRandom(seed).fork();
-    monitor = new PromiseMonitor(timeline, example -> runFaultFree(settings, equip, example));
     cluster =
         new SimulatedCluster(
             timeline, settings.shape(), settings.latencies(), settings.tuning(), random.fork());
     cluster.budgetBytes = settings.budgetBytes();
+    monitor =
+        new PromiseMonitor(
+            timeline, example -> runFaultFree(settings, equip, example), cluster.log::entries);
     client = new SimulatedClient(cluster, random.fork());
     injector = new FaultInjector(cluster, client, monitor, random.fork());
     equip.accept(this);

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.accrete.control.api.Refusal;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.promises.FaultFreeRun;
@@ -20,10 +21,14 @@ final class PromiseMonitor {
   private final Map<String, Long> counters = new TreeMap<>();
   private int openQueries;
 
-  /** {@code twin} runs a query without faults. It is asked only about suspect queries. */
-  PromiseMonitor(Timeline timeline, Function<Example, FaultFreeRun> twin) {
+  /**
+   * {@code twin} runs a query without faults. It is asked only about suspect queries, as is the
+   * {@code log}.
+   */
+  PromiseMonitor(
+      Timeline timeline, Function<Example, FaultFreeRun> twin, Supplier<List<byte[]>> log) {
     this.timeline = timeline;
-    promises = Promise.all(timeline::now, twin);
+    promises = Promise.all(timeline::now, twin, log);
   }
 
   /** A broken promise stops the timeline at its next event, so that no future can swallow it. */

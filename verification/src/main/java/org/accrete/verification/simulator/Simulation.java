@@ -44,7 +44,9 @@ final class Simulation {
             timeline, shape, latencies, ScaledTunings.draw(random, shape, scenario), random.fork());
     cluster.budgetBytes = scenario.budgetBytes();
     DrillSettings twin = new DrillSettings(shape, latencies, cluster.tuning, cluster.budgetBytes);
-    monitor = new PromiseMonitor(timeline, example -> DrillCluster.runFaultFree(twin, example));
+    monitor =
+        new PromiseMonitor(
+            timeline, example -> DrillCluster.runFaultFree(twin, example), cluster.log::entries);
     client = new SimulatedClient(cluster, random.fork());
     operator = new SimulatedOperator(cluster, client, monitor);
 

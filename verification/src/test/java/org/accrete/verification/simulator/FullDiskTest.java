@@ -4,6 +4,7 @@ import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.accrete.control.api.ClusterReport;
@@ -25,7 +26,7 @@ final class FullDiskTest {
   private final Timeline timeline = new Timeline();
   private final PromiseMonitor monitor =
       new PromiseMonitor(
-          timeline, example -> DrillCluster.runFaultFree(DrillSettings.of(3), example));
+          timeline, example -> DrillCluster.runFaultFree(DrillSettings.of(3), example), List::of);
 
   @RepeatedTest(60)
   void itCostsOnlyTimeAndTheNodeGetsItsPartitionsBack(RepetitionInfo repetition) {

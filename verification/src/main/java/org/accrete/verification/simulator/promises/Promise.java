@@ -18,13 +18,14 @@ public interface Promise {
   }
 
   /** Fresh checkers for one simulation. */
-  static List<Promise> all(LongSupplier clock, Function<Example, FaultFreeRun> twin) {
+  static List<Promise> all(
+      LongSupplier clock, Function<Example, FaultFreeRun> twin, Supplier<List<byte[]>> log) {
     return List.of(
         new MatchesFixpoint(),
         new FailsOnlyWithCause(clock),
         new AcknowledgedLoadsSurvive(),
         new CrashesCostUnderAMinute(clock, example -> twin.apply(example).nanos()),
-        new QueriesNeverRestart(clock, twin),
+        new QueriesNeverRestart(clock, twin, log),
         new SnapshotsNeverRegress(),
         new SnapshotsStayReadable(),
         new EndingsAreFinal(),

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.accrete.control.api.QueryReport;
 import org.accrete.core.query.QueryState;
 import org.accrete.verification.programs.Example;
@@ -23,6 +24,10 @@ import org.accrete.verification.simulator.promises.FaultLog.Fault;
  * <p>A status lists every attempt, so a restart shows as a title that is sealed again after a
  * recovery. Rounds and slices share their titles, so the count is compared with a fault-free run's.
  * A sealed table has two copies, and only faults that can take both at once excuse its loss.
+ *
+ * <p>All the cuts of a relation's rules share a title too, but how many there are depends on the
+ * samples, which the twin does not share. So those count only if the log has one table sealed
+ * twice.
  */
 final class QueriesNeverRestart extends QueryPromise {
   /** How long after a crash its node may still be away. */
@@ -30,13 +35,16 @@ final class QueriesNeverRestart extends QueryPromise {
 
   private final LongSupplier clock;
   private final Function<Example, FaultFreeRun> twin;
+  private final Supplier<List<byte[]>> log;
   private final FaultLog faults = new FaultLog();
   private final Map<Long, Long> submittedAt = new HashMap<>();
   private final Map<Long, List<String>> sealedTitles = new HashMap<>();
   private final Set<Long> ended = new HashSet<>();
   private final Set<String> excuses = new TreeSet<>();
 
-  QueriesNeverRestart(LongSupplier clock, Function<Example, FaultFreeRun> twin) {
+  QueriesNeverRestart(
+      LongSupplier clock, Function<Example, FaultFreeRun> twin, Supplier<List<byte[]>> log) {
+    this.log = log;
     this.clock = clock;
     this.twin = twin;
   }
@@ -91,6 +99,9 @@ final class QueriesNeverRestart extends QueryPromise {
     return again.stream()
         .filter(needed::contains)
         .filter(title -> Collections.frequency(done, title) > Collections.frequency(needed, title))
+        .filter(title ->
+            !title.startsWith("first joins of")
+                || SealedTables.mayRepeatAfterARecovery(log.get(), status.id()))
         .map(title -> "sealed \"" + title + "\" more often than without faults")
         .findFirst();
   }

@@ -18,7 +18,14 @@ import java.util.Set;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryResult;
+import org.accrete.control.state.CatalogueEdits;
+import org.accrete.control.state.ClusterTime;
+import org.accrete.control.state.LogEntry;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
+import org.accrete.core.plan.StagePlan;
 import org.accrete.core.query.QueryState;
+import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageUsage;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.reference.Value;
@@ -148,6 +155,39 @@ final class PromisesTest {
   }
 
   @Test
+  void cutsThatShareATitleAreARestartOnlyIfOneTableIsSealedAgain() {
+    judgeTwoCuts(List.of(Map.of("one", 1L), Map.of("one", 1L, "other", 2L)));
+    assertThrows(
+        Promise.Broken.class,
+        () -> judgeTwoCuts(List.of(Map.of("one", 1L), Map.of(), Map.of("one", 2L))));
+    assertThrows(Promise.Broken.class, () -> judgeTwoCuts(List.of()));
+  }
+
+  /** The twin has made one cut. The log shows these tables in turn, each time in a new epoch. */
+  private static void judgeTwoCuts(List<Map<String, Long>> sealed) {
+    String cut = "first joins of r";
+    QueryReport ending = sealing(List.of(cut, cut));
+    List<byte[]> log = new ArrayList<>();
+    for (Map<String, Long> tables : sealed) {
+      long id = tables.values().stream().max(Long::compare).orElse(0L);
+      StagePlan plan = new StagePlan(cut, List.of(), List.of(), List.of());
+      List<Rewind> start = List.of(Rewind.start(log.size() + 1));
+      RunningStage stage =
+          new RunningStage(
+              ending.id(), id, "ada", plan, 0, 0, start, Optional.empty(), 0, false, false, false);
+      SealedWork work =
+          new SealedWork(ending.id(), tables, Set.of(), List.of(), Map.of(), Map.of(), 0);
+      CatalogueEdits edits = new CatalogueEdits(List.of(stage, work), List.of());
+      log.add(new LogEntry(log.size() + 1, 1, ClusterTime.ORIGIN, edits).encode().next());
+    }
+    QueriesNeverRestart promise =
+        new QueriesNeverRestart(
+            () -> 0, _ -> new FaultFreeRun(0, sealing(List.of(cut))), () -> log);
+    promise.check(SUBMITTED);
+    promise.check(new Observation.Reported(ending));
+  }
+
+  @Test
   void aFaultOfOneHostNeverExcusesARestart() {
     for (FaultSeverity severity :
         List.of(
@@ -162,17 +202,22 @@ final class PromisesTest {
   private static Set<String> excusesForSealing(
       String titles, String faultFreeTitles, Observation... faults) {
     QueriesNeverRestart promise =
-        new QueriesNeverRestart(() -> 0, _ -> new FaultFreeRun(0, sealing(faultFreeTitles)));
+        new QueriesNeverRestart(
+            () -> 0, _ -> new FaultFreeRun(0, sealing(faultFreeTitles)), List::of);
     promise.check(SUBMITTED);
     Arrays.stream(faults).forEach(promise::check);
     promise.check(new Observation.Reported(sealing(titles)));
     return promise.excuses();
   }
 
-  /** A stage begins each second, and a recovery between the first two. */
   private static QueryReport sealing(String titles) {
+    return sealing(List.of(titles.split(" ", -1)));
+  }
+
+  /** A stage begins each second, and a recovery between the first two. */
+  private static QueryReport sealing(List<String> titles) {
     List<QueryReport.Stage> stages = new ArrayList<>();
-    for (String title : titles.split(" ", -1)) {
+    for (String title : titles) {
       stages.add(
           new QueryReport.Stage(
               title,

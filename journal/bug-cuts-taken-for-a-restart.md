@@ -1,0 +1,11 @@
+# The simulator took further cuts of a join for a restart
+
+**How it showed.** Calm seed 516 broke `QueriesNeverRestart`: "first joins of s1" was sealed five times, once before a change of leader and four times after it, and twice on the twin.
+
+**Cause.** The checker compares titles, and all the cuts in a relation's rules have the same one. The query read a saved answer and its twin a load, so their plans differed.
+The coordinators' log shows that the three tables from before the change of leader were not derived again. One later cut was, with no fault in between: the plan dropped it when an index appeared, and came back to it.
+That costs time, which `RepeatedStages` bounds.
+
+**Fix.** For that title alone, the checker also reads the log. It still complains unless the log shows that no table was sealed by two stages that began in different epochs.
+
+**Test.** `PromisesTest.cutsThatShareATitleAreARestartOnlyIfOneTableIsSealedAgain`, and the seed in `SimulationTest`.
