@@ -10,7 +10,11 @@ whatever others freed between the two measurements, which is just when a runaway
 **Fix.** A full heap still stops the plan, which starts again. From its third stop, it goes twice as far each time before it looks at the heap. A plan is repeatable, so it is blamed only for what repeats:
 for keeping more than the reserve (a twelfth of the heap, or 64 MiB) in three runs in a row, or for an allocation that fails three times at the same place, in a heap that otherwise has room for two reserves.
 A plan that has spent a minute on failed allocations gives up, and says that the heap is full. A greedy plan now fills the heap three times before it fails, and each stop costs two full collections.
-The JVM does not say who holds what, so others who fill and free the heap in step with three runs of one plan could still fail it.
+
+**What is left.** The JVM says what a thread has allocated, but not what it holds. So a plan that allocates less than the reserve is now never blamed for keeping it. Take one that allocates more and keeps nothing,
+while others fill the heap in each of three runs, and let go just between the two measurements. Its allocations and the live bytes are then those of a greedy plan at every moment that can be measured, so no rule
+on them can tell the two apart. Only a walk of the whole heap could. Never blaming a plan would let a greedy one stop the leader for collections again and again.
 
 **Test.** `PlanningPoolTest`: `aPlanIsNotBlamedForWhatOthersFreeAsItStops`, `aPlanWaitsForRoomInAHeapThatOthersHaveFilled`, `aPlanOutlastsOthersWhoExhaustTheHeapAgainAndAgain`,
-`aSmallPlanEndsInAHeapThatOthersKeepNearlyFull`, `aPlanWhoseAllocationAlwaysFailsIsBlamed`, and those of [the first fix](bug-plan-fails-beside-a-greedy-one.md).
+`aSmallPlanEndsInAHeapThatOthersKeepNearlyFull`, `aPlanWhoseAllocationAlwaysFailsIsBlamed`, `aPlanThatAllocatesLittleIsNeverBlamed`, and those of [the first fix](bug-plan-fails-beside-a-greedy-one.md).
+`aPlanThatKeepsLittleOfWhatItAllocatesIsNeverBlamed` plays what is left, and is expected to fail.

@@ -1,5 +1,7 @@
 package org.accrete.control.planning;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.util.concurrent.locks.Lock;
@@ -14,7 +16,7 @@ import java.util.function.BooleanSupplier;
  * the reserve is the warning, and its bytes let the node go on until the plan has stopped.
  *
  * <p>Anybody may have filled the heap. What the plan kept is the difference between the live bytes
- * before and after its stack unwinds.
+ * before and after its stack unwinds, but no more than its thread has allocated.
  */
 final class HeapReserve {
   private static final int BYTES = (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 12);
@@ -39,8 +41,17 @@ final class HeapReserve {
    * Measures what one run of a plan keeps. Plans take turns, so that none is blamed for another.
    */
   final class Measurement {
+    private long allocatedBefore = allocatedBytes();
     private boolean begun;
     private long bytesWithPlan;
+
+    /** As {@link HeapReserve#watch}. The reserve that it may allocate is not the plan's. */
+    BooleanSupplier watch() {
+      long before = allocatedBytes();
+      BooleanSupplier isFull = HeapReserve.this.watch();
+      allocatedBefore += allocatedBytes() - before;
+      return isFull;
+    }
 
     @SuppressWarnings("LockNotBeforeTry") // Held while the stack unwinds, until close().
     void beforeUnwinding() {
@@ -52,7 +63,7 @@ final class HeapReserve {
     }
 
     boolean planKeptMoreThanTheReserve() {
-      return bytesWithPlan - liveBytes() > BYTES;
+      return allocatedBytes() - allocatedBefore > BYTES && bytesWithPlan - liveBytes() > BYTES;
     }
 
     void close() {
@@ -65,6 +76,10 @@ final class HeapReserve {
   /** Whether a plan that keeps no more than the reserve would fit now. */
   static boolean hasRoom() {
     return Runtime.getRuntime().maxMemory() - liveBytes() > 2L * BYTES;
+  }
+
+  private static long allocatedBytes() {
+    return ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
   }
 
   private static long liveBytes() {

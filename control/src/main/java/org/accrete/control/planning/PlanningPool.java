@@ -246,7 +246,7 @@ public final class PlanningPool {
       usedNanos += Math.min(now - checkedAtNanos, LONGEST_GAP_NANOS);
       checkedAtNanos = now;
       if (isHeapFull == null && usedNanos > LEVEL_NANOS[0] && checksInRun > unwatchedChecks) {
-        isHeapFull = reserve.watch();
+        isHeapFull = kept.watch();
       }
       if (abandoned || result.isDone()) {
         throw new Stopped();

@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -21,6 +23,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.query.Cancellation;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -148,6 +151,22 @@ class PlanningPoolTest implements Scheduler {
   }
 
   @Test
+  void aPlanThatAllocatesLittleIsNeverBlamed() throws IOException, InterruptedException {
+    String output = runWithASmallHeap(PlanInStepWithOthers.class);
+    assertTrue(output.contains("the plan gave 1"), output);
+  }
+
+  @Test
+  void aPlanThatKeepsLittleOfWhatItAllocatesIsNeverBlamed()
+      throws IOException, InterruptedException {
+    String output = runWithASmallHeap(PlanInStepWithOthers.class, "-Dgarbage=20");
+    ExpectedFailure.of(
+        "bug-honest-plan-fails.md",
+        "the plan gave -1",
+        () -> assertTrue(output.contains("the plan gave 1"), output));
+  }
+
+  @Test
   void aGreedyPlanIsBlamedInAHeapThatOthersKeepNearlyFull()
       throws IOException, InterruptedException {
     String output = runWithASmallHeap(GreedyPlanInAFullHeap.class);
@@ -255,6 +274,35 @@ class PlanningPoolTest implements Scheduler {
             test.spend(1);
             List<byte[]> others =
                 runs.incrementAndGet() == 1 ? othersFillTheHeap() : new ArrayList<>();
+            try {
+              return test.spend(1);
+            } finally {
+              others.clear();
+            }
+          };
+      System.out.println(
+          "the plan gave " + test.pool.submit("ada", plan).exceptionally(_ -> -1).join());
+    }
+  }
+
+  /** In every run, another thread fills the heap and lets go between the two measurements. */
+  static final class PlanInStepWithOthers {
+    private static final AtomicReference<byte[]> GARBAGE = new AtomicReference<>();
+
+    private PlanInStepWithOthers() {}
+
+    static void main() {
+      PlanningPoolTest test = new PlanningPoolTest();
+      Executor another = task -> Thread.ofPlatform().daemon().start(task);
+      Supplier<Integer> plan =
+          () -> {
+            for (int i = 0; i < Integer.getInteger("garbage", 0); i++) {
+              GARBAGE.set(new byte[1 << 20]);
+            }
+            GARBAGE.set(null);
+            test.spend(1);
+            List<byte[]> others =
+                CompletableFuture.supplyAsync(PlanningPoolTest::othersFillTheHeap, another).join();
             try {
               return test.spend(1);
             } finally {
