@@ -1,6 +1,7 @@
 package org.accrete.server.process;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
@@ -32,6 +33,13 @@ class StuckThreadWatchdogTest implements StuckThreadWatchdog.Watched {
     assertEquals(54, watchdog.longestStep().toSeconds());
     look(40, 1);
     assertEquals(List.of("told", "ended"), events.stream().distinct().toList());
+  }
+
+  @Test
+  void anAgentIsToldFirstEvenByALookThatComesLate() {
+    look(55, 1);
+    look(1, 40);
+    assertEquals(List.of("told", "ended"), events);
   }
 
   @Test
@@ -75,7 +83,10 @@ class StuckThreadWatchdogTest implements StuckThreadWatchdog.Watched {
               throw new OutOfMemoryError();
             },
             (_, _) -> events.add("ended"));
-    starved.look(List.of(this));
+    // JUnit would end the whole run if the error escaped.
+    assertFalse(
+        CompletableFuture.runAsync(() -> starved.look(List.of(this)), Runnable::run)
+            .isCompletedExceptionally());
     assertEquals(List.of(), events);
   }
 
