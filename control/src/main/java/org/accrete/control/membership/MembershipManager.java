@@ -25,7 +25,6 @@ import org.accrete.control.state.Member;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.NodeId;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Starts epochs. Any fault is handled one way: the members are changed, the replicas of the lost
@@ -43,8 +42,6 @@ public final class MembershipManager {
     void occurred(String cause, long atMillis);
   }
 
-  private record BrokenLink(NodeId from, NodeId to, long epoch, long atMillis) {}
-
   private final LeaderContext context;
   private final WorkingState workingState;
   private final Catalogue state;
@@ -58,14 +55,12 @@ public final class MembershipManager {
   private final RefusedNodes refusedNodes;
   private final ListeningPeriod listening;
   private final CoordinatorReplacer coordinatorReplacer;
-  private final EpochBackoff backoff = new EpochBackoff();
+  private final BrokenLinks brokenLinks;
   private final NodeId predecessor;
   private final long takeoverFaultMillis;
   private final long awaitMembersUntilMillis;
   private boolean awaitingMembers = true;
   private long admitAtMillis;
-
-  private @Nullable BrokenLink brokenLink;
 
   /** Takes over. {@code queriesFitIn} says whether their budget could shrink to so many bytes. */
   public MembershipManager(
@@ -85,7 +80,7 @@ public final class MembershipManager {
     this.queriesFitIn = queriesFitIn;
     this.detector =
         new FailureDetector(state::view, context.timings(), context.scheduler(), context.sender());
-
+    this.brokenLinks = new BrokenLinks(workingState, detector);
     this.joinRequests = new JoinRequests(context.sender(), context.timings());
     this.refusedNodes = new RefusedNodes(context, workingState);
     this.listening = new ListeningPeriod(context.timings(), this::isMember);
@@ -185,9 +180,8 @@ public final class MembershipManager {
     long epoch = state.epoch().number();
     if (suspicion.symptom() == ControlMessage.Symptom.SILENT || suspicion.epoch() == epoch) {
       detector.suspicion(from, suspicion);
-      if (suspicion.symptom() != ControlMessage.Symptom.SILENT
-          && (brokenLink == null || brokenLink.epoch != epoch)) {
-        brokenLink = new BrokenLink(from, suspicion.peer(), epoch, workingState.millis());
+      if (suspicion.symptom() != ControlMessage.Symptom.SILENT) {
+        brokenLinks.broke(from, suspicion.peer());
       }
     }
   }
@@ -283,11 +277,8 @@ public final class MembershipManager {
     }
     if (!losses.isEmpty() || !joiners.isEmpty()) {
       change(losses, joiners);
-    } else if (brokenLink != null
-        && isAllThatIsWrong(brokenLink)
-        && backoff.allows(brokenLink.atMillis, workingState.millis())) {
-      String cause = "the link from " + brokenLink.from + " to " + brokenLink.to + " broke";
-      startEpoch(cause, brokenLink.atMillis);
+    } else {
+      brokenLinks.takeDue().ifPresent(link -> startEpoch(link.cause(), link.atMillis()));
     }
     rebalancer.followDisks().ifPresent(cause -> startEpoch(cause, workingState.millis()));
     coordinatorReplacer.step();
@@ -396,13 +387,6 @@ public final class MembershipManager {
   private void fault(String cause, long atMillis) {
     workingState.logAfterCommit(cause);
     faults.occurred(cause, atMillis);
-  }
-
-  /** If either end has died instead, its eviction will start the epoch. */
-  private boolean isAllThatIsWrong(BrokenLink link) {
-    return link.epoch == state.epoch().number()
-        && Stream.of(link.from, link.to)
-            .allMatch(end -> state.view().isLive(end) && !detector.isSuspected(end));
   }
 
   /** Being a member is not enough: silent ones may be evicted only in later epochs. */

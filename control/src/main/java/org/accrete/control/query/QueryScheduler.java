@@ -57,6 +57,7 @@ final class QueryScheduler {
   private final QueryFinisher finisher;
   private final NavigableMap<Long, ActiveQuery> runs = new TreeMap<>();
   private final SpaceManager space;
+  private final HeavyStages heavyStages;
 
   QueryScheduler(
       LeaderContext context,
@@ -78,6 +79,7 @@ final class QueryScheduler {
     this.finisher = finisher;
     space =
         new SpaceManager(context, workingState, replicaTracker, rebalancer, stages, runs.values());
+    heavyStages = new HeavyStages(context, workingState, stages, runs.values());
     for (SealedWork work : state.all(SealedWork.class)) {
       SubmissionEntry submission = state.get(SubmissionEntry.class, work.query());
       ActiveQuery run =
@@ -144,7 +146,7 @@ final class QueryScheduler {
 
   void step() {
     space.step().ifPresent(verdict -> stop(verdict.run(), QueryState.FAILED, verdict.reason()));
-    runs.values().forEach(run -> run.suspended = isSuspended(run));
+    runs.values().forEach(run -> run.suspended = heavyStages.isSuspended(run));
     List<ActiveQuery> queue = new ArrayList<>();
     for (ActiveQuery run : List.copyOf(runs.values())) {
       Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
@@ -159,7 +161,7 @@ final class QueryScheduler {
                 + run.adviceOnTimeLimit(stage.map(RunningStage::plan)));
       } else if (stage.isPresent()) {
         historyRecorder.observe(run, stage.get());
-        if (!waitsIfHeavy(run, stage.get()) && !replanIfSkewed(run, stage.get())) {
+        if (!heavyStages.waitsIfHeavy(run, stage.get()) && !replanIfSkewed(run, stage.get())) {
           replanIfMisestimated(run, stage.get());
         } else if (run.suspended) {
           queue.add(run);
@@ -202,50 +204,6 @@ final class QueryScheduler {
         context
             .thresholds()
             .withPartitionBytes(memoryBytes / Math.max(1, rebalancer.partitions())));
-  }
-
-  /**
-   * Has a stage that has proved heavy wait, if there is no place for it, and says whether it must.
-   * It is given up if that costs little, and otherwise suspended once it has made up for any fault.
-   */
-  private boolean waitsIfHeavy(ActiveQuery run, RunningStage stage) {
-    Optional<StageProgress> progress = context.progress().apply(stage.id());
-    if (run.heavy
-        || !(stage.suspended() || progress.filter(ServiceClass::hasProvedHeavy).isPresent())) {
-      return false;
-    } else if (!stage.suspended() && takeHeavyPlace(run, stage)) {
-      return false;
-    } else if (isCheapToRepeat(stage, progress)) {
-      run.requeued = true;
-      run.admitted = false;
-      stages.abandon(run, "it has proved heavy, and must wait for a place");
-    } else {
-      boolean caughtUp = state.get(QueryHistoryEntry.class, run.id()).openRecovery().isEmpty();
-      if (stage.suspended() != caughtUp) {
-        workingState.put(stage.withSuspended(caughtUp));
-      }
-    }
-    return true;
-  }
-
-  private boolean isSuspended(ActiveQuery run) {
-    return state.find(RunningStage.class, run.id()).filter(RunningStage::suspended).isPresent();
-  }
-
-  private boolean takeHeavyPlace(ActiveQuery run, RunningStage stage) {
-    if (QueryAdmission.takeHeavyPlace(run, runs.values())) {
-      run.suspended = false;
-      workingState.put(stage.withHeavyPlace());
-    }
-    return run.heavy;
-  }
-
-  private boolean isCheapToRepeat(RunningStage stage, Optional<StageProgress> progress) {
-    return !stages.isShown(stage)
-        && !stage.suspended()
-        && stage.rewinds().size() == 1
-        && (!stage.isLong(workingState.millis())
-            || progress.filter(ServiceClass::isBarelyHeavy).isPresent());
   }
 
   private boolean replanIfSkewed(ActiveQuery run, RunningStage stage) {
@@ -302,7 +260,7 @@ final class QueryScheduler {
     while (!queue.isEmpty()) {
       ActiveQuery next = queue.removeLast();
       if (next.suspended) {
-        takeHeavyPlace(next, state.get(RunningStage.class, next.id()));
+        heavyStages.takeHeavyPlace(next, state.get(RunningStage.class, next.id()));
       } else {
         advance(next);
       }
