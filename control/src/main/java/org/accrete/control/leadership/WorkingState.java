@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -44,6 +45,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkingState {
   private static final long COMMIT_TIMEOUT_NANOS = 20_000_000_000L;
+
+  /** A commit that met a lost quorum may never be answered, so it gets less once that is back. */
+  private static final long TIMEOUT_AFTER_LOST_QUORUM_NANOS = COMMIT_TIMEOUT_NANOS / 2;
+
   private static final long READ_TIMEOUT_NANOS = 20_000_000;
   private static final long SLOW_COMMIT_MILLIS = 2_000;
 
@@ -75,6 +80,10 @@ public final class WorkingState {
   private long editCount;
   private long uncommittedBytes;
   private @Nullable QuorumRound round;
+
+  /** When that round was last seen to lack a quorum. */
+  private OptionalLong quorumLostAtNanos = OptionalLong.empty();
+
   private CompletableFuture<Void> recorded = CompletableFuture.completedFuture(null);
   private boolean failed;
 
@@ -230,7 +239,13 @@ public final class WorkingState {
 
   /** Whether the term is over. */
   public boolean failed() {
-    return failed || (round != null && clock.nanos() - round.began > COMMIT_TIMEOUT_NANOS);
+    return failed || (round != null && isOverdue(round));
+  }
+
+  private boolean isOverdue(QuorumRound current) {
+    long now = clock.nanos();
+    return now - current.began > COMMIT_TIMEOUT_NANOS
+        || now - quorumLostAtNanos.orElse(now) > TIMEOUT_AFTER_LOST_QUORUM_NANOS;
   }
 
   /**
@@ -238,7 +253,12 @@ public final class WorkingState {
    * but nothing waits behind it: an edit, or a little delay, has it overtaken by a commit.
    */
   public void flush() {
-    if (failed || (round != null && round.commits)) {
+    if (failed) {
+      return;
+    } else if (round != null && round.commits) {
+      if (consensus.voters().lackQuorum()) {
+        quorumLostAtNanos = OptionalLong.of(clock.nanos());
+      }
       return;
     }
     if (!unsent.isEmpty() || (round != null && clock.nanos() - round.began > READ_TIMEOUT_NANOS)) {
@@ -273,6 +293,7 @@ public final class WorkingState {
         new QuorumRound(
             commits, news.savesAnything(), clock.nanos(), news.shared(), waiting.size());
     round = next;
+    quorumLostAtNanos = OptionalLong.empty();
     var _ =
         outcome.whenComplete(
             (_, failure) -> controlThread.execute(() -> finish(next, failure == null)));

@@ -45,6 +45,10 @@ public interface Consensus {
    */
   record Voters(List<NodeId> members, Set<NodeId> voting) {
     public static final Voters NONE = new Voters(List.of(), Set.of());
+
+    public boolean lackQuorum() {
+      return 2 * voting.size() <= members.size();
+    }
   }
 
   /**

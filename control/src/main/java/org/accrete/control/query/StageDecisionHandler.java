@@ -67,7 +67,7 @@ record StageDecisionHandler(
           membership.startEpoch(failure.reason());
         }
       }
-      case FATAL -> queryScheduler.stop(run, QueryState.FAILED, failure.reason());
+      case FATAL, MEMORY_FULL -> queryScheduler.stop(run, QueryState.FAILED, failure.reason());
     }
   }
 

@@ -197,6 +197,10 @@ final class LeaderFixture implements Consensus {
     return copy;
   }
 
+  boolean isDeposed() {
+    return leader.isDeposed();
+  }
+
   /** How many nodes own a partition. */
   long owners() {
     return state().view().placement().stream().map(ReplicaSet::owner).distinct().count();

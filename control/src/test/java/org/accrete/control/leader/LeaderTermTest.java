@@ -1,6 +1,7 @@
 package org.accrete.control.leader;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -27,6 +28,29 @@ class LeaderTermTest {
     var reply = cluster.send(new LeaderRequest.ListDatasets());
     cluster.pass(5_000);
     assertEquals(Optional.empty(), reply.get());
+  }
+
+  @Test
+  void aCommitThatIsOnlySlowEndsTheTermAfterTwentySeconds() {
+    cluster.quorum = false;
+    cluster.send(new LeaderRequest.ListDatasets());
+    cluster.pass(19_000);
+    assertFalse(cluster.isDeposed());
+    cluster.pass(2_000);
+    assertTrue(cluster.isDeposed());
+  }
+
+  @Test
+  void aCommitThatMetALostQuorumEndsTheTermTenSecondsAfterItsReturn() {
+    cluster.quorum = false;
+    cluster.send(new LeaderRequest.ListDatasets());
+    cluster.kill(1);
+    cluster.kill(2);
+    cluster.start(LeaderFixture.NODES.get(1));
+    cluster.pass(9_000);
+    assertFalse(cluster.isDeposed());
+    cluster.pass(2_000);
+    assertTrue(cluster.isDeposed());
   }
 
   @Test

@@ -15,6 +15,10 @@ public record StageFailure(Kind kind, NodeId node, String reason) {
   public enum Kind {
     /** The query fails. */
     FATAL,
+    /**
+     * A worker has lost its partitions for want of memory. The query fails, if the news is fresh.
+     */
+    MEMORY_FULL,
     /** A worker has lost its partitions for want of disk. A new epoch helps once there is room. */
     DISK_FULL,
     /** A worker met a bad block and has dropped its partitions, as if it had crashed. */
@@ -23,7 +27,7 @@ public record StageFailure(Kind kind, NodeId node, String reason) {
 
   /** Whether the stage's other partitions are unharmed, so that a new epoch can recover it. */
   public boolean endsWithEpoch() {
-    return kind == Kind.DISK_FULL || kind == Kind.CORRUPT_INPUT;
+    return kind != Kind.FATAL;
   }
 
   /** The one to act on, if two workers fail. */

@@ -39,6 +39,8 @@ final class FailureDiagnoser {
     } else if (MemoryExhausted.isForDisk(error)) {
       context.parts().diskRefused(String.valueOf(error.getMessage()));
       kind = StageFailure.Kind.DISK_FULL;
+    } else if (error instanceof MemoryExhausted) {
+      kind = StageFailure.Kind.MEMORY_FULL;
     } else if (error instanceof IOException) {
       kind = StageFailure.Kind.DISK_FULL;
     }

@@ -75,6 +75,7 @@ final class TranscriptCommands {
       case "leave-spills" -> cluster.nodes().forEach(node -> node.memory.hasSpillsOfOthers = true);
       case "shorten-memory" -> cluster.nodes().forEach(node -> node.memory.isShort = true);
       case "exhaust-memory" -> cluster.node(new NodeId(rest)).memory.isExhausted = true;
+      case "free-memory" -> cluster.node(new NodeId(rest)).memory.isExhausted = false;
       case "paging" -> printPaging();
       case "run" -> run(rest);
       case "recover" -> recover();

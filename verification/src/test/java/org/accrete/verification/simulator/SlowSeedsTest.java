@@ -34,9 +34,6 @@ final class SlowSeedsTest {
   void aShortageFailsAQueryPromptlyDuringAPartition() {
     ScenarioBatch.silenceNodes();
     ScenarioResult result = RandomScenario.withFaults(9005).run();
-    ExpectedFailure.of(
-        "bug-late-failure-after-a-shortage.md",
-        "FailsOnlyWithCause",
-        () -> assertTrue(result.failure().isEmpty(), result::verdict));
+    assertTrue(result.failure().isEmpty(), result::verdict);
   }
 }

@@ -395,6 +395,9 @@ enum Flaw {
   DAMAGED_SPILLS_ARE_READ(
       drill(Drill.ROT_IN_SPILLS),
       edit("LineChecksums", "sums.getLong(line * Long.BYTES) != sum", "false")),
+  A_SHORTAGE_IS_NEVER_FORGOTTEN(
+      transcript("memory-full-in-an-earlier-epoch"),
+      edit("FailureDiagnoser", "kind = StageFailure.Kind.MEMORY_FULL;", "")),
   THE_QUOTA_IS_IGNORED(
       transcript("memory-quota"),
       edit("StageCoordinator", "workload.memoryBytes() <= order.quotaBytes()", "true")),
