@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
@@ -43,6 +44,10 @@ import org.accrete.runtime.worker.Worker;
  * <p>A frame is used only in the epoch in which it was sent. One from an earlier epoch is dropped;
  * one for an epoch or a stage that this node has not heard of yet is held until it has. All methods
  * are safe for any thread.
+ *
+ * <p>An inbox that overflows may wait for the disk. That holds back the connection that brings the
+ * facts, as it should. But it must never happen under this object's lock, which the threads that
+ * carry heartbeats take too.
  */
 public final class Engine implements Network.Receiver {
   /** Older early frames are dropped: they are for a stage that has ended, or will make it stuck. */
@@ -52,7 +57,12 @@ public final class Engine implements Network.Receiver {
   private static final int ARRIVALS_PER_HEAP = 8;
 
   private record EarlyFrame(
-      long stage, long epoch, long arrivedNanos, int bytes, Consumer<StageAssignment> delivery) {}
+      Traffic traffic,
+      long stage,
+      long epoch,
+      long arrivedNanos,
+      int bytes,
+      Consumer<StageAssignment> delivery) {}
 
   private final NodeId self;
   private final Scheduler scheduler;
@@ -71,6 +81,9 @@ public final class Engine implements Network.Receiver {
    * The oldest are dropped if they take too much. No facts come early in the epoch that follows.
    */
   private final Deque<EarlyFrame> earlyFrames = new ArrayDeque<>();
+
+  /** Of the early frames that a worker has yet to deliver. */
+  private final AtomicLong releasedBytes = new AtomicLong();
 
   private volatile Map<Long, StageAssignment> assignments = Map.of();
   private long earlyBytes;
@@ -173,11 +186,20 @@ public final class Engine implements Network.Receiver {
       case FACTS -> {
         FrameCodec.Header header = FrameCodec.Header.of(frame);
         deliver(
-            header.stage(), header.epoch(), frame.length, assignment -> assignment.deliver(frame));
+            header.stage(),
+            header.epoch(),
+            traffic,
+            frame.length,
+            assignment -> assignment.deliver(frame));
       }
       case WAVES -> {
         WaveMessage message = Codec.decode(WaveMessage.class, frame);
-        deliver(message.id().stage(), message.id().epoch(), frame.length, _ -> toWaves(message));
+        deliver(
+            message.id().stage(),
+            message.id().epoch(),
+            traffic,
+            frame.length,
+            _ -> toWaves(message));
       }
       case CHECKPOINTS -> receive(from, Codec.decode(CheckpointMessage.class, frame));
       default -> throw new IllegalArgumentException(traffic + " is not for the engine");
@@ -225,27 +247,44 @@ public final class Engine implements Network.Receiver {
     wavesWaker.run();
   }
 
-  private void deliver(long stage, long frameEpoch, int bytes, Consumer<StageAssignment> delivery) {
+  private void deliver(
+      long stage, long frameEpoch, Traffic traffic, int bytes, Consumer<StageAssignment> delivery) {
     StageAssignment assignment = assignments.get(stage);
     if (assignment != null && assignment.epoch() == frameEpoch) {
       delivery.accept(assignment);
     } else {
-      deliverOrHold(new EarlyFrame(stage, frameEpoch, scheduler.nanos(), bytes, delivery));
+      deliverOrHold(new EarlyFrame(traffic, stage, frameEpoch, scheduler.nanos(), bytes, delivery));
     }
   }
 
   private synchronized void deliverOrHold(EarlyFrame frame) {
     StageAssignment assignment = assignments.get(frame.stage());
     if (assignment != null && assignment.epoch() == frame.epoch()) {
-      frame.delivery().accept(assignment);
+      release(frame, assignment);
     } else if (frame.epoch() >= epoch) {
       earlyFrames.add(frame);
       earlyBytes += frame.bytes();
     }
     while (!earlyFrames.isEmpty()
-        && (earlyBytes > mostEarlyBytes
+        && (earlyBytes + releasedBytes.get() > mostEarlyBytes
             || scheduler.nanos() - earlyFrames.peek().arrivedNanos() > EARLY_NANOS)) {
       earlyBytes -= earlyFrames.remove().bytes();
     }
+  }
+
+  /** Facts are left to a worker, which may wait for the disk. */
+  private void release(EarlyFrame frame, StageAssignment assignment) {
+    if (frame.traffic() != Traffic.FACTS) {
+      frame.delivery().accept(assignment);
+      return;
+    }
+    releasedBytes.addAndGet(frame.bytes());
+    workers
+        .getFirst()
+        .execute(() -> {
+          frame.delivery().accept(assignment);
+          releasedBytes.addAndGet(-frame.bytes());
+        });
+    workerWakers.getFirst().run();
   }
 }

@@ -33,7 +33,7 @@ public interface Network {
     }
   }
 
-  /** Takes frames, on any thread, without blocking. */
+  /** Takes frames, on any thread. Only facts may make it wait, for a disk that they spill to. */
   interface Receiver {
     void receive(NodeId from, Traffic traffic, byte[] frame);
   }

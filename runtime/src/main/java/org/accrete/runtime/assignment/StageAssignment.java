@@ -115,7 +115,7 @@ public final class StageAssignment {
   /** Frees what the stage's next assignment, if it has one, does not share with this one. */
   public void giveWayTo(@Nullable StageAssignment next, Executor freeing) {
     if (next == null || next.epoch() != epoch()) {
-      inboxes.forEach(Inbox::close);
+      inboxes.forEach(inbox -> inbox.close(freeing));
     }
     if (!isContinuedBy(next)) {
       stageSymbols.close(freeing);

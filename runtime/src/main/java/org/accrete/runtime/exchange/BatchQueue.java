@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.memory.MemoryBlock;
@@ -44,6 +45,9 @@ final class BatchQueue {
   private volatile boolean overflows;
   private volatile boolean closed;
 
+  /** Set before {@code closed} is read, so that a chunk is either refused or freed. */
+  private volatile boolean hasOverflowed;
+
   BatchQueue(ArrivalSpace space) {
     this.space = space;
   }
@@ -55,7 +59,7 @@ final class BatchQueue {
     }
     onHeap.add(batch);
     if (closed) {
-      close();
+      dropHeap();
     }
   }
 
@@ -65,13 +69,23 @@ final class BatchQueue {
   }
 
   boolean isEmpty() {
-    return onHeap.isEmpty() && !overflows;
+    return onHeap.isEmpty() && (!overflows || closed);
   }
 
-  /** Drops what it holds, and whatever is added later. */
-  synchronized void close() {
+  /** Drops what it holds, and whatever is added later. Never waits for the lock or the disk. */
+  void close(Executor freeing) {
     closed = true;
+    dropHeap();
+    if (hasOverflowed) {
+      freeing.execute(this::dropOffHeap);
+    }
+  }
+
+  private void dropHeap() {
     while (pollHeap() != null) {}
+  }
+
+  private synchronized void dropOffHeap() {
     offHeap.forEach(chunk -> space.memory.free(chunk.block));
     offHeap.clear();
     overflows = false;
@@ -86,6 +100,7 @@ final class BatchQueue {
   }
 
   private synchronized void addOffHeap(Batch batch) {
+    hasOverflowed = true;
     if (closed) {
       return;
     }
@@ -107,7 +122,7 @@ final class BatchQueue {
 
   private synchronized @Nullable Batch pollOffHeap() {
     Chunk first = offHeap.peek();
-    if (first == null) {
+    if (first == null || closed) {
       return null;
     }
     byte[] packed = first.block.read(first.read + Integer.BYTES, first.block.getInt(first.read));

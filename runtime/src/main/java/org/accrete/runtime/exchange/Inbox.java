@@ -4,13 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What has arrived for one worker, stage and epoch. Any thread adds to it. It never refuses: the
  * senders' {@link CreditWindows} bound it, and the {@link ArrivalSpace} its part of the heap.
  */
-public final class Inbox implements AutoCloseable {
+public final class Inbox {
   /** The queue that all the stores' channels share. Each exchange's channel has one of its own. */
   public static final int STORES = -1;
 
@@ -46,11 +47,10 @@ public final class Inbox implements AutoCloseable {
         && byChannel.stream().allMatch(BatchQueue::isEmpty);
   }
 
-  /** Its epoch or its stage is over. */
-  @Override
-  public void close() {
-    forRelay.close();
-    byChannel.forEach(BatchQueue::close);
+  /** Its epoch or its stage is over. Whatever may wait for the disk is left to {@code freeing}. */
+  public void close(Executor freeing) {
+    forRelay.close(freeing);
+    byChannel.forEach(queue -> queue.close(freeing));
   }
 
   FrameCodec.@Nullable Credit pollCredit() {

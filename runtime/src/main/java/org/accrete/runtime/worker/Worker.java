@@ -45,6 +45,22 @@ public final class Worker implements Agent {
     }
   }
 
+  private final class QueuedWave implements Runnable {
+    final Wave wave;
+
+    QueuedWave(Wave wave) {
+      this.wave = wave;
+    }
+
+    @Override
+    public void run() {
+      currentStage = wave.id().stage();
+      ScheduledTask scheduled = byStage.get(wave.id().stage());
+      echoes.accept(
+          new Echo(wave.id(), scheduled == null ? WaveReport.NONE : scheduled.task.answer(wave)));
+    }
+  }
+
   private final WorkerContext context;
   private final int number;
   private final Consumer<Echo> echoes;
@@ -52,7 +68,7 @@ public final class Worker implements Agent {
   private final ByteSink buffer = new ByteSink();
   private final SharedCredit sharedCredit = new SharedCredit();
 
-  /** Waves and checkpoint replies: at most a few for each stage and partition. */
+  /** Waves and checkpoint replies, a few for each stage and partition, and the engine's errands. */
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
 
   private final Map<Long, ScheduledTask> byStage = new TreeMap<>();
@@ -76,28 +92,37 @@ public final class Worker implements Agent {
     latest = assignments;
   }
 
+  /** The waves that wait here are answered now, since the next may not come for many seconds. */
   @Override
   public void onStuck() {
     stuckStage = currentStage;
+    for (Runnable message : mailbox) {
+      if (message instanceof QueuedWave queued
+          && queued.wave.id().stage() == stuckStage
+          && mailbox.remove(queued)) {
+        answerAsStuck(queued.wave);
+      }
+    }
   }
 
   public void offer(Wave wave) {
     if (wave.id().stage() == stuckStage) {
-      String reason =
-          "a worker of node " + context.self() + " is stuck in it; the node's log says where";
-      echoes.accept(
-          new Echo(
-              wave.id(),
-              WaveReport.failed(
-                  new StageFailure(StageFailure.Kind.FATAL, context.self(), reason))));
-      return;
+      answerAsStuck(wave);
+    } else {
+      mailbox.add(new QueuedWave(wave));
     }
-    mailbox.add(() -> {
-      currentStage = wave.id().stage();
-      ScheduledTask scheduled = byStage.get(wave.id().stage());
-      echoes.accept(
-          new Echo(wave.id(), scheduled == null ? WaveReport.NONE : scheduled.task.answer(wave)));
-    });
+  }
+
+  private void answerAsStuck(Wave wave) {
+    String reason =
+        "a worker of node " + context.self() + " is stuck in it; the node's log says where";
+    StageFailure failure = new StageFailure(StageFailure.Kind.FATAL, context.self(), reason);
+    echoes.accept(new Echo(wave.id(), WaveReport.failed(failure)));
+  }
+
+  /** Runs the errand before the next step. The caller bounds how many are waiting. */
+  public void execute(Runnable errand) {
+    mailbox.add(errand);
   }
 
   public void offer(NodeId from, CheckpointMessage reply) {

@@ -76,7 +76,7 @@ class LargeClusterHeapTest {
       }
     }
     assertFalse(inbox.isEmpty());
-    inbox.close();
+    inbox.close(Runnable::run);
     assertEquals(0, memory.bytes() + space.heapBytes());
   }
 

@@ -29,6 +29,7 @@ final class FakeMemory implements Memory, Pager {
   int blocksPagedOut;
   int blocksPagedIn;
   Runnable whilePagingIn = () -> {};
+  Runnable whileAllocatingOrFreeing = () -> {};
 
   private final List<MemoryBlock> spilled = new ArrayList<>();
 
@@ -58,6 +59,7 @@ final class FakeMemory implements Memory, Pager {
 
   @Override
   public MemoryBlock allocate(long bytes) {
+    whileAllocatingOrFreeing.run();
     if (isExhausted) {
       throw new MemoryExhausted("no memory left");
     }
@@ -72,6 +74,7 @@ final class FakeMemory implements Memory, Pager {
 
   @Override
   public void free(MemoryBlock block) {
+    whileAllocatingOrFreeing.run();
     blocksInUse--;
     spilled.remove(block);
     block.unverified().fill(RUBBISH);

@@ -73,6 +73,11 @@ final class FakeNode implements Scheduler, Network, PartStorage {
     Optional.ofNullable(tasks.poll()).ifPresent(Runnable::run);
   }
 
+  /** As the watchdog would. */
+  void tellAgentsTheyAreStuck() {
+    agents.forEach(Agent::onStuck);
+  }
+
   /** Flips bits all over this node's copy of the part, as a failing disk might. */
   void damage(Part part) {
     MemorySegment file = open(part).orElseThrow();

@@ -3,6 +3,7 @@ package org.accrete.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import org.accrete.core.env.Network;
@@ -25,7 +26,9 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   private @Nullable FrameHeader announced;
 
   private int filled;
-  private boolean moved;
+
+  /** The loop that the connection belongs on, once that is known. */
+  private @Nullable EventLoop home;
 
   FrameReader(NodeId peer, Network.Receiver receiver, Sockets sockets) {
     this.peer = peer;
@@ -52,12 +55,12 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
       in.readBytes(filling, filled, count);
       filled += count;
       if (filled == filling.length) {
-        takeFilled(context.channel());
+        takeFilled(context);
       }
     }
   }
 
-  private void takeFilled(Channel channel) {
+  private void takeFilled(ChannelHandlerContext context) {
     FrameHeader ofFrame = announced;
     if (ofFrame == null) {
       announced = FrameHeader.decode(header);
@@ -70,7 +73,7 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
     announced = null;
     filling = header;
     filled = 0;
-    deliver(channel, ofFrame.traffic(), frame);
+    deliver(context, ofFrame.traffic(), frame);
   }
 
   @Override
@@ -78,14 +81,28 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
     closeOnError(context, cause);
   }
 
-  /** A connection's first frame shows its lane, and so the loop that it belongs on. */
-  private void deliver(Channel channel, Traffic traffic, byte[] frame) {
-    receiver.receive(peer, traffic, frame);
-    if (!moved) {
-      moved = true;
-      channel
-          .deregister()
-          .addListener(_ -> sockets.loopFor(TrafficClass.of(traffic)).register(channel));
+  /**
+   * A connection's first frame shows its lane, and so the loop that it belongs on. Facts are always
+   * delivered there: they may wait for a disk, and the first loop also takes all new connections.
+   */
+  private void deliver(ChannelHandlerContext context, Traffic traffic, byte[] frame) {
+    TrafficClass lane = TrafficClass.of(traffic);
+    if (home == null) {
+      EventLoop loop = sockets.loopFor(lane);
+      home = loop;
+      Channel channel = context.channel();
+      channel.deregister().addListener(_ -> loop.register(channel));
     }
+    if (lane != TrafficClass.FACTS || home.inEventLoop()) {
+      receiver.receive(peer, traffic, frame);
+      return;
+    }
+    home.execute(() -> {
+      try {
+        receiver.receive(peer, traffic, frame);
+      } catch (RuntimeException | Error failure) {
+        closeOnError(context, failure);
+      }
+    });
   }
 }

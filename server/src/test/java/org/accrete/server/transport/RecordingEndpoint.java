@@ -23,6 +23,7 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
   final BlockingQueue<NodeId> broken = new LinkedBlockingQueue<>();
   final BlockingQueue<NodeId> refused = new LinkedBlockingQueue<>();
   final Set<NodeId> strangers = ConcurrentHashMap.newKeySet();
+  final Set<String> receivingThreads = ConcurrentHashMap.newKeySet();
   final int port;
   final NodeId id;
   final TcpTransport transport;
@@ -39,7 +40,10 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
     try {
       transport.listen(
           Sockets.resolve(id),
-          (from, traffic, frame) -> received.add(new Received(from, traffic, frame)),
+          (from, traffic, frame) -> {
+            receivingThreads.add(Thread.currentThread().getName());
+            received.add(new Received(from, traffic, frame));
+          },
           this,
           new HeapBudget(Runtime.getRuntime().maxMemory() / 2),
           pipeline -> pipeline.addLast(new Echo()));

@@ -80,6 +80,15 @@ class TcpTransportTest {
   }
 
   @Test
+  void factsNeverHoldUpTheThreadThatTakesConnections() throws Exception {
+    RecordingEndpoint receiver = open();
+    open().transport.send(receiver.id, Traffic.FACTS, new byte[1]);
+    receiver.received.take();
+    String thread = receiver.receivingThreads.iterator().next();
+    assertTrue(thread.startsWith("network"), thread);
+  }
+
+  @Test
   void aDeathIsReportedUnaskedAndAReturnIsReached() throws Exception {
     RecordingEndpoint sender = open();
     RecordingEndpoint receiver = open();
