@@ -183,7 +183,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [one ordinary load slowed every query](bug-uncountable-relation.md) | fixed |
 | [an endless large query held up other analysts' large queries](bug-endless-large-query.md) | fixed |
 | [the leader's planner had no bound on its heap](bug-planner-heap.md) | fixed |
-| [a small query failed because another's plan filled the heap](bug-plan-fails-beside-a-greedy-one.md) | fixed; [a second fix](bug-honest-plan-fails.md) replaced the first |
+| [a small query failed because another's plan filled the heap](bug-plan-fails-beside-a-greedy-one.md) | fixed by [a second fix](bug-honest-plan-fails.md), but for one case that Java cannot tell from a greedy plan |
 | [a greedy plan in a nearly full heap started again for ever](bug-greedy-plan-never-blamed.md) | fixed |
 | [small queries of a relation with 900 appends failed for want of heap](bug-many-appends-fill-the-heap.md) | fixed |
 | [a node with little memory joined, and answers were deleted](bug-small-node-deletes-answers.md) | fixed |
@@ -230,6 +230,8 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Keys that were chosen to collide stalled workers, loads and the leader](bug-colliding-keys.md) | fixed |
 | [One long symbol in many rows failed a query](bug-one-long-symbol.md) | fixed |
 | [On a slow disk, partitions that took turns recovered from "a message was lost" for ever](bug-turns-on-a-slow-disk.md) | fixed |
+| [An inbox that overflowed to a slow disk could hold up heartbeats](bug-inbox-holds-up-heartbeats.md) | fixed |
+| [A stage was overdue too early, and stopped being so](bug-overdue-stages.md) | fixed |
 | [Without TLS, frames and loaded blocks had only TCP's checksum](bug-unchecked-frames.md) | fixed |
 | [A stage was given up although the holders of its input were back in two seconds](bug-stage-given-up-at-once.md) | fixed |
 | **Recovery** | |
@@ -327,7 +329,9 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [HDF5 chunks that skipped a filter, or were never written, gave garbage](bug-hdf5-skipped-filters.md) | fixed |
 | [A resizable HDF5 dataset was read as other values](bug-hdf5-growing-dataset.md) | fixed |
 | **The checks** | |
-| [A query can fail for a shortage that ended over 15 seconds before](bug-late-failure-after-a-shortage.md) | open |
+| [Work could fail for a shortage that had ended long before](bug-late-failure-after-a-shortage.md) | fixed |
+| [The simulator took further cuts of a join for a restart](bug-cuts-taken-for-a-restart.md) | fixed |
+| [Four failures came late on a starved machine](bug-late-failures.md) | three deadlines are fixed; the rest was the command's start, and work |
 | [`bin/fault-run` could kill a process that was not a node](bug-fault-run-kills-a-stale-pid.md) | fixed |
 | [Nine doctored records passed every outside checker](bug-checkers-pass-doctored-records.md) | fixed |
 | [The simulator excused too much, and could not see a restart](bug-simulator-excuses.md) | fixed |
@@ -362,12 +366,11 @@ None of these has a test that is expected to fail. Each links the page that reco
 | analysts can read each other's data, and [the operator's token changes only with the credentials](bug-revoked-token-at-a-stale-node.md) | by design |
 | [a node that is cut off gives its own metrics to a revoked token](bug-revoked-token-on-exempt-routes.md) | by design |
 | **Crashes, hangs and slow queries** | |
-| an inbox that overflows into a slow spill can hold up a network thread | found by reading; no test |
-| time spent suspended counts towards [a stage's two hours](bug-endless-large-query.md), and a query that runs beside such a stage may have to yield when it ends | found by reading; no test |
 | a vanished part's parity stays until a restart, and an upgrade's parity can take the last 3% of a full disk | found by reading; no test |
 | [a stage that derives a hundred relations may not fit a small node's heap](../docs/limits.md#the-heap) | by design: the query fails alone |
 | [a deep recursion whose index exceeds the page cache all but stops](deep-graph.md#still-open) | only slow, by a factor of 40 |
 | [some spellings of a closure, a band join or a maximum](optimiser.md), and [one-way labels on a long path](sharing-runs.md), may not end in any useful time | only slow |
+| [a plan can drop a cut of a join, and derive it again](bug-cuts-taken-for-a-restart.md) | only slow |
 | [one very slow machine sets everyone's pace](overload.md) | only slow |
 | [keys that are chosen to collide can fill one partition](bug-colliding-keys.md) | only slow |
 | [snapshots of components show little until the last stage](components.md) | by design |
@@ -382,7 +385,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [a healthy leader was replaced during an index build](replacing-coordinators.md) | seen once, never reproduced |
 | [a query was recovering for 64 s after a power cut](runs-of-crashes.md) | seen once; the change was timed only in the simulator |
 | [one seed of a run of crashes on 24 nodes cost 66 s](bug-another-even-placement.md) | the seed passes now; its cause was not traced |
-| on starved cores, [a full disk or a stuck step fails a load or a query late, a command gives up late, and a small disk's reserve was 0.2 MiB short](../docs/promises.md#results-on-one-machine) | seen in the last check; not traced, no test |
+| on starved cores, [a small disk's reserve was 0.2 MiB short](../docs/promises.md#results-on-one-machine) | seen in the last check; not traced, no test |
 | **Never explained** | |
 | nodes logged that their log "is out of use: its server stopped" under kills and drains | seen six times, with no harm; not traced |
 | [a leader exited without a word under 99,000 facts](limits.md) | seen once, never reproduced |

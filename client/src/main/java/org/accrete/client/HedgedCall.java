@@ -84,11 +84,17 @@ final class HedgedCall {
     try {
       while (true) {
         Duration limit = absent.containsAll(knownNodes.order(0)) ? timeoutIfAbsent : timeout;
-        if (isRefusedEverywhere() || System.nanoTime() - lastHeardNanos > limit.toNanos()) {
+        long leftNanos = limit.toNanos() - (System.nanoTime() - lastHeardNanos);
+        if (isRefusedEverywhere() || leftNanos < 0) {
           throw giveUp();
         }
-        switch (events.poll(nextHedgeNanos - System.nanoTime(), NANOSECONDS)) {
-          case null -> hedge();
+        long untilHedgeNanos = nextHedgeNanos - System.nanoTime();
+        switch (events.poll(Math.min(untilHedgeNanos, leftNanos), NANOSECONDS)) {
+          case null -> {
+            if (untilHedgeNanos <= leftNanos) {
+              hedge();
+            }
+          }
           case Answered(String node, HttpReply reply) -> {
             attempts.remove(node);
             knownNodes.trust(node);

@@ -85,6 +85,16 @@ class HedgedCallTest {
   }
 
   @Test
+  void givesUpOnTimeHoweverLateTheNextAttemptIsDue() {
+    FakeNodes nodes = new FakeNodes().with("silent", SILENT);
+    ApiRequest slow = ApiRequest.get("datasets").heldFor(Duration.ofDays(1));
+    HedgedCall call = new HedgedCall(nodes, new KnownNodes(List.of("silent")), slow, 0);
+    Duration limit = Duration.ofMillis(200);
+    ClusterError error = assertThrows(ClusterError.class, () -> call.run(limit, limit));
+    assertTrue(error.getMessage().contains("cannot"), error.getMessage());
+  }
+
+  @Test
   void leavesCostlyWorkWithANodeThatShowsItIsAlive() {
     CountDownLatch probes = new CountDownLatch(2);
     FakeNodes.Behaviour busy = healthy(_ -> FakeNodes.after(probes, SNAPSHOT));

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
@@ -98,6 +99,19 @@ class PublishTest {
         failure.toString().contains("node" + fullNode + " cannot store a table: the disk is full"));
     cluster.node(fullNode).disk.full = false;
     assertEquals(List.of(0, 1), cluster.holders(cluster.commit(500)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void partsThatMeetAFullDiskTogetherAllFailAfterTenSeconds(int fullNode) throws IOException {
+    StorageCluster cluster = new StorageCluster(folder, 1, "a", "b");
+    cluster.node(fullNode).disk.full = true;
+    List<CompletableFuture<DurablePart>> refused =
+        Stream.generate(() -> cluster.publish(0, cluster.invent(500))).limit(8).toList();
+    cluster.runFor(9);
+    assertTrue(refused.stream().noneMatch(CompletableFuture::isDone));
+    cluster.runFor(2);
+    assertTrue(refused.stream().allMatch(CompletableFuture::isCompletedExceptionally));
   }
 
   @Test

@@ -26,7 +26,13 @@ final class QuerySpace {
 
   long runningSinceMillis;
 
-  /** Whether its stage has run for longer than an ordinary query does, and may never end. */
+  /** When its stage was last seen waiting for a place. */
+  long suspendedAtMillis;
+
+  /**
+   * Whether a stage has run for longer than an ordinary query does, and may never end. It stays so
+   * in later stages, or those who have started beside it would have to yield.
+   */
   boolean overdue;
 
   /** Whether its next stage is waiting for room. */

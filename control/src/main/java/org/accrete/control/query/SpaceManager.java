@@ -86,6 +86,9 @@ final class SpaceManager {
   /** What the free space will be once the last release has taken effect. */
   private long expectedFreeBytes;
 
+  /** The least that has been free since that release. */
+  private long leastFreeBytes;
+
   /** {@code runs} is a live view of the unfinished queries. */
   SpaceManager(
       LeaderContext context,
@@ -151,6 +154,7 @@ final class SpaceManager {
     steppedAtMillis = now;
     runs.forEach(this::measure);
     ClusterSpace space = space();
+    noteGrowth(space);
     noteDeletions(space);
     Optional<String> refusal = refusal(space);
     roomAtMillis = refusal.isEmpty() ? now : roomAtMillis;
@@ -192,6 +196,15 @@ final class SpaceManager {
     return failed ? FAILURE_GRACE_MILLIS : REFUSAL_GRACE_MILLIS;
   }
 
+  /**
+   * Queries go on growing while a release takes effect, and may need the next one before it has.
+   */
+  private void noteGrowth(ClusterSpace space) {
+    long grownBytes = Math.max(0, leastFreeBytes - space.freeBytes());
+    leastFreeBytes -= grownBytes;
+    expectedFreeBytes -= grownBytes;
+  }
+
   /** Nothing should give way for files that are about to be deleted anyway. */
   private void noteDeletions(ClusterSpace space) {
     long tablesBefore = tableBytes;
@@ -209,9 +222,14 @@ final class SpaceManager {
     QuerySpace query = run.space;
     Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
     query.running |= stage.isPresent();
-    query.overdue =
+    long now = workingState.millis();
+    if (stage.filter(RunningStage::suspended).isPresent()) {
+      query.suspendedAtMillis = now;
+    }
+    query.overdue |=
         stage
-            .filter(its -> workingState.millis() - its.startedAtMillis() > OVERDUE_MILLIS)
+            .filter(its ->
+                now - Math.max(its.startedAtMillis(), query.suspendedAtMillis) > OVERDUE_MILLIS)
             .isPresent();
     query.stateBytes =
         stage
@@ -279,6 +297,7 @@ final class SpaceManager {
     run.requeued = true;
     QuerySpace query = run.space;
     query.running = false;
+    query.overdue = false;
     query.pins.clear();
     run.repeats.excuse();
     query.yieldedTo = large.stream().map(ActiveQuery::id).collect(Collectors.toSet());
@@ -316,6 +335,7 @@ final class SpaceManager {
   private void released(long freeBytes) {
     releasedAtMillis = workingState.millis();
     expectedFreeBytes = freeBytes;
+    leastFreeBytes = space().freeBytes();
   }
 
   private boolean isReleasing() {

@@ -16,6 +16,7 @@ import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.query.QueryState;
@@ -122,6 +123,29 @@ class DiskSharingTest extends QueryScenario {
   }
 
   @Test
+  void aSecondIndexGoesAtOnceIfTheDisksFillWhileTheFirstIsBeingDeleted() {
+    cluster.load("other", 10_000_000);
+    cluster.partBytes = GIBIBYTE;
+    for (String dataset : List.of("sky", "other")) {
+      long query = submit(ADA, QueryRequest.of(dataset, REACH, dataset));
+      finish(query);
+      cluster.send(new LeaderRequest.Forget(ADA, query));
+    }
+    cluster.pass(60_000);
+    assertEquals(2, cluster.state().count(CachedIndex.class));
+    long index = cluster.state().all(CachedIndex.class).getFirst().table();
+    long onEachNode =
+        2 * GIBIBYTE * cluster.state().parts(index).size() / LeaderFixture.NODES.size();
+
+    cluster.disk = new DiskUsage(81 * onEachNode / 2, 19 * onEachNode / 2, Optional.empty());
+    cluster.pass(1000);
+    assertEquals(1, cluster.state().count(CachedIndex.class));
+    cluster.disk = new DiskUsage(42 * onEachNode, 8 * onEachNode, Optional.empty());
+    cluster.pass(1000);
+    assertEquals(0, cluster.state().count(CachedIndex.class));
+  }
+
+  @Test
   void anEndlessLargeQueryLetsAnotherAnalystsLargeOneRun() {
     long memoryBytes = LeaderFixture.NODES.stream().mapToLong(NodeIdentity::memoryBytes).sum();
     submit(BOB, request(ENDLESS));
@@ -130,6 +154,46 @@ class DiskSharingTest extends QueryScenario {
     show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, memoryBytes * 4 / 10), 0, List.of());
     cluster.pass(Duration.ofHours(6).toMillis());
     assertEquals(QueryState.RUNNING, cluster.status(query).state());
+  }
+
+  @Test
+  void aQueryBesideAnOverdueOneKeepsItsWorkWhenThatOnesNextStageBegins() {
+    String twoStages = ENDLESS + " .decl m(x: number) .output m m(x) :- n(x), !n(x + 2).";
+    long overdue = submit(BOB, request(twoStages));
+    cluster.pass(Duration.ofHours(3).toMillis());
+    long query = submit(ADA, request(ENDLESS));
+    showThatTwoExceedTheMemory();
+    long begun = stage(query).id();
+
+    seal(stage(overdue));
+    cluster.pass(60_000);
+    assertEquals(QueryState.RUNNING, cluster.status(overdue).state());
+    assertEquals(QueryState.RUNNING, cluster.status(query).state());
+    assertEquals(begun, stage(query).id());
+  }
+
+  @Test
+  void timeSpentSuspendedDoesNotMakeAStageOverdue() {
+    finish(submit(BOB, request(REACH)));
+    List<Long> bobs = IntStream.range(0, 9).mapToObj(_ -> submit(BOB, request(REACH))).toList();
+    bobs.forEach(query -> snapshot(BOB, query, List.of()));
+    show(StageProgress.Phase.RUNNING, new StageUsage(5_000_000, 0, 0), 0, List.of());
+    cluster.pass(Duration.ofMinutes(90).toMillis());
+    assertTrue(stage(bobs.getLast()).suspended());
+    bobs.subList(0, 8).forEach(this::finish);
+    cluster.pass(Duration.ofMinutes(90).toMillis());
+
+    long query = submit(ADA, request(ENDLESS));
+    showThatTwoExceedTheMemory();
+    assertEquals(QueryState.QUEUED, cluster.status(query).state());
+    cluster.pass(Duration.ofMinutes(40).toMillis());
+    assertEquals(QueryState.RUNNING, cluster.status(query).state());
+  }
+
+  private void showThatTwoExceedTheMemory() {
+    long memoryBytes = LeaderFixture.NODES.stream().mapToLong(NodeIdentity::memoryBytes).sum();
+    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, memoryBytes * 4 / 10), 0, List.of());
+    cluster.pass(1000);
   }
 
   @Test
