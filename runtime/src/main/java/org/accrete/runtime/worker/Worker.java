@@ -96,7 +96,7 @@ public final class Worker implements Agent {
   @Override
   public void onStuck() {
     stuckStage = currentStage;
-    for (Runnable message : mailbox) {
+    for (Runnable message : List.copyOf(mailbox)) {
       if (message instanceof QueuedWave queued
           && queued.wave.id().stage() == stuckStage
           && mailbox.remove(queued)) {
