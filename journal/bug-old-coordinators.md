@@ -8,7 +8,7 @@
 
 - *A running node.* Its evidence is committed as a `HistoryConflict`, and every request but the operator's for the status is refused, until the node answers from a folder that fits or the operator waives it with `cluster drain`. A leader that has just started listens for 0.8 s (3 s on 200 nodes) before it serves.
 - *The coordinator's own record.* It keeps its position beside the credentials too (`CoordinatorRecord`), and starts from the later of the two. So it does not lead from an old log, and objects if another does. The leader [syncs its record](bug-last-seen-is-late.md) before it says that anything is saved.
-- *A worker that is not yet running.* Whole machines may be restored, records and all. So if every process is new, and workers on two or more hosts are missing, nobody is served until one worker has answered. One missing host is not waited for, since the cluster must outlive that.
+- *A worker that is not yet running.* Whole machines may be restored, records and all. So if every process is new, and workers on two or more hosts are missing, nobody is served until one worker has answered [from its own folder](bug-emptied-worker-vouches.md). One missing host is not waited for, since the cluster must outlive that.
 
 The cost is availability. A deliberate restore now needs the operator's word on each coordinator too, and after a power cut clients wait for the first worker. Each coordinator also renames and syncs one more file, up to ten times a second.
 

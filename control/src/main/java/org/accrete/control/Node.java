@@ -258,6 +258,7 @@ public final class Node implements Network.Receiver {
               new ControlMessage.ProbeReply(
                   self.incarnation(),
                   treeNode.sharedState().position(),
+                  treeNode.sharedState().firstVersion(),
                   folder.lastSeen().coordinators(),
                   committedState.idleNanos(),
                   wallClock.millis()));
@@ -271,6 +272,10 @@ public final class Node implements Network.Receiver {
       case ControlMessage.JoinRequest request -> {
         treeNode.joinRequested(from, request);
         ifLeading(leader -> leader.membership().joinRequested(request.identity()));
+        lifecycle
+            .reasonNotToLead()
+            .map(ControlMessage.JoinRefused::new)
+            .ifPresent(refusal -> sender.send(request.identity().id(), refusal));
       }
       case ControlMessage.Referral referral -> {
         if (consensus.mayJoin(referral.coordinators())) {

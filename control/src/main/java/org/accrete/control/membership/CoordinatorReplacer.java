@@ -49,7 +49,7 @@ final class CoordinatorReplacer {
     this.state = workingState.state();
   }
 
-  void step() {
+  void step(boolean mayReplace) {
     Consensus.Voters voters = context.consensus().voters();
     if (!voters.members().equals(published)) {
       publish(voters.members());
@@ -61,7 +61,7 @@ final class CoordinatorReplacer {
     lookAtMillis = now + context.timings().heartbeatNanos() / 1_000_000;
     List<NodeId> longAbsent = longAbsent(voters, now);
     referOneOf(longAbsent);
-    if (now >= replaceAtMillis) {
+    if (mayReplace && now >= replaceAtMillis) {
       for (NodeId leaving : toReplace(voters, longAbsent)) {
         if (replace(leaving, voters)) {
           replaceAtMillis = now + context.timings().silenceNanos() / 1_000_000;

@@ -281,7 +281,8 @@ public final class MembershipManager {
       brokenLinks.takeDue().ifPresent(link -> startEpoch(link.cause(), link.atMillis()));
     }
     rebalancer.followDisks().ifPresent(cause -> startEpoch(cause, workingState.millis()));
-    coordinatorReplacer.step();
+    // A coordinator that was replaced would return as a worker, and vouch for its own log.
+    coordinatorReplacer.step(!refusedNodes.awaitsAWitness());
     refusedNodes.step();
   }
 

@@ -52,8 +52,7 @@ final class RefusedNodes {
   boolean refuses(NodeId node, ControlMessage.ProbeReply reply) {
     HistoryPosition position = reply.position();
     if (isWitness(node, position)) {
-      heardAWitness = true;
-      unwaived().filter(HistoryConflict::isSilence).toList().forEach(workingState::remove);
+      hearWitness(reply);
     }
     Optional<HistoryConflict> known =
         conflictWith(node).filter(each -> !each.isSilence() && each.position().equals(position));
@@ -68,11 +67,12 @@ final class RefusedNodes {
     }
     if (known.isEmpty() && workingState.state().history().includes(position)) {
       refused.remove(node);
-      conflictWith(node).ifPresent(workingState::remove);
+      conflictWith(node).filter(each -> !each.isSilence()).ifPresent(workingState::remove);
       return false;
     }
-    if (known.isEmpty() && mayBeRight(node, reply)) {
-      workingState.put(new HistoryConflict(node, position, false));
+    boolean namesASilence = conflictWith(node).filter(HistoryConflict::isSilence).isPresent();
+    if (known.isEmpty() && !namesASilence && mayBeRight(node, reply)) {
+      workingState.put(new HistoryConflict(node, position, false, 0));
     }
     refuse(node, workingState.state().history().describeMismatch(node, position));
     return true;
@@ -89,9 +89,18 @@ final class RefusedNodes {
             .filter(m -> !m.coordinator() && !m.draining())
             .map(Member::id)
             .toList();
-    if (!heardAWitness && before.hosts(workers.stream()) > 1) {
-      workingState.put(new HistoryConflict(workers.getFirst(), HistoryPosition.NONE, false));
+    if (!heardAWitness && before.hosts(workers.stream()) > 1 && !awaitsAWitness()) {
+      long since = workingState.state().history().terms().getLast().firstVersion();
+      workers.stream()
+          .filter(worker -> conflictWith(worker).isEmpty())
+          .findFirst()
+          .ifPresent(worker ->
+              workingState.put(new HistoryConflict(worker, HistoryPosition.NONE, false, since)));
     }
+  }
+
+  boolean awaitsAWitness() {
+    return unwaived().anyMatch(HistoryConflict::isSilence);
   }
 
   void waive(NodeId node, boolean waived) {
@@ -100,7 +109,8 @@ final class RefusedNodes {
           if (waived && conflict.isSilence()) {
             workingState.remove(conflict);
           } else {
-            workingState.put(new HistoryConflict(node, conflict.position(), waived));
+            workingState.put(
+                new HistoryConflict(node, conflict.position(), waived, conflict.sinceVersion()));
           }
         });
   }
@@ -162,20 +172,29 @@ final class RefusedNodes {
     return workingState.state().all(HistoryConflict.class).stream().filter(each -> !each.waived());
   }
 
-  /** A worker of this cluster, perhaps at a new address, or one that has lost its folder. */
+  /** A worker with a folder of this cluster, perhaps at a new address. */
   private boolean isWitness(NodeId node, HistoryPosition position) {
     Catalogue state = workingState.state();
-    return state
-        .find(Member.class, node.address())
-        .map(member -> !member.coordinator())
-        .orElse(position.cluster() == state.history().cluster());
+    return position.cluster() == state.history().cluster()
+        && state.find(Member.class, node.address()).filter(Member::coordinator).isEmpty();
+  }
+
+  /** A worker that has all that it knows from the restarted coordinators cannot vouch for them. */
+  private void hearWitness(ControlMessage.ProbeReply reply) {
+    heardAWitness = true;
+    boolean objects = !workingState.state().history().includes(reply.position());
+    unwaived()
+        .filter(each -> each.isSilence() && (objects || each.beganAfter(reply.firstVersion())))
+        .toList()
+        .forEach(workingState::remove);
   }
 
   private String describe(HistoryConflict conflict) {
     if (conflict.isSilence()) {
-      return ("no worker has returned since the coordinators restarted, so nothing shows that their"
-              + " folders are the latest. No client is served until one is started, or the operator"
-              + " goes on without them with `accrete cluster drain %s`")
+      return ("no worker has returned with its folder since the coordinators restarted, so nothing"
+              + " shows that their folders are the latest. No client is served until one is"
+              + " started, or the operator goes on without them with `accrete cluster drain"
+              + " %s`")
           .formatted(conflict.node());
     }
     return workingState.state().history().describeMismatch(conflict.node(), conflict.position())

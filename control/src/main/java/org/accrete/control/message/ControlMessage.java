@@ -59,7 +59,7 @@ public sealed interface ControlMessage {
   /** Tells a node that may be looking for the leader in the wrong places where to ask. */
   record Referral(List<NodeId> coordinators) implements ControlMessage {}
 
-  /** Tells a node why its folder keeps it out. */
+  /** Tells a node why its folder, or the elected coordinator's, keeps it out. */
   record JoinRefused(String reason) implements ControlMessage {}
 
   /** Asks for an {@link ProbeReply}. Only a round trip shows that a link works both ways. */
@@ -68,12 +68,14 @@ public sealed interface ControlMessage {
   /**
    * The answer to a {@link Probe}, with the latest state that the node has acted on.
    *
+   * @param firstVersion that of its folder when it started, or else the first that it was sent
    * @param coordinators those of that state
    * @param idleNanos since it last applied a change from the log, or else since it started
    */
   record ProbeReply(
       long incarnation,
       HistoryPosition position,
+      long firstVersion,
       List<NodeId> coordinators,
       long idleNanos,
       long wallMillis)

@@ -27,11 +27,18 @@ public final class SharedStateCopy {
   private Catalogue state = new Catalogue();
   private long recentBytes;
   private long version;
+  private long firstVersion;
   private HistoryPosition position;
 
   /** Starts empty, on a folder that is at this position. */
   public SharedStateCopy(HistoryPosition position) {
     this.position = position;
+    firstVersion = position.version();
+  }
+
+  /** The version of the folder at the start, or if that was empty, the first that was applied. */
+  public long firstVersion() {
+    return firstVersion;
   }
 
   /** The latest version that this node has acted on, in this process or an earlier one. */
@@ -102,6 +109,9 @@ public final class SharedStateCopy {
   private void apply(ControlMessage.Update update, List<ControlMessage.Update> applied) {
     state.apply(update.edits());
     version = update.to();
+    if (!position.hasCluster()) {
+      firstVersion = version;
+    }
     position = state.history().at(version);
     applied.add(update);
   }

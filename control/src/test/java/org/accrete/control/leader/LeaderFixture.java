@@ -418,6 +418,7 @@ final class LeaderFixture implements Consensus {
               new ControlMessage.ProbeReply(
                   node.incarnation(),
                   folders.getOrDefault(to, HistoryPosition.NONE),
+                  folders.getOrDefault(to, HistoryPosition.NONE).version(),
                   remembered,
                   0,
                   clock.millis()));

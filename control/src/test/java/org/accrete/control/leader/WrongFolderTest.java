@@ -27,6 +27,8 @@ import org.accrete.core.query.QueryState;
 import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.core.wire.StoredCodec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WrongFolderTest extends QueryScenario {
   private static final NodeIdentity STRANGER = Members.of(5, 1, 1).getLast().identity();
@@ -124,6 +126,7 @@ class WrongFolderTest extends QueryScenario {
     cluster.start(STRANGER);
     cluster.restartOnly(LeaderFixture.NODES.subList(0, 3), 1_000);
     assertUnavailable(answerToAClient());
+    cluster.folders.put(STRANGER.id(), now);
     cluster.start(STRANGER);
     assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
   }
@@ -137,6 +140,47 @@ class WrongFolderTest extends QueryScenario {
     cluster.folders.put(Members.id(6), now);
     cluster.start(others.get(6).identity());
     assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
+  }
+
+  /** The refusal names the first of the two. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void aWorkerWhoseFolderWasEmptiedVouchesForNothing(int worker) {
+    restartWithoutTwoWorkers();
+    NodeIdentity emptied = Members.of(5, 1, 1).get(worker).identity();
+    cluster.start(emptied);
+    assertUnavailable(answerToAClient());
+
+    cluster.kill(worker);
+    cluster.pass(2_000);
+    cluster.folders.put(emptied.id(), now);
+    cluster.start(emptied);
+    assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
+  }
+
+  @Test
+  void norDoesItOnceItHasLearntAllThatItKnowsFromThoseCoordinators() {
+    cluster.start(STRANGER);
+    cluster.restartOnly(LeaderFixture.NODES);
+    assertUnavailable(answerToAClient());
+
+    long learnt = cluster.committedState.asLogEntry().version();
+    cluster.folders.put(Members.id(3), cluster.state().history().at(learnt));
+    cluster.pass(5_000);
+    assertUnavailable(answerToAClient());
+    cluster.restartOnly(LeaderFixture.NODES);
+    assertUnavailable(answerToAClient());
+  }
+
+  @Test
+  void norDoesACoordinatorBecomeAWitnessByBeingReplaced() {
+    restartWithoutTwoWorkers();
+    cluster.start(STRANGER);
+    cluster.kill(1);
+    cluster.pass(30_000);
+    cluster.folders.put(Members.id(1), now);
+    cluster.start(LeaderFixture.NODES.get(1));
+    assertUnavailable(answerToAClient());
   }
 
   @Test
