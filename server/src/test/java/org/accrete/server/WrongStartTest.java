@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.HttpReply;
 import org.accrete.server.ServerSettings.Encryption;
@@ -52,6 +54,10 @@ class WrongStartTest {
       stopAndCopy(nodes, 1, "abandoned");
       Files.delete(root.resolve("backup0/last-seen"));
       startOn(nodes, 1, "backup");
+      awaitRefusal(nodes, 1, "old folders");
+      nodes.stop(0);
+      Files.delete(nodes.folder(0).resolve("last-seen"));
+      nodes.start(0);
       load(nodes, "precious");
       stopAndCopy(nodes, 1, "right");
 
@@ -99,15 +105,16 @@ class WrongStartTest {
     }
   }
 
-  /** Only the coordinator that is elected knows the reason, but none may answer. */
+  /** No coordinator may answer, and each must come to know the reason. */
   private static void awaitRefusal(InProcessCluster nodes, int count, String reason)
       throws Exception {
-    for (int node = 0; ; node = (node + 1) % count) {
+    Set<Integer> explained = new HashSet<>();
+    for (int node = 0; explained.size() < count; node = (node + 1) % count) {
       HttpReply reply =
           nodes.sendOnce(node, nodes.operator(), "GET", "/api/v1/datasets", new byte[0]);
       assertEquals(503, reply.status(), InProcessCluster.text(reply));
       if (InProcessCluster.text(reply).contains(reason)) {
-        return;
+        explained.add(node);
       }
     }
   }

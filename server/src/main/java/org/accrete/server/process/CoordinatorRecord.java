@@ -24,6 +24,10 @@ import org.accrete.core.env.NodeId;
  * <p>So a coordinator also records how far it has got beside the credentials, and starts from the
  * later of the two positions. It then follows no log that lacks that position, and leads from none
  * that lacks either.
+ *
+ * <p>The operator gives the record up by deleting the folder's {@code last-seen}. A backup that
+ * merely lacks that file must not do the same. So each start copies the record into a folder that
+ * is behind it, and the deletion counts only in a folder that has that position.
  */
 public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
   private static final Logger LOG = Logger.getLogger(CoordinatorRecord.class.getName());
@@ -44,6 +48,7 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
   private final Optional<String> reasonNotToFound;
   private volatile boolean keepsRecord;
   private volatile boolean joined;
+  private volatile CompletableFuture<Void> overdue = CompletableFuture.completedFuture(null);
   private volatile long writeAtNanos = System.nanoTime();
 
   /** Adds to what the node's folder says of itself. The seeds are the cluster's founders. */
@@ -76,6 +81,10 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
     Optional<String> reason = Optional.empty();
     try {
       recorded = file.read();
+      if (recorded.isPresent() && isGivenUp(recorded.get(), data)) {
+        recorded = Optional.of(folder.lastSeen().position());
+        file.write(recorded.get());
+      }
       if (couldFound && recorded.isEmpty()) {
         file.requireWritable();
       }
@@ -83,13 +92,16 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
       reason = Optional.of(describeFailure(e));
     }
     keepsRecord = founder || recorded.isPresent();
-    inForce = recorded.filter(position -> couldFound || bindsTheFolder(position));
+    HistoryPosition own = folder.lastSeen().position();
+    inForce = recorded.filter(position -> couldFound || position.cluster() == own.cluster());
     atStart =
         inForce
-            .filter(position ->
-                couldFound || position.version() > folder.lastSeen().position().version())
+            .filter(position -> couldFound || position.version() > own.version())
             .map(position -> new LastSeen(position, folder.lastSeen().coordinators()))
             .orElse(folder.lastSeen());
+    if (own.hasCluster() && !atStart.position().equals(own)) {
+      folder.record(atStart);
+    }
     reasonNotToFound = reason.or(this::describeEmptyFolder).filter(_ -> couldFound);
     reasonNotToFound.ifPresent(LOG::warning);
   }
@@ -129,9 +141,16 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> sync() {
-    return CompletableFuture.runAsync(this::write, writer)
+    if (!overdue.isDone()) {
+      // The write that record() has queued follows as soon as the outage ends.
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> written = CompletableFuture.runAsync(this::write, writer);
+    return written
+        .copy()
         .orTimeout(longestWait.toNanos(), TimeUnit.NANOSECONDS)
         .exceptionally(failure -> {
+          overdue = written;
           warnOnce(failure);
           return null;
         });
@@ -147,10 +166,12 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
     }
   }
 
-  /** A folder of the cluster is at version 0 if the operator has deleted its {@code last-seen}. */
-  private boolean bindsTheFolder(HistoryPosition recorded) {
-    HistoryPosition own = folder.lastSeen().position();
-    return recorded.cluster() == own.cluster() && own.version() > 0;
+  /** Whether the folder had reached the recorded position when it lost its {@code last-seen}. */
+  private static boolean isGivenUp(HistoryPosition recorded, DataFolder data) {
+    return data.givenUp()
+        .filter(own -> own.cluster() == recorded.cluster() && own.term() == recorded.term())
+        .filter(own -> own.version() >= recorded.version())
+        .isPresent();
   }
 
   private void write() {

@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.control.port.FolderIdentity;
+import org.accrete.control.port.HistoryPosition;
 
 /** A node's folder, locked so that no second node works in it. */
 public final class DataFolder implements AutoCloseable {
@@ -49,6 +51,11 @@ public final class DataFolder implements AutoCloseable {
 
   public FolderIdentity identity() {
     return identity;
+  }
+
+  /** How far the folder had got, if it was opened without its {@code last-seen}. */
+  Optional<HistoryPosition> givenUp() {
+    return identity.givenUp();
   }
 
   @Override

@@ -94,6 +94,10 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
     return latest;
   }
 
+  Optional<HistoryPosition> givenUp() {
+    return lastSeenFiles.givenUp();
+  }
+
   @Override
   public synchronized void record(LastSeen seen) {
     if (!latest.position().hasCluster()) {

@@ -30,6 +30,7 @@ final class LastSeenFiles {
 
   private final Path root;
   private final Path file;
+  private Optional<HistoryPosition> givenUp = Optional.empty();
 
   LastSeenFiles(Path root) {
     this.root = root;
@@ -49,7 +50,8 @@ final class LastSeenFiles {
     LastSeen stored;
     try {
       stored = StoredCodec.decode(LastSeen.class, ChecksummedFile.read(file));
-    } catch (NoSuchFileException givenUp) {
+    } catch (NoSuchFileException deleted) {
+      givenUp = named;
       return forget(cluster);
     } catch (IOException | MalformedMessage damaged) {
       if (named.isEmpty() && cluster != 0) {
@@ -68,6 +70,11 @@ final class LastSeenFiles {
         .filter(position -> position.version() > own.position().version())
         .map(position -> new LastSeen(position, own.coordinators()))
         .orElse(own);
+  }
+
+  /** What the marker said, if {@link #read} found that the file had been deleted. */
+  Optional<HistoryPosition> givenUp() {
+    return givenUp;
   }
 
   /** If both fail, an older position is still a true one, and only checks less strictly. */

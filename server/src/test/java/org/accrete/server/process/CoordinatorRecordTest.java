@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Isolated
 class CoordinatorRecordTest {
@@ -81,10 +84,31 @@ class CoordinatorRecordTest {
   @Test
   void deletingLastSeenGivesThatUpForGood() throws IOException {
     rollBack(10, 20);
+    assertEquals(at(20), positionAtStart("successor", OTHERS));
     Files.delete(root.resolve("successor/last-seen"));
+    assertEquals(LastSeen.only(7).position(), positionAtStart("successor", OTHERS));
     assertEquals(LastSeen.only(7).position(), positionAtStart("successor", OTHERS));
     follow(new LastSeen(at(12), OTHERS));
     assertEquals(at(12), positionAtStart("successor", OTHERS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"last-seen", "{last-seen,position.*}"})
+  void aBackupThatLacksTheFileGivesNothingUpHoweverOftenItIsRestored(String lacking)
+      throws IOException {
+    rollBack(10, 20);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(root.resolve("old"), lacking)) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+    for (int restores = 0; restores < 2; restores++) {
+      TestFolders.replace(root.resolve("successor"), root.resolve("old"));
+      assertEquals(at(20), positionAtStart("successor", OTHERS));
+      assertEquals(at(20), positionAtStart("successor", OTHERS));
+    }
+    Files.delete(root.resolve("successor/last-seen"));
+    assertEquals(LastSeen.only(7).position(), positionAtStart("successor", OTHERS));
   }
 
   @Test
@@ -126,7 +150,7 @@ class CoordinatorRecordTest {
           new CoordinatorRecord(data, root, SELF, OTHERS, writer, Duration.ofMillis(10));
       identity.record(new LastSeen(at(1), FOUNDERS));
       identity.sync().join();
-      identity.sync().join();
+      assertTrue(identity.sync().isDone(), "a second change waits for the same outage");
       assertEquals(1, warnings.size());
       assertTrue(warnings.getFirst().contains("cannot write"), warnings.toString());
       assertTimeoutPreemptively(Duration.ofMinutes(1), identity::close);
