@@ -4,6 +4,6 @@
 
 **Cause.** The command worked the warning out for itself. It also said the same of two coordinators in three, although [decisions are on both hosts](bug-decision-on-one-host.md).
 
-**Fix.** The node works it out, as `redundancy_warning`, and the command and the console show that. `degraded` still means that something is missing which the cluster was set up to have, since scripts wait for it to clear.
+**Fix.** The node works it out, as `redundancy_warning`, and the command and the console show that. At first `degraded` stayed false, since scripts wait for it to clear. But those scripts then take the data for safe. So a cluster of several hosts is now degraded while one host has every coordinator. The cost is that two nodes with one coordinator are always degraded. A cluster of one host has no copy to miss, and says `redundant: false` instead.
 
-**Test.** `StartTest.theStatusSaysThatOneHostHasTheOnlyCoordinator`.
+**Test.** `StartTest.theStatusSaysThatOneHostHasTheOnlyCoordinator` and `CoordinatorReplacementTest.aClusterIsDegradedWhileOneOfItsHostsHasEveryCoordinator`.

@@ -92,6 +92,7 @@ class StartTest {
           InProcessCluster.text(
               nodes.send(1, nodes.operator(), "GET", "/api/v1/cluster", new byte[0]));
       assertSays("\"redundancy_warning\":\"Every coordinator is on " + nodes.address(0), status);
+      assertSays("\"degraded\":true", status);
     }
   }
 

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param underReplicated how many partitions lack a copy
  * @param moving how many partitions are being handed to another node
  * @param redundant false on a one-host cluster, where no second copy can exist
- * @param degraded whether a partition lacks a copy, or a coordinator cannot vote
+ * @param degraded whether a partition or the log lacks a copy on a second host, or a coordinator
+ *     cannot vote
  * @param warnings for the operator: coordinators that cannot vote, and nodes that are kept out
  * @param redundancyWarning why the loss of some one host would be too much, if it would
  */

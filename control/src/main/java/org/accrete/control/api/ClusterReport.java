@@ -23,9 +23,11 @@ public record ClusterReport(
     List<NodeStatus> nodes,
     Coordination coordination) {
 
-  /** Whether the cluster would survive less than it was set up to. */
+  /** Whether a copy or a vote is missing, or one of several hosts has every copy of the log. */
   public boolean degraded() {
-    return underReplicated > 0 || coordination.voting() < coordination.coordinators();
+    return underReplicated > 0
+        || coordination.voting() < coordination.coordinators()
+        || (redundant && coordinatorsHosts().stream().distinct().count() == 1);
   }
 
   /** Why the loss of some one host would be too much for this cluster, if it would. */
@@ -34,8 +36,7 @@ public record ClusterReport(
       return Optional.of(
           "This cluster has one host, so it has no redundancy: if that is lost, so is the data.");
     }
-    List<String> hosts =
-        nodes.stream().filter(NodeStatus::coordinator).map(NodeStatus::host).toList();
+    List<String> hosts = coordinatorsHosts();
     return hosts.stream()
         .filter(host -> 2 * Collections.frequency(hosts, host) >= hosts.size())
         .findFirst()
@@ -44,6 +45,10 @@ public record ClusterReport(
                 ? "Every coordinator is on " + host + ", so the data cannot survive its loss."
                 : "The data survives the loss of a host, but queries would wait for its return."
                     + " With coordinators on three hosts they go on.");
+  }
+
+  private List<String> coordinatorsHosts() {
+    return nodes.stream().filter(NodeStatus::coordinator).map(NodeStatus::host).toList();
   }
 
   /**

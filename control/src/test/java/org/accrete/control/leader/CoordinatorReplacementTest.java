@@ -27,6 +27,14 @@ class CoordinatorReplacementTest {
   }
 
   @Test
+  void aClusterIsDegradedWhileOneOfItsHostsHasEveryCoordinator() {
+    cluster.coordinators = Members.ids(0);
+    cluster.pass(1_000);
+    assertEquals(0, status().underReplicated());
+    assertTrue(status().degraded());
+  }
+
+  @Test
   void oneThatStaysAwayIsReplacedAndReturnsAsAWorker() {
     cluster.kill(1);
     assertEquals(2, status().coordination().voting());

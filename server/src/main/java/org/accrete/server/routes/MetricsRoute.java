@@ -98,7 +98,7 @@ final class MetricsRoute {
         gauge("partitions_moving", "Partitions being handed over", status.moving()),
         gauge(
             "degraded",
-            "1 if a partition lacks a copy, or a coordinator cannot vote",
+            "1 if a partition or the log lacks a copy, or a coordinator cannot vote",
             status.degraded() ? 1 : 0),
         gauge(
             "coordinators",
