@@ -2,8 +2,12 @@
 
 **How it showed.** With `--disk 64M`, a coordinator's folder reached 74.1 MiB, of which `store/` had 64.1.
 
-**Cause.** The limit applied to `store/` alone, and not to the log or its reserve. It did count parity. But it counted each file by its length, though a small one takes a whole block, and several writers could be given the same free bytes.
+**Cause.** The limit applied to `store/` alone, and not to the log or its reserve. It did count parity. But it counted each file by its length, though a small one takes a whole block, and several writers could be given the same free bytes. That was also so of the volume's free space, and a disk of 128 MiB once had 7.8 free and not 8. The log itself had no bound but a count: Ratis takes a snapshot every 1,024 entries, which may be megabytes each.
 
-**Fix.** `StoreLimit` measures `consensus/` once a second, and takes it off the limit. Every node sets aside at least 12 MiB for that, since it may become a coordinator. It also leaves a sixteenth of the limit, up to 256 MiB, for the log to grow into. Files count in blocks of 4 KiB, and before they are written. So tables have up to 268 MiB less room under the same `--disk`, or less still beside a large log, and a limit under 32 MiB is refused. The log itself is never refused, because a drop needs it. If it grows by more than its margin while `store/` is full, the folder is over the limit until something is dropped.
+**Fix.** `StoreLimit` measures `consensus/` once a second, and takes it off the limit. Every node sets aside at least 12 MiB for that, since it may become a coordinator. Files count in blocks of 4 KiB, and before they are written, against the limit and against the volume's reserve. A limit under 32 MiB is refused.
 
-**Test.** `DiskLimitTest` and `FileDiskTest.aSmallFileTakesAWholeBlockOfTheLimit`. The race between writers has no test of its own.
+`LogCompactor` takes a snapshot once the entries have outgrown the last one, so the log is about three times the catalogue at most, and the catalogue has budgets. A sixteenth of the limit, up to 4 GiB, is left for the log to grow into. From 64 GiB on, that holds the largest log that the budgets allow. The cost is that margin, and more snapshots under large programs.
+
+Under a smaller limit, the log can still outgrow its margin while `store/` is full, and the folder is then over the limit until something is dropped. Nothing is lost. Setting the worst case aside does not work there: it is 134 MiB for the smallest node, twice a limit of 64M. Refusing the log would refuse the drop that frees the space. What remains is to let the catalogue's budgets follow the smallest `--disk` as they follow the smallest memory. That would shrink what small clusters accept, and was not tried.
+
+**Test.** `DiskLimitTest`, of which `soDoesASmallOne` is expected to fail, `LogUpkeepTest.aFewLargeEntriesAreCompactedToo`, and in `FileDiskTest`, `aSmallFileTakesAWholeBlockOfTheLimit` and `twoWritersAreNotGivenTheSameFreeSpace`.

@@ -2,6 +2,7 @@ package org.accrete.storage;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -207,6 +208,41 @@ class DamagedFilesTest {
     cluster.runFor(1);
     assertEquals(List.of(PartFiles.name(part)), disk(1).list("parts"));
     assertEquals(List.of(PartFiles.parityOf(PartFiles.name(part))), disk(1).list("parity"));
+  }
+
+  @Test
+  void soIsTheParityOfAFileThatHasVanished() throws IOException {
+    Part large = cluster.commit(cluster.inventTable(20_000, 0));
+    cluster.node(1).kill();
+    Files.delete(disk(0).file(large));
+    cluster.runFor(60);
+    cluster.place(2, 3);
+    cluster.runFor(60);
+    assertFalse(disk(0).list("parity").contains(PartFiles.parityOf(PartFiles.name(large))));
+  }
+
+  @Test
+  void alsoIfNobodyTriesToFetchItAgain() throws IOException {
+    Part uncommitted = cluster.invent(100);
+    cluster.runUntil(cluster.publish(0, uncommitted)::isDone);
+    Files.delete(disk(0).file(uncommitted));
+    cluster.runFor(20);
+    assertEquals(List.of(PartFiles.parityOf(PartFiles.name(part))), disk(0).list("parity"));
+  }
+
+  @Test
+  void missingParityWaitsForRoomAndItsFileIsACopyMeanwhile() throws IOException {
+    loseParity();
+    disk(0).full = true;
+    restart(0);
+    cluster.runFor(35);
+    assertEquals(List.of(), disk(0).list("parity"));
+    assertEquals(Set.of(0), cluster.node(0).storage.report().completePartitions());
+
+    disk(0).full = false;
+    cluster.runFor(35);
+    disk(0).flip(part, 700, WHOLE_BYTE);
+    assertSurvivesAlone(part);
   }
 
   private void assertSurvivesAlone(Part damaged) {

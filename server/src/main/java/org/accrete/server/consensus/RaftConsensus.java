@@ -287,9 +287,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
         continue;
       }
       try {
-        try (RatisServer server = open()) {
-          live(server);
-        }
+        openAndLive();
         if (mustStopFounding()) {
           folder.setLogAside();
           founding = false;
@@ -302,6 +300,20 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
         LockSupport.parkNanos(REOPEN_NANOS);
         resting = isUnneeded();
       }
+    }
+  }
+
+  private void openAndLive() throws IOException {
+    RatisServer server = open();
+    try (server) {
+      live(server);
+    } catch (IOException | RuntimeException e) {
+      if (!server.wasDismissed()) {
+        throw e;
+      }
+      LOG.info("this node has been replaced as a coordinator, and closes its log");
+      LockSupport.parkNanos(REOPEN_NANOS);
+      resting = isUnneeded();
     }
   }
 
@@ -336,6 +348,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     RestartGuard restartGuard = server.restartGuard();
     ElectionMonitor current = new ElectionMonitor(peers, server);
     LogScrubber scrubber = new LogScrubber(folder, server, serving);
+    LogCompactor compactor = new LogCompactor(folder, server, serving);
     boolean wasListed = wasCoordinator();
     monitor = current;
     try {
@@ -350,6 +363,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
         scrubber.step(
             server.leads()
                 && (replacement.isUnderWay() || voters.voting().size() < voters.members().size()));
+        compactor.step();
         LockSupport.parkNanos(current.round());
         // A successor that is cut off may not have heard that it is one, and must keep its vote.
         wasListed |= wasCoordinator();

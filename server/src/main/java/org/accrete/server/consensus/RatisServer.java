@@ -159,6 +159,11 @@ final class RatisServer implements AutoCloseable {
         >= division.getRaftLog().getLastCommittedIndex();
   }
 
+  /** Whether Ratis closed itself on learning that this node is no longer a coordinator. */
+  boolean wasDismissed() {
+    return reader.wasDismissed();
+  }
+
   /** Throws the reason, if the server has stopped. Called by one thread, several times a second. */
   void mustBeAlive() throws IOException {
     Optional<Throwable> failure = reader.failure();

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -40,6 +41,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final AppliedState applied;
   private final RestartGuard restartGuard;
   private volatile boolean paused;
+  private volatile boolean dismissed;
   private volatile long settledNanos = System.nanoTime();
   private volatile @Nullable Throwable failure;
   private volatile @Nullable LogEntryProto configuration;
@@ -66,6 +68,10 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Why the log can no longer be written, if so. */
   Optional<Throwable> failure() {
     return Optional.ofNullable(failure);
+  }
+
+  boolean wasDismissed() {
+    return dismissed;
   }
 
   /** Whether a leader's snapshot is still being loaded. */
@@ -191,6 +197,14 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
     failure = cause;
+  }
+
+  /** Ratis closes a group alone only if its candidate finds that it is not a member. */
+  @Override
+  public void notifyServerShutdown(RoleInfoProto role, boolean wholeServer) {
+    if (!wholeServer) {
+      dismissed = true;
+    }
   }
 
   private static Message message(ByteBuffer written) {

@@ -9,12 +9,21 @@ import org.accrete.storage.local.FileDisk;
 
 /**
  * What {@code --disk} leaves for tables, checkpoints and spills. The coordinators' log is never
- * refused, since a drop needs it, so it is measured, and has the reserve of a volume of that size
- * to grow into. Safe for any thread.
+ * refused, since a drop needs it, so it is measured, and has a margin to grow into. Safe for any
+ * thread.
  */
 public final class StoreLimit implements LongSupplier {
   /** Any node may become a coordinator, and then needs this for a new log and its own reserve. */
   private static final long LEAST_LOG_BYTES = 12 << 20;
+
+  /**
+   * The catalogue's budgets come to 1 GiB at most. The log holds one snapshot of that, as much
+   * again in entries, the next snapshot, and the entries that arrive while it is written.
+   */
+  private static final long MOST_LOG_BYTES = 4L << 30;
+
+  /** Under a small limit the margin is this fraction instead. */
+  private static final int MARGIN_DIVISOR = 16;
 
   private static final long MEASURING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -45,7 +54,8 @@ public final class StoreLimit implements LongSupplier {
       measuredNanos = now;
       logBytes = bytesIn(consensus.toFile());
     }
-    long setAside = Math.max(LEAST_LOG_BYTES, logBytes) + FileDisk.reserveOf(diskBytes);
+    long setAside =
+        Math.max(LEAST_LOG_BYTES, logBytes) + Math.min(MOST_LOG_BYTES, diskBytes / MARGIN_DIVISOR);
     return Math.max(0, diskBytes - setAside);
   }
 

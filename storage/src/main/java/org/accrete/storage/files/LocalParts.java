@@ -97,6 +97,10 @@ public final class LocalParts {
   void notFound(Part part) {
     if (isUnusable(part)) {
       forget(part);
+      if (!claimed.contains(part)) {
+        deleting.add(part);
+        delete(part, () -> files.deleteParity(part), deleting);
+      }
     }
   }
 
@@ -189,9 +193,18 @@ public final class LocalParts {
     copies.put(part, new Copy(State.VERIFIED, io.nanos()));
   }
 
-  /** Deletes the draft that the caller claimed. */
+  /** Deletes the draft that the caller claimed, and any parity that a vanished file has left. */
   public void abandon(Part part) {
-    delete(part, () -> files.deleteDraft(part), claimed);
+    boolean hasFile = copies.containsKey(part);
+    delete(
+        part,
+        () -> {
+          files.deleteDraft(part);
+          if (!hasFile) {
+            files.deleteParity(part);
+          }
+        },
+        claimed);
   }
 
   /** Deletes a file, unless it is in use. If that fails, the next listing finds it again. */

@@ -213,8 +213,12 @@ public final class PartFiles {
   }
 
   void delete(Part part) throws IOException {
-    disk.delete(parityOf(name(part)));
+    deleteParity(part);
     disk.delete(name(part));
+  }
+
+  void deleteParity(Part part) throws IOException {
+    disk.delete(parityOf(name(part)));
   }
 
   /** As {@link Disk#revision}, with one number for all files that cannot be looked at. */

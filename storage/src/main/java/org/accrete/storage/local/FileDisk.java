@@ -65,6 +65,17 @@ public final class FileDisk implements Disk {
   /** What the files leave unused of their last blocks. */
   private final AtomicLong slackBytes = new AtomicLong();
 
+  /** All that has ever been claimed, and the part of that whose writers have finished. */
+  private long claimedBytes;
+
+  private final AtomicLong settledBytes = new AtomicLong();
+
+  /** Room that no other writer is given until this is closed, by when the volume shows its use. */
+  interface Claim extends AutoCloseable {
+    @Override
+    void close();
+  }
+
   public FileDisk(Path root) throws IOException {
     this(root, NO_LIMIT, _ -> {});
   }
@@ -92,15 +103,16 @@ public final class FileDisk implements Disk {
   }
 
   /** What is left free of a volume of this size. */
-  public static long reserveOf(long volumeBytes) {
+  private static long reserveOf(long volumeBytes) {
     return Math.min(RESERVE_BYTES, volumeBytes / RESERVE_DIVISOR);
   }
 
   @Override
   public void write(String name, long position, MemorySegment bytes) throws IOException {
-    claim(bytes.byteSize(), () -> grewTo(name, position + bytes.byteSize()));
+    Claim room = claim(bytes.byteSize(), () -> grewTo(name, position + bytes.byteSize()));
     int sliceBytes = bytes.isNative() ? NATIVE_SLICE_BYTES : HEAP_SLICE_BYTES;
-    try (FileChannel file = create(name)) {
+    try (room;
+        FileChannel file = create(name)) {
       for (long done = 0; done < bytes.byteSize(); ) {
         MemorySegment slice = bytes.asSlice(done, Math.min(sliceBytes, bytes.byteSize() - done));
         done += file.write(slice.asByteBuffer(), position + done);
@@ -219,16 +231,18 @@ public final class FileDisk implements Disk {
 
   /**
    * Throws unless there is room for so many bytes, and has them counted before they are written, so
-   * that writers do not pass the limit together.
+   * that writers do not pass the limit, or enter the reserve, together.
    */
-  void claim(long bytes, Runnable count) throws IOException {
+  Claim claim(long bytes, Runnable count) throws IOException {
+    long settled = settledBytes.get();
     long free = usableBytes() - reserveBytes;
     long limit = limitBytes.getAsLong();
     synchronized (this) {
-      free = Math.min(free, limit - takenBytes());
+      free = Math.min(free - (claimedBytes - settled), limit - takenBytes());
       if (free >= bytes) {
         count.run();
-        return;
+        claimedBytes += bytes;
+        return () -> settledBytes.addAndGet(bytes);
       }
     }
     throw new IOException(

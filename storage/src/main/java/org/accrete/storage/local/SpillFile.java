@@ -38,18 +38,20 @@ final class SpillFile {
 
   /** Writes zeros for a block. A hole would meet a full disk as a signal, mid-store. */
   void reserve(MemorySegment block) throws IOException {
-    occupy(block);
-    for (long done = 0; done < block.byteSize(); ) {
-      MemorySegment zeros = ZEROS.asSlice(0, Math.min(ZEROS.byteSize(), block.byteSize() - done));
-      done += writeAt(offset(block) + done, zeros);
+    try (FileDisk.Claim _ = occupy(block)) {
+      for (long done = 0; done < block.byteSize(); ) {
+        MemorySegment zeros = ZEROS.asSlice(0, Math.min(ZEROS.byteSize(), block.byteSize() - done));
+        done += writeAt(offset(block) + done, zeros);
+      }
     }
   }
 
   /** Copies a block that is in memory to the file. */
   void write(MemorySegment block) throws IOException {
-    occupy(block);
-    for (long done = 0; done < block.byteSize(); ) {
-      done += writeAt(offset(block) + done, slice(block, done));
+    try (FileDisk.Claim _ = occupy(block)) {
+      for (long done = 0; done < block.byteSize(); ) {
+        done += writeAt(offset(block) + done, slice(block, done));
+      }
     }
   }
 
@@ -98,8 +100,8 @@ final class SpillFile {
     }
   }
 
-  private void occupy(MemorySegment block) throws IOException {
-    disk.claim(
+  private FileDisk.Claim occupy(MemorySegment block) throws IOException {
+    return disk.claim(
         block.byteSize(), () -> disk.spilled(occupied.add(offset(block)) ? block.byteSize() : 0));
   }
 

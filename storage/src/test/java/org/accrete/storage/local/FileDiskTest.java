@@ -46,6 +46,16 @@ class FileDiskTest {
     assertEquals(2 * BLOCK, disk.freeBytes());
   }
 
+  /** Nothing is written. The margins are wide, since other programs use the volume too. */
+  @Test
+  void twoWritersAreNotGivenTheSameFreeSpace() throws IOException {
+    FileDisk disk = new FileDisk(folder);
+    try (FileDisk.Claim _ = disk.claim(disk.freeBytes() / 4 * 3, () -> {})) {
+      assertThrows(IOException.class, () -> disk.claim(disk.freeBytes() / 4 * 3, () -> {}));
+    }
+    disk.claim(disk.freeBytes() / 4 * 3, () -> {}).close();
+  }
+
   @Test
   void aMappingIsNativeAndOutlivesItsFile() throws IOException {
     FileDisk disk = new FileDisk(folder);
