@@ -99,6 +99,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [crashes during a replacement left no leader for good](bug-no-leader-after-a-replacement.md) | fixed |
 | [an election on a full disk ended a coordinator, and cost its log](bug-election-on-a-full-disk.md) | fixed |
 | [a replaced coordinator exited when it returned](bug-replaced-coordinator-exits.md) | fixed; the race itself has no test |
+| [a replaced coordinator warned that its log was out of use](bug-replaced-coordinator-warns.md) | fixed |
 | [a torn entry stopped the only coordinator for good](bug-torn-entry-stops-a-lone-coordinator.md) | fixed |
 | [a rotten snapshot stopped replacements, and filled disks](bug-rotten-snapshot-fills-disks.md) | fixed |
 | [a power cut emptied the snapshots that coordinators were sent](bug-received-snapshot-is-not-synced.md) | fixed |
@@ -124,13 +125,17 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | partly fixed |
 | [Parity on a bad page was never replaced](bug-unreadable-parity.md) | fixed |
 | [An unwritable folder was taken for a full disk](bug-unwritable-folder.md) | fixed |
-| [A node took more than `--disk`](bug-disk-limit.md) | fixed |
+| [A node took more than `--disk`](bug-disk-limit.md) | fixed for limits of 64 GiB or more; under a smaller one a log can outgrow its margin |
+| [The parity of a vanished file stayed until a restart](bug-parity-takes-room.md) | fixed |
 | [Mending had never met other faults](bug-mending-under-faults.md) | not a bug |
 | [Without TLS, a flipped bit could drop another data set or deliver another query's rows](bug-unchecked-http.md) | fixed |
 | [A disk that kept damaging spills made a query recover for ever](bug-disk-keeps-damaging.md) | fixed |
 | [Four limits of disks and partitions that break no promise](bug-limits-of-space-and-partitions.md) | not a bug |
 | [Coordinators on old folders answered, and acknowledged loads](bug-old-coordinators.md) | fixed, unless every machine that runs is restored whole, for which no fix is possible |
 | [After a restart of everything, coordinators did not wait for a worker after all](bug-silent-workers-vouch.md) | fixed |
+| [A worker with an empty folder vouched for old coordinators](bug-emptied-worker-vouches.md) | fixed |
+| [A backup that lacked `last-seen` counted as the operator's consent](bug-backup-without-last-seen.md) | fixed |
+| [Only the elected coordinator explained a refusal of old folders](bug-refusal-unexplained.md) | fixed |
 | [Coordinators served from the folders that a restore had given up](bug-abandoned-folders-return.md) | fixed |
 | [Credentials on a hung file system went unreported, and kept a coordinator from stopping](bug-record-hangs.md) | fixed |
 | [Founders on empty folders acknowledged loads into a second cluster](bug-second-cluster.md) | fixed, unless their records are deleted too, for which no fix is possible |
@@ -352,8 +357,6 @@ None of these has a test that is expected to fail. Each links the page that reco
 | finding | state |
 | --- | --- |
 | **Lost data** | |
-| after a restart of everything, a known worker whose folder was emptied counts as a witness for [old coordinators](bug-old-coordinators.md) | found by reading; not tried, no test |
-| a backup of a coordinator that lacks `last-seen` counts as the operator's consent to a restore | found by reading; not tried, no test |
 | [damage to both copies of a block, beyond what their parity mends, loses it](bug-unread-rot.md) | by design: there are two copies |
 | [a second loss, before the first is repaired, can cost data](scale-runs.md) | by design |
 | [an analyst who keeps very many results loses some early](bug-others-queries-delete-answers.md) | by design |
@@ -366,7 +369,6 @@ None of these has a test that is expected to fail. Each links the page that reco
 | analysts can read each other's data, and [the operator's token changes only with the credentials](bug-revoked-token-at-a-stale-node.md) | by design |
 | [a node that is cut off gives its own metrics to a revoked token](bug-revoked-token-on-exempt-routes.md) | by design |
 | **Crashes, hangs and slow queries** | |
-| a vanished part's parity stays until a restart, and an upgrade's parity can take the last 3% of a full disk | found by reading; no test |
 | [a stage that derives a hundred relations may not fit a small node's heap](../docs/limits.md#the-heap) | by design: the query fails alone |
 | [a deep recursion whose index exceeds the page cache all but stops](deep-graph.md#still-open) | only slow, by a factor of 40 |
 | [some spellings of a closure, a band join or a maximum](optimiser.md), and [one-way labels on a long path](sharing-runs.md), may not end in any useful time | only slow |
@@ -385,9 +387,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [a healthy leader was replaced during an index build](replacing-coordinators.md) | seen once, never reproduced |
 | [a query was recovering for 64 s after a power cut](runs-of-crashes.md) | seen once; the change was timed only in the simulator |
 | [one seed of a run of crashes on 24 nodes cost 66 s](bug-another-even-placement.md) | the seed passes now; its cause was not traced |
-| on starved cores, [a small disk's reserve was 0.2 MiB short](../docs/promises.md#results-on-one-machine) | seen in the last check; not traced, no test |
 | **Never explained** | |
-| nodes logged that their log "is out of use: its server stopped" under kills and drains | seen six times, with no harm; not traced |
 | [a leader exited without a word under 99,000 facts](limits.md) | seen once, never reproduced |
 | [two nodes exited after an eviction, and a leader committed nothing for 13 s](outside-checks.md) | each seen once, never reproduced |
 | with one coordinator emptied and another restarted, the third called no election for 37 s | seen once, before the fixes of the log; [288 more tries](coordinators.md#two-stalls-that-were-seen-once) did not show it |

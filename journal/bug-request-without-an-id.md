@@ -10,4 +10,12 @@ the connection open.
 **No fix is possible,** short of refusing every change that has no id, which would break the documented API and any script that uses it. The command, Python and the console always send one. The
 API's page now names this case.
 
+Take a script that drops, loads and drops again, and one that drops and loads while a proxy holds a copy of its drop. The cluster gets the same bytes at the same times. It must obey the last request in the first case, and must not in the second. Three ways round that were weighed:
+
+- *Refuse only a drop whose text has been answered before.* That is safe, but the second run of any script that drops and then loads would fail. Release 0.1.0 asked for ids only on requests that create something.
+- *Answer such a drop with a 503 once,* which only a living client repeats. But a client behind a stalled proxy leaves several copies there, and the second would pass for the repeat.
+- *Redirect it to an address with an id.* Neither curl nor Python's `urllib` follows that by default, and curl would exit with 0 and have dropped nothing.
+
+An id protects against a proxy for the 30 minutes that it is remembered. A copy that a node holds is harmless for ever.
+
 **Test.** `HeldUpRequestsTest` has the cases that a node can tell apart. `aDropWithNoIdThatAProxyHeldLeavesALaterLoadAlone` is expected to fail.
