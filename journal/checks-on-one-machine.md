@@ -87,3 +87,26 @@ and no bound token reached the stranger. Those clauses count as not tried.
 The part that strikes components had reported up to 259 seconds lost in the last check. To tell a slower recovery from a starved machine, it was then run
 with the same seed on both builds, side by side, with 16 idle cores each. On `52d317fb`, 52 faults cost at most 24 reported seconds and 9 to a new answer.
 On `982424d7`, 57 faults cost at most 26 and 22. Neither broke a promise. That does not undo the result on starved cores.
+
+## The check of `68cff99d`
+
+It had eight cores of a busy machine, and four to six of them for each run. No answer was wrong, no data was lost, and no node exited except on I/O errors. No run was repeated.
+
+| run | seed | minutes | faults | queries | complaints |
+| --- | --- | --- | --- | --- | --- |
+| history: every kind of fault | 9400 | 14.8 | 38 | 576 | Two queries reported 62 and 64 s lost, over several outages. A command gave up while no node was listening |
+| `bin/fault-run`, with 500K rows | 9401 | 11 | 24 | 453 | None. 10 excuses, all for delays, of 61 to 221 s. The most `lost_seconds` was 59.8 |
+| history: coordinators, disks and clocks | 9423 | 8.7 | 31 | 342 | None |
+| history: components | 9432 | 8.5 | 55 | 275 | None |
+| history: clustered loads | 9504 | 8.9 | 41 | 76 | Four delays under runs of faults: up to 66 s to a new answer, and up to 101 s lost |
+| `bin/fault-run`, with `FaultRunTest`'s options | 9495 | 7.5 | 11 | 533 | **It ended with exit code 2: a lost coordinator was not replaced in three minutes (P48)** |
+
+In the last run the leader had begun to replace another coordinator a minute earlier, which then returned. That replacement logged neither success nor failure, and the leader began no other.
+Queries went on completing, and the only other complaint about the record is that twelve were still running when it broke off. By reading, a replacement's last step has no deadline, and only one runs at a time.
+
+Partitions moved slowly under the first history's load. Two of six nodes owned them all for about two minutes with no fault, and two drains took 136 and 148 s of the 150 allowed.
+
+The eight timed reproductions of promise 4 passed, and so did nine others. Of the scripts for single promises, that for P36 failed [as before](bug-newest-snapshot-outlives-its-time.md).
+With three cores each, P39, P66, P69 and P71 held: loads onto full disks failed in 10 to 14 s, and a stuck step's query after 63 s. A query that could not fit failed 5 s after the disk refused it.
+It listed that shortage as a recovery, which the script for P70 rejects and P70 does not forbid. The scripts for P70 and P87 again failed their own set-up, and were changed: with queries twice as large some were queued with a reason,
+and a bound token that a live node had been sent was refused by the other nodes, and by that node after a restart.
