@@ -296,6 +296,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | **Files, clients and the rule library** | |
 | [Files in HDF5 2.0's own format were refused](bug-hdf5-version-2.md) | fixed |
 | [A load on the nodes left out rows that only the planning node lacked](bug-planning-node-lacks-a-file.md) | fixed |
+| [A load left out a snapshot that only the planning node lacked](bug-planning-node-lacks-a-snapshot.md) | fixed |
 | [Parquet with Hadoop's LZ4 was called damaged](bug-hadoop-lz4.md) | fixed |
 | [A stripped snapshot was loaded with its order unchecked](bug-stripped-snapshot.md) | fixed; impossible for made-up files |
 | [The console did not notice flipped bits on plain HTTP](bug-console-unchecked-http.md) | fixed |

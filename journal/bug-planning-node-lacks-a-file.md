@@ -5,7 +5,7 @@ relation with no file, and said nothing of an empty one.
 
 **Cause.** Nodes compare an input's files when they run one of its tasks, and such an input has none.
 
-**Fix.** The other inputs' tasks list the empty ones, and a node that finds rows in one fails the load. So that a plan stays small, only the first tasks carry the list, in 1 MiB together:
-thousands of tasks for one empty input. It costs each of them a listing of the folder. A node that runs no task is not asked, and a load that the planning node runs alone is of its own files.
+**Fix.** The other inputs' tasks list the empty ones, and a node that finds rows in one fails the load. So that a plan stays small, only [some tasks](bug-planning-node-lacks-a-snapshot.md) carry the list, in about 1 MiB together:
+thousands of tasks for one empty input. It costs each node a listing of the folder. A node that runs no task is not asked, and a load that the planning node runs alone is of its own files.
 
 **Test.** `LoadTaskPlannerTest.rowsThatOnlyThePlanningNodeLacksAreNoticed`.

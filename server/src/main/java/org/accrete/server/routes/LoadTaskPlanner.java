@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -32,7 +34,6 @@ import org.accrete.core.wire.MalformedMessage;
 import org.accrete.formats.InputFiles;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.InputVersions;
-import org.accrete.formats.simulation.SimulationFolder;
 import org.accrete.formats.simulation.SnapshotFiles;
 import org.accrete.formats.simulation.SnapshotSelection;
 import org.accrete.server.backup.BackupReader;
@@ -58,8 +59,8 @@ final class LoadTaskPlanner {
 
   private static final long MOST_GENERATOR_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  /** A load's first tasks each list its empty inputs, in this much room together. */
-  private static final int EMPTY_INPUTS_BYTES = 1 << 20;
+  /** As many of a load's tasks carry its {@link Omissions} as fit in about this much room. */
+  private static final int OMISSIONS_BYTES = 1 << 20;
 
   /** Where the rows of one or more relations come from. */
   sealed interface Origin {}
@@ -84,11 +85,20 @@ final class LoadTaskPlanner {
   record Backup(String folder, String opening) implements Origin {}
 
   /**
+   * Where the planning node found nothing to read, so that no task compares the files there.
+   *
+   * @param empty inputs that have no rows
+   * @param simulation which has no other snapshots
+   */
+  record Omissions(List<Input> empty, Optional<SimulationListing> simulation) {
+    static final Omissions NONE = new Omissions(List.of(), Optional.empty());
+  }
+
+  /**
    * What a task says: which split of which of an origin's relations to read.
    *
    * @param files as they were seen by {@code issuer}, the node that gave out the task
    * @param place the split's number among all of its relation's in this load
-   * @param empty inputs in which the issuer found no rows, so that no task of theirs compares them
    */
   record TaskDescriptor(
       Origin origin,
@@ -97,7 +107,7 @@ final class LoadTaskPlanner {
       int relation,
       int index,
       BlockOrigin place,
-      List<Input> empty) {}
+      Omissions omissions) {}
 
   /**
    * A task that is ready to be read.
@@ -166,6 +176,9 @@ final class LoadTaskPlanner {
   private final AllowedFolders allowed;
   private final LruCache<Origin, LazySource> lazySources = new LruCache<>();
 
+  /** Omissions that hold here too. Checking them may open many files. */
+  private final LruCache<Omissions, Omissions> agreed = new LruCache<>();
+
   /** A large generator keeps tens of megabytes, for as long as it is here. */
   private final LruCache<GeneratorSpec, LazySource> generators =
       new LruCache<>(GeneratorSpec::heapBytes, MOST_GENERATOR_BYTES);
@@ -176,7 +189,7 @@ final class LoadTaskPlanner {
   }
 
   LoadApi.Source plan(GeneratorSpec spec) {
-    return plan(List.of(new Generator(spec)));
+    return plan(List.of(new Generator(spec)), Optional.empty());
   }
 
   LoadApi.Source plan(LoadApi.Simulation simulation) {
@@ -188,12 +201,15 @@ final class LoadTaskPlanner {
             simulation.lastSnapshot(),
             simulation.skipSnapshots(),
             simulation.types());
+    String folder = allowed.check(Path.of(simulation.folder())).toString();
+    List<SnapshotFiles> found = SimulationListing.find(folder, selection, allowed);
     return plan(
-        SimulationFolder.find(
-                allowed.check(Path.of(simulation.folder())), selection, allowed::check)
-            .stream()
+        found.stream()
             .<Origin>map(files -> new SimulationOutput(files, everyByte, opening))
-            .toList());
+            .toList(),
+        found.isEmpty()
+            ? Optional.empty()
+            : Optional.of(SimulationListing.of(folder, selection, found, opening, allowed)));
   }
 
   LoadApi.Source plan(LoadApi.ServerFiles files) {
@@ -214,7 +230,7 @@ final class LoadTaskPlanner {
                 opening));
       }
     }
-    LoadApi.Source source = plan(origins);
+    LoadApi.Source source = plan(origins, Optional.empty());
     if (source.relations().isEmpty()) {
       throw Refusal.badRequest(files.folder() + " holds none of the program's .input relations");
     }
@@ -225,10 +241,11 @@ final class LoadTaskPlanner {
   }
 
   LoadApi.Source plan(BackupApi.Restore restore) {
-    return plan(List.of(new Backup(restore.folder(), UUID.randomUUID().toString())));
+    return plan(
+        List.of(new Backup(restore.folder(), UUID.randomUUID().toString())), Optional.empty());
   }
 
-  private LoadApi.Source plan(List<Origin> origins) {
+  private LoadApi.Source plan(List<Origin> origins, Optional<SimulationListing> simulation) {
     List<Opened> opened = origins.parallelStream().map(this::open).toList();
     requireWholeRelations(origins, opened);
     Map<RelationSchema, Long> totals = new LinkedHashMap<>();
@@ -244,8 +261,12 @@ final class LoadTaskPlanner {
         empty.add(input);
       }
     }
-    long emptyBytes =
-        empty.stream().mapToLong(each -> Codec.encode(Input.class, each).length).sum();
+    Omissions omissions = new Omissions(empty, simulation);
+    long bytesIfInEveryTask =
+        Codec.encode(Omissions.class, omissions).length
+            * totals.values().stream().mapToLong(total -> total).sum();
+    // A client gives a node a run of tasks, or every nth. A random choice reaches it either way.
+    Random carriers = new Random(0);
     Map<RelationSchema, Integer> numbered = new HashMap<>();
     List<LoadApi.Task> tasks = new ArrayList<>();
     for (int origin = 0; origin < origins.size(); origin++) {
@@ -256,7 +277,7 @@ final class LoadTaskPlanner {
         for (int index = 0; index < source.splits(); index++) {
           BlockOrigin place =
               new BlockOrigin(numbered.merge(source.schema(), 1, Integer::sum) - 1, total);
-          boolean hasRoom = (tasks.size() + 1) * emptyBytes <= EMPTY_INPUTS_BYTES;
+          boolean carries = carriers.nextDouble() * bytesIfInEveryTask <= OMISSIONS_BYTES;
           tasks.add(
               task(
                   new TaskDescriptor(
@@ -266,7 +287,7 @@ final class LoadTaskPlanner {
                       relation,
                       index,
                       place,
-                      hasRoom ? empty : List.of())));
+                      carries ? omissions : Omissions.NONE)));
         }
       }
     }
@@ -299,13 +320,8 @@ final class LoadTaskPlanner {
   Split open(LoadApi.Task task) {
     TaskDescriptor descriptor = descriptor(task);
     Opened found = open(descriptor.origin());
-    found.fingerprint().mustMatch(descriptor.files(), which(found, descriptor));
-    for (Input input : descriptor.empty()) {
-      Opened here = openFiles(input);
-      if (!here.isEmpty()) {
-        throw FileFingerprint.differ(which(here, descriptor), "number or size");
-      }
-    }
+    found.fingerprint().mustMatch(descriptor.files(), which(found.name(), descriptor));
+    agreed.get(descriptor.omissions(), () -> requireSameOmissions(descriptor));
     RowSource source =
         found.sources().stream()
             .skip(descriptor.relation())
@@ -320,8 +336,23 @@ final class LoadTaskPlanner {
     return new Split(source, descriptor.index(), descriptor.place(), mostBlocks);
   }
 
-  private String which(Opened files, TaskDescriptor task) {
-    return "the files of %s on nodes %s and %s".formatted(files.name(), self, task.issuer());
+  private Omissions requireSameOmissions(TaskDescriptor task) {
+    for (Input input : task.omissions().empty()) {
+      Opened here = openFiles(input);
+      if (!here.isEmpty()) {
+        throw FileFingerprint.differ(which(here.name(), task), "number or size");
+      }
+    }
+    Optional<SimulationListing> simulation = task.omissions().simulation();
+    if (simulation.isPresent() && !simulation.get().holdsHere(allowed)) {
+      throw FileFingerprint.differ(
+          which(simulation.get().folder(), task), "their snapshots or catalogues");
+    }
+    return task.omissions();
+  }
+
+  private String which(String files, TaskDescriptor task) {
+    return "the files of %s on nodes %s and %s".formatted(files, self, task.issuer());
   }
 
   private Opened open(Origin origin) {

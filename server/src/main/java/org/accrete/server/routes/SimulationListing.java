@@ -1,0 +1,73 @@
+package org.accrete.server.routes;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.wire.Codec;
+import org.accrete.formats.common.FileErrors;
+import org.accrete.formats.common.FileVersion;
+import org.accrete.formats.simulation.SimulationFolder;
+import org.accrete.formats.simulation.SnapshotFiles;
+import org.accrete.formats.simulation.SnapshotSelection;
+import org.accrete.server.security.AllowedFolders;
+
+/**
+ * Which snapshots and catalogues one node found, so that a node with a copy of the folder can tell
+ * whether it has others. A node that shares the folder does not look: the simulation may be writing
+ * more there.
+ *
+ * @param snapshots a hash of the names of all their files
+ * @param witness one of those files
+ * @param opening keeps two loads from sharing one check
+ */
+record SimulationListing(
+    String folder,
+    SnapshotSelection selection,
+    long snapshots,
+    String witness,
+    Identity identity,
+    String opening) {
+  /** Equal on nodes that share the folder. Inode numbers alone may be equal by chance. */
+  record Identity(long folderInode, FileVersion witness) {
+    static Identity of(String folder, String witness, AllowedFolders allowed) {
+      return new Identity(versionOf(folder, allowed).inode(), versionOf(witness, allowed));
+    }
+
+    private static FileVersion versionOf(String file, AllowedFolders allowed) {
+      try {
+        return allowed.with(Path.of(file), allowed::versionOf);
+      } catch (IOException e) {
+        throw FileErrors.unreadable(Path.of(file), e);
+      }
+    }
+  }
+
+  static List<SnapshotFiles> find(
+      String folder, SnapshotSelection selection, AllowedFolders allowed) {
+    return SimulationFolder.find(allowed.check(Path.of(folder)), selection, allowed::check);
+  }
+
+  /** {@code found} may not be empty. */
+  static SimulationListing of(
+      String folder,
+      SnapshotSelection selection,
+      List<SnapshotFiles> found,
+      String opening,
+      AllowedFolders allowed) {
+    String witness = found.getFirst().paths().getFirst().toString();
+    return new SimulationListing(
+        folder, selection, hash(found), witness, Identity.of(folder, witness, allowed), opening);
+  }
+
+  boolean holdsHere(AllowedFolders allowed) {
+    return Identity.of(folder, witness, allowed).equals(identity)
+        || hash(find(folder, selection, allowed)) == snapshots;
+  }
+
+  private static long hash(List<SnapshotFiles> found) {
+    return found.stream()
+        .mapToLong(each -> Hashing.bytes(Codec.encode(SnapshotFiles.class, each)))
+        .reduce(Hashing.SEED, Hashing::extend);
+  }
+}
