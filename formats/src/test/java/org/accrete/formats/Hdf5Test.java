@@ -261,6 +261,7 @@ class Hdf5Test {
   void anOpaqueMemberIsNoColumnButTheOthersAre() throws Exception {
     Path file = sample("opaque_member.hdf5");
     assertEquals(List.of("7", "8"), TestInputs.of(file, "id", "columns=haloes/id").rows());
+    assertEquals(List.of("7", "8"), TestInputs.of(file, "id", "columns=tagged/id").rows());
     TestInputs.of(file, "id", "columns=haloes/padding").fails("holds something other than");
   }
 
