@@ -6,6 +6,6 @@ relation with no file, and said nothing of an empty one.
 **Cause.** Nodes compare an input's files when they run one of its tasks, and such an input has none.
 
 **Fix.** The other inputs' tasks list the empty ones, and a node that finds rows in one fails the load. So that a plan stays small, only [some tasks](bug-planning-node-lacks-a-snapshot.md) carry the list, in about 1 MiB together:
-thousands of tasks for one empty input. It costs each node a listing of the folder. A node that runs no task is not asked, and a load that the planning node runs alone is of its own files.
+thousands of tasks for one empty input. It costs each node a listing of the folder.
 
 **Test.** `LoadTaskPlannerTest.rowsThatOnlyThePlanningNodeLacksAreNoticed`.

@@ -34,6 +34,7 @@ import org.accrete.core.wire.MalformedMessage;
 import org.accrete.formats.InputFiles;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.InputVersions;
+import org.accrete.formats.common.SplitRows;
 import org.accrete.formats.simulation.SnapshotFiles;
 import org.accrete.formats.simulation.SnapshotSelection;
 import org.accrete.server.backup.BackupReader;
@@ -62,6 +63,9 @@ final class LoadTaskPlanner {
   /** As many of a load's tasks carry its {@link Omissions} as fit in about this much room. */
   private static final int OMISSIONS_BYTES = 1 << 20;
 
+  /** A load with omissions has at least so many tasks, so that other nodes are asked about them. */
+  private static final int FEWEST_TASKS = 8;
+
   /** Where the rows of one or more relations come from. */
   sealed interface Origin {}
 
@@ -83,6 +87,11 @@ final class LoadTaskPlanner {
 
   /** The relations of a backup. */
   record Backup(String folder, String opening) implements Origin {}
+
+  /** For a task that only carries {@link Omissions}. */
+  record NoRows() implements Origin {
+    static final RowSource SOURCE = new SplitRows(RelationSchema.ofNumbers(""), List.of(_ -> {}));
+  }
 
   /**
    * Where the planning node found nothing to read, so that no task compares the files there.
@@ -157,12 +166,8 @@ final class LoadTaskPlanner {
       if (opened == null) {
         opened =
             switch (origin) {
-              case Generator(GeneratorSpec spec) ->
-                  new Opened(
-                      spec.sources(),
-                      spec.kind(),
-                      new InputVersions(List.of(), allowed),
-                      FileFingerprint.OF_NO_FILES);
+              case Generator(GeneratorSpec spec) -> withoutFiles(spec.sources());
+              case NoRows() -> withoutFiles(List.of(NoRows.SOURCE));
               case Input input -> openFiles(input);
               case SimulationOutput snapshot -> openSnapshot(snapshot);
               case Backup backup -> openBackup(backup);
@@ -291,6 +296,12 @@ final class LoadTaskPlanner {
         }
       }
     }
+    TaskDescriptor check =
+        new TaskDescriptor(
+            new NoRows(), self, FileFingerprint.OF_NO_FILES, 0, 0, BlockOrigin.UNKNOWN, omissions);
+    while (tasks.size() < FEWEST_TASKS && !omissions.equals(Omissions.NONE)) {
+      tasks.add(task(check));
+    }
     return new LoadApi.Source(totals.keySet().stream().map(Schema::of).toList(), tasks, List.of());
   }
 
@@ -370,6 +381,11 @@ final class LoadTaskPlanner {
     return origin instanceof Generator(GeneratorSpec spec)
         ? generators.get(spec, LazySource::new)
         : lazySources.get(origin, LazySource::new);
+  }
+
+  private Opened withoutFiles(List<RowSource> sources) {
+    return new Opened(
+        sources, "no input", new InputVersions(List.of(), allowed), FileFingerprint.OF_NO_FILES);
   }
 
   private Opened openFiles(Input input) {

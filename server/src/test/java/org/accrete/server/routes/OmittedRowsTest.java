@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import io.jhdf.HdfFile;
 import io.jhdf.WritableHdfFile;
@@ -110,6 +111,23 @@ class OmittedRowsTest {
               .toList(),
           "of r7 in");
     }
+  }
+
+  /** The planning node itself may run the only task that has rows. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "1\n"})
+  void otherNodesAreAskedEvenIfThereIsNoWorkForThem(String rows) throws IOException {
+    Files.writeString(folder.resolve("a.facts"), rows);
+    Files.writeString(folder.resolve("b.facts"), "");
+    ProgramText program = new ProgramText("r.dl", ".decl a, b(x: number) .input a, b");
+    List<LoadApi.Task> others =
+        node().plan(new LoadApi.ServerFiles(program, folder.toString())).tasks().stream()
+            .skip(1)
+            .toList();
+    LoadTaskPlanner other = node();
+    others.forEach(task -> other.open(task).read(_ -> fail("it has rows")));
+    Files.writeString(folder.resolve("b.facts"), "2\n");
+    assertRefused(others, "of b in");
   }
 
   private List<LoadApi.Task> planSimulation(List<Integer> skipped) throws IOException {
