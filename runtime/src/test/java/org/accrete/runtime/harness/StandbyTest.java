@@ -125,6 +125,21 @@ final class StandbyTest {
   }
 
   @Test
+  void standbysThatHaveHadTheirTurnsDoNotPageEachOtherOut() {
+    successor.memory.isShort = true;
+    coordinators.announceHandover(OTHER, true);
+    announce();
+    ticksUntil(() -> isReady() && successor.engine.oldestUncheckpointed(OTHER).isEmpty());
+    int pagedOut = successor.memory.blocksPagedOut;
+    long laterNanos = cluster.nanos() + 10 * FakeNode.LIMITS.generationNanos();
+    ticksUntil(() -> cluster.nanos() > laterNanos);
+    assertEquals(List.of(), coordinators.events);
+    assertEquals(pagedOut, successor.memory.blocksPagedOut);
+    handOver();
+    finish();
+  }
+
+  @Test
   void aStandbyIsFreedWhenItsHandoverIsCalledOff() {
     announce();
     ticksUntil(this::isReady);
