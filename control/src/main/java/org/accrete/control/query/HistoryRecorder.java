@@ -110,7 +110,9 @@ final class HistoryRecorder {
     boolean redoing =
         progress(stage).filter(seen -> stage.isRedoing(seen, state.epoch().number())).isPresent();
     double copying = progress(stage).map(StageProgress::copyingPercent).orElse(0) / 100.0;
-    double slowedBy = stage.suspended() ? 0 : Math.max(copying, rebalancer.wastedFraction());
+    // The workers that have too many partitions are also those that copy them, so both count.
+    double pace = (1 - copying) * (1 - rebalancer.wastedFraction());
+    double slowedBy = stage.suspended() ? 0 : 1 - pace;
     cost.accrue(stage.startedAtMillis(), workingState.millis(), open ? 0 : redoing ? 1 : slowedBy);
     if (!open && !redoing && copying == 0 && rebalancer.isSettled()) {
       cost.end();

@@ -18,15 +18,16 @@ import org.accrete.core.plan.Store;
  * has been offered none is a root, and names itself. So every pair is of vertices later than the
  * one that made it, and no fired pair depends on itself.
  *
- * <p>Any of a vertex's parents will therefore do. A checkpoint holds the vertex when it is new and
- * when it stops being a root, and restoring never replaces one parent by another: the pair that
- * connects them may lie beyond the end of a stream that was cut short. A checkpoint ends with the
- * pairs made up to the moment when its last vertex was written.
+ * <p>Any of a vertex's parents will therefore do, but the latest makes the shallowest trees, and so
+ * the least work for later stages. A checkpoint ends with the pairs made up to the moment when its
+ * last vertex was written. Restoring replaces one parent by another only at that end: in a stream
+ * that was cut short, the pair that connects them may be missing.
  */
 final class UnionFindStore implements StoreState {
 
   private static final int PARENTS = 0;
   private static final int PAIRS = 1;
+  private static final int END = 2;
 
   private final List<Type> types;
 
@@ -40,7 +41,12 @@ final class UnionFindStore implements StoreState {
   private final DirtyBitmap dirty;
   private final RowStore pairs;
   private final RowHashIndex index;
+
+  /** While restoring: the row and the new parent of each vertex that waits for its pair. */
+  private final Rows replacements;
+
   private boolean savingPairs;
+  private boolean needsEnd;
 
   UnionFindStore(List<Type> types, ScratchBuffers scratch) {
     this.types = types;
@@ -52,6 +58,7 @@ final class UnionFindStore implements StoreState {
     dirty = new DirtyBitmap(scratch.memory);
     pairs = new RowStore(types, Store.Merge.SET, scratch);
     index = new RowHashIndex(parents, parent, scratch);
+    replacements = new Rows(scratch.memory, 2);
   }
 
   @Override
@@ -75,9 +82,7 @@ final class UnionFindStore implements StoreState {
       long earlier = offers[chosen[i]] ^ held ^ later;
       if (later != held) {
         parents.set(row, parent, later);
-        if (held == self) {
-          dirty.mark(row);
-        }
+        dirty.mark(row);
       }
       if (earlier != later && earlier != self) {
         for (int key = 0; key < vertex; key++) {
@@ -127,12 +132,22 @@ final class UnionFindStore implements StoreState {
   public boolean save(ByteSink out) {
     if (!savingPairs) {
       if (saveParents(out)) {
+        needsEnd = true;
         return true;
       }
       pairs.beginCheckpoint();
       savingPairs = true;
     }
-    return pairs.save(out.putInt(PAIRS));
+    int start = out.size();
+    if (pairs.save(out.putInt(PAIRS))) {
+      return true;
+    } else if (!needsEnd) {
+      return false;
+    }
+    out.truncate(start);
+    out.putInt(END);
+    needsEnd = false;
+    return true;
   }
 
   private boolean saveParents(ByteSink out) {
@@ -156,18 +171,35 @@ final class UnionFindStore implements StoreState {
 
   @Override
   public void restore(ByteBuffer section) {
-    if (section.getInt() == PAIRS) {
-      pairs.restore(section);
-      return;
+    switch (section.getInt()) {
+      case PARENTS -> restoreParents(section);
+      case PAIRS -> pairs.restore(section);
+      default -> replaceParents();
     }
+  }
+
+  private void restoreParents(ByteBuffer section) {
     int count = section.getInt();
     long[][] columns = scratch.unpack(section, types, count);
     findOrAdd(columns, count);
     for (int i = 0; i < count; i++) {
-      if (parents.get(scratch.rows[i], parent) == columns[vertex][i]) {
-        parents.set(scratch.rows[i], parent, columns[parent][i]);
+      int row = scratch.rows[i];
+      long held = parents.get(row, parent);
+      if (held == columns[vertex][i]) {
+        parents.set(row, parent, columns[parent][i]);
+      } else if (held != columns[parent][i]) {
+        int at = replacements.extend(1);
+        replacements.set(at, 0, row);
+        replacements.set(at, 1, columns[parent][i]);
       }
     }
+  }
+
+  private void replaceParents() {
+    for (int at = 0; at < replacements.size(); at++) {
+      parents.set((int) replacements.get(at, 0), parent, replacements.get(at, 1));
+    }
+    replacements.truncate(0);
   }
 
   @Override
@@ -176,5 +208,6 @@ final class UnionFindStore implements StoreState {
     dirty.close();
     pairs.close();
     index.close();
+    replacements.close();
   }
 }

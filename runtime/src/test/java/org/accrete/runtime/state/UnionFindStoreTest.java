@@ -157,6 +157,25 @@ class UnionFindStoreTest {
     assertEquals(List.of(new Link(vertex, parent)), facts(backup));
   }
 
+  @Test
+  void aBetterParentIsRestoredButOnlyOnceItsPairHasBeen() {
+    List<Long> ids =
+        Stream.of(1L, 2L, 3L).sorted((a, b) -> ORDER.later(a, b) == a ? 1 : -1).toList();
+    Link first = new Link(ids.get(0), ids.get(1));
+    Link better = new Link(ids.get(0), ids.get(2));
+    StoreState store = StoreState.of(Merge.LINK, TYPES, true, scratch);
+    StoreState backup = StoreState.of(Merge.LINK, TYPES, true, scratch);
+    for (Link link : List.of(first, better)) {
+      merge(store, link);
+      store.beginCheckpoint();
+      for (ByteSink out = new ByteSink(); store.save(out); ) {
+        backup.restore(ColumnCodec.reader(out.take()));
+        assertTrue(facts(backup).equals(List.of(first)) || backup.pending().count() == 1);
+      }
+    }
+    assertEquals(List.of(better), facts(backup));
+  }
+
   /** Feeds the stores the pairs, and then their own, each to the store of its first vertex. */
   private static void hook(List<Link> pairs, List<UnionFindStore> stores) {
     List<Link> waiting = new ArrayList<>(pairs);

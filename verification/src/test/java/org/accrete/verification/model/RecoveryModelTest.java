@@ -20,7 +20,7 @@ class RecoveryModelTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"recovery.pml", "elimination.pml"})
+  @ValueSource(strings = {"recovery.pml", "elimination.pml", "parents.pml"})
   void noInterleavingFinishesWithAFactMissing(String model) throws Exception {
     String verdict = search(model, "INTACT");
     assertTrue(verdict.contains("errors: 0"), verdict);
@@ -51,6 +51,13 @@ class RecoveryModelTest {
   void eliminationCanFinishAfterAFault() throws Exception {
     String verdict = search("elimination.pml", "NEVER_FINISHES");
     assertTrue(verdict.contains("assertion violated (faults"), verdict);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"REPLACES_AT_ONCE", "PAIRS_CUT_EARLY"})
+  void aRestoredParentMustWaitForItsPairs(String flaw) throws Exception {
+    String verdict = search("parents.pml", flaw);
+    assertTrue(verdict.contains("assertion violated ((covered"), verdict);
   }
 
   private String search(String model, String variant) throws IOException, InterruptedException {

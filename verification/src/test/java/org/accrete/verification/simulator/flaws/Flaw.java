@@ -154,7 +154,8 @@ enum Flaw {
 
   /** Something like it was made: a vertex with a self-loop came back from a crash as a root. */
   A_FORMER_ROOT_IS_NOT_SAVED_AGAIN(
-      seeds(n -> new WideScenario(3 * n)), edit("UnionFindStore", "held == self", "false")),
+      seeds(n -> new WideScenario(3 * n)),
+      edit("UnionFindStore", "later); dirty.mark(row);", "later);")),
   PARTS_ARE_NOT_SYNCED(
       drill(Drill.BLACKOUT_AFTER_A_LOAD), edit("PartFiles", "disk.sync(name(part));", "")),
 
