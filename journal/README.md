@@ -253,7 +253,9 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a handover that had waited long could begin a stage of minutes again](bug-handover-undoes-minutes.md) | fixed |
 | [a slow leader evicted every other node](bug-slow-leader-evicts-everyone.md) | fixed |
 | [a node whose disk had been full stayed idle for the rest of a query](bug-idle-after-a-full-disk.md) | fixed |
-| [`lost_seconds` left out handovers, unsaved work and long outages](bug-lost-seconds-leaves-out-handovers.md) | partly fixed |
+| [`lost_seconds` left out handovers, unsaved work and long outages](bug-lost-seconds-leaves-out-handovers.md) | fixed |
+| [a crash in components slowed the later stages, unreported](bug-restored-parents-are-worse.md) | fixed |
+| [small queries reported over a minute lost after every node had been killed](bug-invented-outage.md) | fixed |
 | [the loss of a node sent a query back to the queue](bug-lost-node-requeues-a-query.md) | fixed |
 | [a new leader gave up a long recursion](bug-new-leader-replans.md) | fixed |
 | [undoing a drain changed owners without an epoch](bug-owners-changed-within-an-epoch.md) | fixed |
@@ -272,7 +274,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a crash could fail a query that holds many symbols](bug-inherited-symbols.md) | fixed |
 | [a checkpoint that had lost a few seconds cost the whole stage](bug-discarded-rows.md) | fixed |
 | [vectors that were given up made a query 96 seconds late](bug-node-away-for-minutes.md) | fixed |
-| [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | open; traced to heavy programs, and not to recovery |
+| [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | open; traced to heavy programs, and not to recovery; a fix mended one seed of three |
 | [a crash costs over a minute on starved processors](bug-starved-processors.md), where small queries once lost 84 s | partly fixed |
 | **Backups and the nodes' files** | |
 | [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |

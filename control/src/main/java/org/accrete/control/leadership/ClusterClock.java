@@ -8,7 +8,8 @@ import org.accrete.control.state.ClusterTime;
  *
  * <p>A leader that has itself restarted asks the coordinators that have not. If there are none,
  * only wall clocks know how long it was down. They are believed up to half a minute. The rest of a
- * longer outage makes nothing expire. It is only reported, and only if the nodes' clocks agree.
+ * longer outage makes nothing expire. It is only reported, and only if the nodes' clocks agree. A
+ * clock that differs from most others by more than half a minute is not believed at all.
  */
 final class ClusterClock {
   private static final long LONGEST_OUTAGE_MILLIS = 30_000;
@@ -26,8 +27,14 @@ final class ClusterClock {
   /** What the wall clocks say beyond that. */
   private long longerByMillis;
 
+  /** Whether a coordinator that has not restarted has timed the outage. */
+  private boolean confirmed;
+
   private int agreeingClocks;
   private int disagreeingClocks;
+
+  /** Those of the disagreeing clocks that are off by more than any outage that is believed. */
+  private int distantClocks;
 
   /** Goes on from the last committed change, which a restarted node has only replayed. */
   ClusterClock(LeaderContext context, ClusterTime last, boolean restarted) {
@@ -44,15 +51,18 @@ final class ClusterClock {
   /** A coordinator that has not restarted applied the last change so long ago. */
   void boundOutage(long idleNanos) {
     long mostMillis = lastMillis + idleNanos / 1_000_000 - millis();
+    confirmed |= mostMillis <= outageMillis;
     outageMillis = Math.clamp(mostMillis, 0, outageMillis);
     longerByMillis = Math.clamp(mostMillis - outageMillis, 0, longerByMillis);
   }
 
   void compareWith(long peersWallMillis) {
-    if (Math.abs(peersWallMillis - context.wallClock().millis()) <= AGREEING_CLOCKS_MILLIS) {
+    long apartMillis = Math.abs(peersWallMillis - context.wallClock().millis());
+    if (apartMillis <= AGREEING_CLOCKS_MILLIS) {
       agreeingClocks++;
     } else {
       disagreeingClocks++;
+      distantClocks += apartMillis > LONGEST_OUTAGE_MILLIS ? 1 : 0;
     }
   }
 
@@ -63,7 +73,8 @@ final class ClusterClock {
 
   /** Moves the clock on by the time that this node was down, and says how far. */
   long skipOutage() {
-    long skipped = outageMillis;
+    boolean believed = confirmed || 2 * distantClocks <= agreeingClocks + disagreeingClocks;
+    long skipped = believed ? outageMillis : 0;
     startMillis += skipped;
     outageMillis = 0;
     return skipped;

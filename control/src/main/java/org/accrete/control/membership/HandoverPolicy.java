@@ -5,7 +5,8 @@ package org.accrete.control.membership;
  *
  * <p>It gains a fraction of the time for which the placement would otherwise stay uneven. That time
  * is unknown, so whatever has lasted for a while is expected to last as long again. It costs a
- * rewind, which is expected to take as long as that of the last handover did.
+ * rewind, which is expected to take as long as that of the last handover did, and at least as long
+ * as the generations that it undoes. On busy machines those take many seconds.
  */
 final class HandoverPolicy {
   /** New owners also have to open their files, and their caches are cold. */
@@ -21,12 +22,16 @@ final class HandoverPolicy {
   /** In a run of faults the stages never catch up, and a handover's own cost cannot be timed. */
   private static final long UNTIMED_EPOCH_MILLIS = 10_000;
 
+  /** The one in which facts are firing, and the one that is draining or being saved. */
+  private static final int REWOUND_GENERATIONS = 2;
+
   private long nowMillis;
   private long waitingSinceMillis;
   private long handedOverAtMillis = Long.MIN_VALUE;
   private double gainRate;
   private double foregoneMillis;
   private long lastCostMillis;
+  private long generationMillis;
   private boolean recovering;
   private boolean timingLastHandover;
   private boolean behindSinceHandover;
@@ -63,6 +68,10 @@ final class HandoverPolicy {
     timingLastHandover = false;
   }
 
+  void setGenerationMillis(long millis) {
+    generationMillis = millis;
+  }
+
   /** The even placement would save this fraction of the stages' time. */
   void setGainRate(double fraction) {
     gainRate = fraction;
@@ -89,6 +98,7 @@ final class HandoverPolicy {
   /** For stages that have checkpoints at the new owners. An overdue handover always pays for it. */
   double costOfAnEpoch() {
     long leastMillis = behindSinceHandover ? UNTIMED_EPOCH_MILLIS : CHEAPEST_EPOCH_MILLIS;
-    return Math.clamp(lastCostMillis, leastMillis, OVERDUE_GAIN_MILLIS);
+    long expectedMillis = Math.max(lastCostMillis, REWOUND_GENERATIONS * generationMillis);
+    return Math.clamp(expectedMillis, leastMillis, OVERDUE_GAIN_MILLIS);
   }
 }

@@ -144,6 +144,7 @@ final class HandoverScheduler {
    */
   private void handOverIfWorthwhile() {
     List<RunningStage> stages = state.all(RunningStage.class);
+    policy.setGenerationMillis(meanGenerationMillis(stages));
     List<ReplicaSet> prepared = moving.stream().filter(aim -> isReady(aim, EVERY_STAGE)).toList();
     if (!awaitsSeal && isAllThatMatters(prepared)) {
       OptionalLong oldest = stages.stream().mapToLong(RunningStage::startedAtMillis).min();
@@ -312,6 +313,16 @@ final class HandoverScheduler {
 
   private static long lastOf(List<RunningStage> stages) {
     return stages.stream().mapToLong(RunningStage::id).max().orElse(NO_STAGE);
+  }
+
+  private long meanGenerationMillis(List<RunningStage> stages) {
+    return (long)
+        stages.stream()
+            .flatMap(stage -> context.progress().apply(stage.id()).stream())
+            .mapToLong(seen -> seen.generationNanos() / 1_000_000)
+            .filter(millis -> millis > 0)
+            .average()
+            .orElse(0);
   }
 
   private boolean isRecovering(RunningStage stage) {

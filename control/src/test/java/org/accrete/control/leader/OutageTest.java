@@ -28,10 +28,18 @@ class OutageTest extends QueryScenario {
   }
 
   @Test
-  void aClockThatTheOthersContradictIsBelievedForHalfAMinute() throws IOException {
+  void aClockThatIsFarFromTheOthersInventsNoOutage() throws IOException {
     long query = submit(ADA, request(REACH));
     cluster.wallErrorMillis = BEYOND_THE_TIME_LIMIT.toMillis();
     cluster.restartAllAfter(1_000);
+    assertEquals(1, cluster.status(query).seconds(), 2);
+  }
+
+  @Test
+  void aClockThatIsALittleOffIsBelievedForHalfAMinute() throws IOException {
+    long query = submit(ADA, request(REACH));
+    cluster.wallErrorMillis = 10_000;
+    cluster.restartAllAfter(60_000);
     assertEquals(30, cluster.status(query).seconds(), 2);
   }
 }

@@ -78,12 +78,17 @@ abstract class QueryScenario {
                 List.of(),
                 usage,
                 hubs,
+                0,
                 0));
     cluster.pass(50);
   }
 
   /** The stage is running in the present epoch, and has nothing to redo. */
   void showCaughtUp(int copyingPercent) {
+    showCaughtUp(copyingPercent, 0);
+  }
+
+  void showCaughtUp(int copyingPercent, long generationNanos) {
     long epoch = cluster.state().epoch().number();
     cluster.progress =
         Optional.of(
@@ -101,7 +106,8 @@ abstract class QueryScenario {
                 List.of(),
                 StageUsage.NONE,
                 List.of(),
-                copyingPercent));
+                copyingPercent,
+                generationNanos));
     cluster.pass(50);
   }
 

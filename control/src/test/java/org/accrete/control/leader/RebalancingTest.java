@@ -141,6 +141,31 @@ class RebalancingTest extends QueryScenario {
     assertEquals(4 + 12 / 2, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
   }
 
+  @Test
+  void copyingAndAnUnevenPlacementAreBothCharged() {
+    long query = submit(ADA, request(REACH));
+    cluster.pass(120_000);
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    recoverFor(4_000, this::restartNode);
+    showCaughtUp(50);
+    cluster.pass(20_000);
+    assertEquals(4 + 20 * 3 / 4, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
+  }
+
+  @Test
+  void aHandoverWaitsUntilItIsWorthTheSlowGenerationsThatItUndoes() {
+    submit(ADA, request(REACH));
+    cluster.pass(10_000);
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    recoverFor(1_000, this::restartNode);
+    showCaughtUp(0, 8_000_000_000L);
+    cluster.uncheckpointed.clear();
+    cluster.pass(15_000);
+    assertEquals(3, cluster.owners());
+    cluster.pass(15_000);
+    assertEquals(4, cluster.owners());
+  }
+
   private void restartNode() {
     cluster.kill(3);
     cluster.start(LeaderFixture.NODES.get(3));

@@ -69,6 +69,7 @@ class EstimateReviewTest {
             List.of(),
             StageUsage.NONE,
             List.of(),
+            0,
             0);
     return review.isDue(stage, progress, SealedWork.none(1), PlannerThresholds.DEFAULT);
   }

@@ -124,6 +124,7 @@ final class RemainingTimeEstimatorTest {
         List.of(),
         StageUsage.NONE,
         List.of(),
+        0,
         0);
   }
 }

@@ -70,6 +70,7 @@ class TimelineSamplerTest {
         List.of(new StageProgress.NodeLoad(NODE, 0, 0, busyNanos, 0)),
         StageUsage.NONE,
         List.of(),
+        0,
         0);
   }
 }

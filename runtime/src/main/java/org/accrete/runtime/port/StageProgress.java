@@ -16,6 +16,7 @@ import org.accrete.core.plan.Hub;
  * @param hubs the keys with most work that are not sliced, the heaviest first
  * @param copyingPercent the time that the average busy worker is losing to checkpoints for new
  *     backups
+ * @param generationNanos how long a generation takes at present, or 0 unless it is running
  */
 public record StageProgress(
     long epoch,
@@ -31,7 +32,8 @@ public record StageProgress(
     List<NodeLoad> nodes,
     StageUsage usage,
     List<Hub> hubs,
-    int copyingPercent) {
+    int copyingPercent,
+    long generationNanos) {
 
   /** Where the stage is in this epoch. */
   public enum Phase {

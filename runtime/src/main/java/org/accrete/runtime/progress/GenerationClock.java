@@ -28,6 +28,7 @@ final class GenerationClock {
   private int drained = Rewind.NOTHING;
   private boolean draining;
   private long announcedNanos;
+  private long lastLengthNanos;
   private TerminationDetector older = new TerminationDetector();
   private BatchCounts lastCounts = BatchCounts.ZERO;
   private long observedNanos;
@@ -45,6 +46,11 @@ final class GenerationClock {
 
   int drained() {
     return drained;
+  }
+
+  /** How long a generation takes: the last one, or this one if it has taken longer. */
+  long lengthNanos(long nowNanos) {
+    return Math.max(lastLengthNanos, nowNanos - announcedNanos);
   }
 
   /** Whether the next wave should follow at once. */
@@ -75,6 +81,7 @@ final class GenerationClock {
       current++;
       draining = true;
       older = new TerminationDetector();
+      lastLengthNanos = nowNanos - announcedNanos;
       announcedNanos = nowNanos;
     }
   }

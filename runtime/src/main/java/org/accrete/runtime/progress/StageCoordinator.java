@@ -93,7 +93,7 @@ final class StageCoordinator {
     window = new DeltaSteppingWindow(partitions, nowNanos);
     usageNanos = nowNanos;
     update(order, nowNanos);
-    publish.accept(metrics.record(epoch, phase, WaveReport.NONE));
+    publish.accept(metrics.record(epoch, phase, WaveReport.NONE, 0));
   }
 
   long epoch() {
@@ -150,7 +150,8 @@ final class StageCoordinator {
     usageNanos = report.usage().isEmpty() ? usageNanos : nowNanos;
     boolean complete = report.counts().answered() == partitions;
     if (complete) {
-      publish.accept(metrics.record(epoch, phase, report));
+      long lengthNanos = phase == Phase.RUNNING ? generations.lengthNanos(nowNanos) : 0;
+      publish.accept(metrics.record(epoch, phase, report, lengthNanos));
     }
     Optional<StageFailure> failure =
         report

@@ -51,7 +51,8 @@ final class StageMetrics {
     return handedOn;
   }
 
-  StageProgress record(long epoch, StageProgress.Phase phase, WaveReport report) {
+  StageProgress record(
+      long epoch, StageProgress.Phase phase, WaveReport report, long generationNanos) {
     if (!report.usage().isEmpty()) {
       report.usage().forEach(this::note);
       changed = true;
@@ -76,7 +77,8 @@ final class StageMetrics {
         nodes,
         new StageUsage(total.joined() + total.merged(), total.busiestWork(), peakBytes),
         total.hubs(),
-        workload.copyingPercent() / Math.max(1, workload.busyWorkers()));
+        workload.copyingPercent() / Math.max(1, workload.busyWorkers()),
+        generationNanos);
   }
 
   /** A node that left and has joined again counts from nothing. */

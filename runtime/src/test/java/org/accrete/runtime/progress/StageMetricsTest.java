@@ -83,6 +83,6 @@ class StageMetricsTest {
             StageOutput.NONE,
             Optional.empty(),
             Optional.empty());
-    return metrics.record(1, StageProgress.Phase.RUNNING, report).joined();
+    return metrics.record(1, StageProgress.Phase.RUNNING, report, 0).joined();
   }
 }

@@ -1,0 +1,14 @@
+# Small queries reported over a minute lost after every node had been killed
+
+**How it showed.** Six starved nodes are killed, and return one by one within 15 s. On 6 seeds of 16, three small queries reported 60 to 76 s lost.
+
+**Cause.** There were two. The restarted leader took the outage's length from its wall clock, up to 30 s, even if every other node's clock was an hour away from it. So it reported
+30 s more for an outage of a few. And it expected a handover to cost 3 s, where a generation took 8 s and each handover's rewind 15 to 20. So it moved some partitions early and the rest later, and paid twice.
+
+**Fix.** A clock that is over half a minute from most others is not believed. The time in which no coordinator ran is then left out, as it already was if that clock was behind.
+Things expire later for it, and never sooner. With that alone, 2 seeds of 160 still failed. A handover is now also expected to cost two generations, as long as they take at present.
+None of the 160 fails: the median report fell from 39 s to 29, and the worst is 59. On busy machines partitions move back later, but as before they are overdue after a minute.
+The nodes' protocol has a new field. We also tried the last recovery's length as the estimate. It did no better, and it counts a restore that a handover does not need.
+
+**Test.** The drill `ALL_KILLED_AND_BACK_ONE_BY_ONE`, `OutageTest.aClockThatIsFarFromTheOthersInventsNoOutage`, which replaces a test that asked for the 30 s,
+and `RebalancingTest.aHandoverWaitsUntilItIsWorthTheSlowGenerationsThatItUndoes`.
