@@ -34,5 +34,9 @@ while the build went on, and the answer was that of an undisturbed run.
 A stage of this kind that is several times longer still costs over a minute. Letting the others work meanwhile would not mend that, since the
 worker that restores has its own share to do as well. The cost of checkpoints in a long build was not timed on real processes.
 
+In `CRASH_LATE_IN_A_VERY_LONG_BUILD` the crash costs 125 s. The restore takes 64 s, and reads hardly more than the partition holds. The rest is lost while two workers have three partitions each, and copy one of them for a new backup.
+We made that copying give way to firing. The crash then cost 96 s, but partitions went longer without a backup, and [a run of crashes](bug-crashes-with-spilled-state.md) cost far more, so it was not kept.
+Making the copying nearly free gained nothing. No order of this work brings the restore under a minute: the new owner would have to use the sorted runs where they lie in its checkpoint's file.
+
 **Test.** The drills `CRASH_IN_AN_INDEX_BUILD`, `HOST_LOST_IN_COMPONENTS` and `DRAIN_IN_AN_INDEX_BUILD`; `StandbyTest`, `AppendOnlyStoreTest`,
 and `CheckpointSenderTest.noStreamIsBegunForAFurtherBackupUntilItIsAwaited`. `DrillsTest` expects `CRASH_LATE_IN_A_VERY_LONG_BUILD` to fail.

@@ -7,15 +7,18 @@ on five nodes lost 266 s to eight such crashes, and one recovery took 175 s.
 worker writes those one at a time, and a crash leaves it up to three to write. So the next crash comes before every partition has a backup again. It meets a
 checkpoint from before the last crash, or two partitions on one worker. Little time is left for firing, so one recovery's redoing also outlasts the next crash.
 
-**Fix.** Partly fixed. [Standbys](bug-crash-in-an-index-build.md) take most of the restoring out of the handovers between crashes. We tried two more things on the drill's four seeds, and kept neither.
+**Fix.** Partly fixed. [Standbys](bug-crash-in-an-index-build.md) take most of the restoring out of the handovers between crashes. We tried these on the drill's four seeds, and kept none of the others.
 
 | tried | worst recovery of each seed, up to where the drill stops |
 | --- | --- |
 | standbys alone | 64 to 121 s on the first seed; one other passed |
 | firing gives way to the checkpoint of a partition that has no backup | 60 to 121 s. Backups were replaced sooner, but the same worker then redid its firings later |
 | that, and standbys beside a worker's own partitions though memory is short | 60 to 112 s on three seeds, and one passed. On real disks it would thrash |
+| later, the reverse: copying for new backups gives way to firing | 123 to 188 s, against 34 to 126 s without it |
+| as a bound: the copying of partitions that were taken over is charged a sixteenth of its time | 26 to 36 s, and every seed passes |
 
 The work between two crashes is nearly all restoring and copying, in whatever order it is done. A fix must make that less: a new owner would have to continue
-the stream that it restored, and pass it on as a file. That changes what a checkpoint is, and we did not try it. The queries do end, with exact answers.
+the stream that it restored, and pass it on as a file. The last row shows that this would be enough, if a file is that much cheaper to copy, but it changes only what the simulator charges.
+It was not built: every kind of store would have to know what its restored stream holds, also when that ends within a checkpoint, and a mistake there is a wrong answer. The queries do end, with exact answers.
 
 **Test.** `DrillsTest` expects `RUN_OF_CRASHES_WITH_SPILLED_STATE` to fail.

@@ -9,7 +9,12 @@ draws a heavy program for nodes that handle a few thousand rows a second.
 - In seeds 300,009 and 501,168 an analyst runs several queries one after another, of up to 100 s each, and the deadline is for all of them. The last is submitted over a minute after the faults have stopped.
   In 300,009 it is a product of two relations, of which it had made 170,000 rows.
 
-**Fix.** None. Nothing in recovery can mend a query that misses the deadline without faults. An index on a computed key, and aggregates that are pushed through a product, would mend these two programs, but
-they are new optimisations, and the next heavy program would miss it again. Adding a query's fault-free time to the deadline would be sound, but it has twice been taken out as an excuse, so the deadline stays.
+Given more time, all three end as they should. The late query takes 229, 313 and 239 s. With every fault taken out, the first two take 258 and 301 s, and the third begins a minute after its last fault.
+Seed 700,001 passes today.
+
+**Fix.** None that we kept. Nothing in recovery can mend a query that misses the deadline without faults, so we tried the optimiser. `HoistInvariantJoins` was made to index a join on a computed key.
+That brought seed 200,483 from 229 s to 136, within the deadline, and did nothing for the other two, at 322 and 239 s. It also builds a join of any size before the recursion has asked for one row of it, and no statistics say when that pays.
+Each of the others needs a new optimisation of its own, and the next heavy program would miss the deadline again.
+Adding a query's fault-free time to the deadline would be sound, but it has twice been taken out as an excuse, so the deadline stays.
 
 **Test.** `SlowSeedsTest` is expected to fail.
