@@ -12,3 +12,4 @@ The nodes' protocol has a new field. We also tried the last recovery's length as
 
 **Test.** The drill `ALL_KILLED_AND_BACK_ONE_BY_ONE`, `OutageTest.aClockThatIsFarFromTheOthersInventsNoOutage`, which replaces a test that asked for the 30 s,
 and `RebalancingTest.aHandoverWaitsUntilItIsWorthTheSlowGenerationsThatItUndoes`.
+The planted flaw `WALL_CLOCK_EXPIRES_SNAPSHOTS` needs a wrong clock that is believed, so a drill on a lone node now catches it.

@@ -79,7 +79,7 @@ final class SnapshotDrills {
     long query = longQuery(cluster);
     QueryResult handed = cluster.ask(service -> service.snapshot(query));
     for (int cuts = 0; cuts < 10; cuts++) {
-      cluster.inject(FaultType.BLACKOUT, cluster.workers().getFirst(), SECOND);
+      cluster.inject(FaultType.BLACKOUT, cluster.nodes().getLast(), SECOND);
       cluster.advance(5 * SECOND);
     }
     cluster.read(handed);

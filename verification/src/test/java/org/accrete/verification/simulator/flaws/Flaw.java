@@ -305,7 +305,7 @@ enum Flaw {
       edit("HandoverScheduler", "!ready.isEmpty() &&", "ready.equals(moving) &&")),
 
   WALL_CLOCK_EXPIRES_SNAPSHOTS(
-      drill(Drill.SNAPSHOT_AND_WRONG_CLOCKS),
+      drill(Drill.SNAPSHOT_AND_A_LONE_WRONG_CLOCK),
       edit("WorkingState", "published.atMillis() + skipped", "published.atMillis()")),
 
   WALL_CLOCKS_MEASURE_A_LONE_RESTART(
