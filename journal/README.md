@@ -94,6 +94,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | bug | state |
 | --- | --- |
 | **The coordinators' log and drains** | |
+| [A replacement of a coordinator never ended, and blocked every later one](bug-replacement-never-ends.md) | fixed |
 | [a log that could not be read once was deleted](bug-unreadable-log-is-deleted.md) | fixed |
 | [a few failed opens destroyed the log](bug-failed-opens-destroy-the-log.md) | fixed |
 | [crashes during a replacement left no leader for good](bug-no-leader-after-a-replacement.md) | fixed |

@@ -12,11 +12,13 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.function.CheckedSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** What a coordinator asks of its own Ratis server, as a client would. */
 final class RatisClient {
@@ -53,6 +55,15 @@ final class RatisClient {
   }
 
   CompletableFuture<Void> handOver(NodeId to) {
+    return transferLeadership(RatisIds.id(to));
+  }
+
+  /** Unlike a handover, this is allowed while the coordinators are being changed. */
+  CompletableFuture<Void> stepDown() {
+    return transferLeadership(null);
+  }
+
+  private CompletableFuture<Void> transferLeadership(@Nullable RaftPeerId to) {
     return succeeded(() ->
         server.transferLeadershipAsync(
             new TransferLeadershipRequest(
@@ -60,7 +71,7 @@ final class RatisClient {
                 server.getId(),
                 RatisIds.GROUP,
                 callNumbers.incrementAndGet(),
-                RatisIds.id(to),
+                to,
                 timeout.toMillis())));
   }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.logging.Logger;
 import org.accrete.control.port.Consensus;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ final class Replacement {
   private static final int TIMEOUTS_TO_OPEN = 7;
 
   private static final long OPENING_POLL_MILLIS = 30;
+
+  private static final int TIMEOUTS_TO_COPY = 20;
+  private static final long BYTES_PER_FURTHER_TIMEOUT = 1 << 20;
 
   private final CoordinatorPeers peers;
   private final Executor executor;
@@ -103,8 +107,32 @@ final class Replacement {
                 : CompletableFuture.failedFuture(new IOException("the leader changed")))
         .thenComposeAsync(_ -> admit(server, successor, after, System.nanoTime()), executor)
         .thenCompose(_ -> allAnswer(staying, before))
-        .thenComposeAsync(
-            _ -> server.client().replace(before.current(), after.current()), executor);
+        .thenComposeAsync(_ -> change(server, before, after), executor);
+  }
+
+  /**
+   * Ratis drops a successor's sender if that fails, as when a snapshot purges what it is reading,
+   * and then waits for it for ever. Only the end of the term cancels the change.
+   */
+  private CompletableFuture<Void> change(
+      RatisServer server, VoterConfiguration before, VoterConfiguration after) {
+    CompletableFuture<Void> change = server.client().replace(before.current(), after.current());
+    CompletableFuture.delayedExecutor(timeToCopy(server).toMillis(), MILLISECONDS, executor)
+        .execute(() -> {
+          if (!change.isDone() && before.equals(server.configuration())) {
+            LOG.warning("the log has not reached " + successor + ": stepping down, to try again");
+            var _ = server.client().stepDown();
+          }
+        });
+    return change;
+  }
+
+  private Duration timeToCopy(RatisServer server) {
+    long bytes = server.snapshotFile().map(file -> file.toFile().length()).orElse(0L);
+    long timeoutNanos =
+        Math.max(peers.timings().silenceNanos(), HeartbeatSettings.DEFAULT.silenceNanos());
+    return Duration.ofNanos(timeoutNanos)
+        .multipliedBy(TIMEOUTS_TO_COPY + bytes / BYTES_PER_FURTHER_TIMEOUT);
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToIntFunction;
 import java.util.logging.Level;
@@ -107,16 +108,26 @@ class InterruptedReplacementTest {
     try (TestCoordinators group = new TestCoordinators(root, 3)) {
       int leaving = (group.leader() + 1) % 3;
       beginAndWaitAt(Step.COPY_OF_THE_LOG, group, leaving, () -> group.stop(SUCCESSOR));
-      group.start(4);
-      TestCoordinators.await(
-          "another successor",
-          () -> {
-            group.commit("busy");
-            LockSupport.parkNanos(SETTLING.toNanos());
-            RaftConsensus leader = group.consensus(group.leader());
-            leader.replace(group.id(leaving), group.id(4));
-            return leader.voters().voting().contains(group.id(4));
-          });
+      replaceWhileBusy(group, leaving, 4);
+    }
+  }
+
+  /** As when a snapshot purges the entries that the sender is reading. */
+  @Test
+  void aCopyWhoseSenderFailsIsGivenUpWhileCommitsGoOn() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      int leaving = (group.leader() + 1) % 3;
+      AtomicBoolean failed = new AtomicBoolean();
+      group.passes =
+          (to, request) -> {
+            if (carries(request, Step.COPY_OF_THE_LOG, to) && !failed.getAndSet(true)) {
+              throw new IllegalStateException("the entry is gone");
+            }
+            return true;
+          };
+      group.stop(leaving);
+      replaceWhileBusy(group, leaving, SUCCESSOR);
+      assertTrue(failed.get());
     }
   }
 
@@ -159,6 +170,19 @@ class InterruptedReplacementTest {
       group.commit("after");
       assertEquals(List.of("kept", "after"), group.confirmed(group.leader()));
     }
+  }
+
+  private static void replaceWhileBusy(TestCoordinators group, int leaving, int successor) {
+    group.start(successor);
+    TestCoordinators.await(
+        "a successor that votes",
+        () -> {
+          group.commit("busy");
+          LockSupport.parkNanos(SETTLING.toNanos());
+          RaftConsensus leader = group.consensus(group.leader());
+          leader.replace(group.id(leaving), group.id(successor));
+          return leader.voters().voting().contains(group.id(successor));
+        });
   }
 
   /** Returns who has each role. */

@@ -1,0 +1,16 @@
+# A replacement of a coordinator never ended, and blocked every later one
+
+**How it showed.** Once, in `bin/fault-run local --seed 9495 --rows 300K`. The leader began to replace a coordinator that was slow
+to restart, and logged neither success nor failure. When another was lost a minute later, no replacement began for three minutes,
+although the status promised one.
+
+**Cause.** Ratis restarts a sender that fails only if its follower is a member, which a successor is not yet. The change then
+stays pending until the leader is idle or deposed, and only one change can be pending. In the record the log had just reached its
+first snapshot, which purges entries that a sender may be reading. No stack was kept, so that this was the trigger is an
+inference; a sender that is made to fail gives the same symptom.
+
+**Fix.** A leader whose change is still copying after 20 failure timeouts (30 s, and 1.5 s more for each MiB of snapshot) steps
+down, whatever holds the copy up. That cancels the change, and the next leader begins again. It costs an election, and running
+queries a recovery.
+
+**Test.** `InterruptedReplacementTest.aCopyWhoseSenderFailsIsGivenUpWhileCommitsGoOn`, which gave up after 90 s without the fix.
