@@ -16,6 +16,6 @@ Take a script that drops, loads and drops again, and one that drops and loads wh
 - *Answer such a drop with a 503 once,* which only a living client repeats. But a client behind a stalled proxy leaves several copies there, and the second would pass for the repeat.
 - *Redirect it to an address with an id.* Neither curl nor Python's `urllib` follows that by default, and curl would exit with 0 and have dropped nothing.
 
-An id protects against a proxy for the 30 minutes that it is remembered. A copy that a node holds is harmless for ever.
+An id protects against a proxy for [as long as it is remembered](bug-drop-repeated-much-later.md). A copy that a node holds is harmless for ever.
 
 **Test.** `HeldUpRequestsTest` has the cases that a node can tell apart. `aDropWithNoIdThatAProxyHeldLeavesALaterLoadAlone` is expected to fail.

@@ -95,6 +95,8 @@ final class RequestLedger {
       if (reply != null || underWay.contains(change.key())) {
         return;
       }
+      Optional<Ticket> ticket = change.origin().flatMap(Origin::ticket);
+      ticket.ifPresent(RequestLedger.this::checkAge);
       Optional<RequestReceipt> earlier = receiptOf(change);
       if (earlier.isPresent()) {
         reply =
@@ -106,7 +108,7 @@ final class RequestLedger {
                     .orElseGet(() -> repeat.apply(earlier.get().id())));
         return;
       }
-      change.origin().flatMap(Origin::ticket).ifPresent(ticket -> checkFresh(change, ticket));
+      ticket.ifPresent(each -> checkFresh(change, each));
       if (change.success() == Change.Success.NEEDS_RECEIPT) {
         checkRoom(change.caller());
       }
@@ -149,18 +151,27 @@ final class RequestLedger {
                 .or(() -> state.find(RequestReceipt.class, name)));
   }
 
+  private void checkAge(Ticket ticket) {
+    if (ticket.term() == term && clock.nanos() - ticket.sentNanos() > TICKET_NANOS) {
+      throw heldUp();
+    }
+  }
+
   private void checkFresh(Change change, Ticket ticket) {
     if (ticket.term() != term
-        || clock.nanos() - ticket.sentNanos() > TICKET_NANOS
         || (change.isAnonymous() && happenedSince(change.key(), ticket.sentNanos()))
         || (change.overwrites()
             && change
                 .subject()
                 .filter(subject -> happenedSince(subject, ticket.issuedNanos()))
                 .isPresent())) {
-      throw Refusal.unavailable(
-          "the request was held up, and may have been answered elsewhere; repeat it if it was not");
+      throw heldUp();
     }
+  }
+
+  private static Refusal heldUp() {
+    return Refusal.unavailable(
+        "the request was held up, and may have been answered elsewhere; repeat it if it was not");
   }
 
   private boolean happenedSince(String key, long nanos) {

@@ -56,6 +56,10 @@ public record RequestReceipt(
     return request.split(" ", 3)[1];
   }
 
+  public boolean isOfDrop() {
+    return request.startsWith("drop ") || request.startsWith("refused-drop ");
+  }
+
   @Override
   public long heapBytes() {
     return 150L + 2L * (request.length() + refusal.map(why -> why.message.length()).orElse(0));

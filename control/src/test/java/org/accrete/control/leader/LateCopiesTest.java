@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.UUID;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.Origin;
@@ -21,6 +22,7 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.RequestReceipt;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +51,50 @@ class LateCopiesTest extends QueryScenario {
 
     assertRefused(Refusal.Kind.UNAVAILABLE, ask(DROP_WEB, late));
     assertTrue(has("web"));
+  }
+
+  /** From a proxy, or a client that was suspended, so the node takes it for a new request. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDropThatIsSentAgainHoursLaterDoesNothing(boolean succeeded) {
+    if (succeeded) {
+      cluster.load("web", 10);
+    }
+    LeaderReply first = ask(DROP_WEB, origin(ADA, "one-drop"));
+    cluster.pass(Duration.ofMinutes(70).toMillis());
+    cluster.load("web", 10);
+    cluster.replaceLeader();
+
+    assertEquals(first, ask(DROP_WEB, origin(ADA, "one-drop")));
+    assertTrue(has("web"));
+  }
+
+  @Test
+  void norDoOthersDropsPushItsIdOut() {
+    ask(DROP_WEB, origin(ADA, "one-drop"));
+    dropThousandsOfTimes(BOB);
+    cluster.load("web", 10);
+
+    assertRefused(Refusal.Kind.NOT_FOUND, ask(DROP_WEB, origin(ADA, "one-drop")));
+    long bytes =
+        cluster.state().all(RequestReceipt.class).stream()
+            .filter(receipt -> receipt.analyst().equals(BOB.analyst()))
+            .mapToLong(RequestReceipt::heapBytes)
+            .sum();
+    assertTrue(bytes <= 1 << 20, bytes + " bytes are kept");
+  }
+
+  @Test
+  void norDoItsAnalystsOwn() {
+    ask(DROP_WEB, origin(ADA, "one-drop"));
+    dropThousandsOfTimes(ADA);
+    cluster.load("web", 10);
+
+    ask(DROP_WEB, origin(ADA, "one-drop"));
+    ExpectedFailure.of(
+        "bug-drop-repeated-much-later.md",
+        "was dropped",
+        () -> assertTrue(has("web"), "the later load was dropped"));
   }
 
   @ParameterizedTest
@@ -181,6 +227,15 @@ class LateCopiesTest extends QueryScenario {
 
     assertRefused(Refusal.Kind.FAILED, first.get().orElseThrow());
     assertEquals(first.get().orElseThrow(), cluster.refusal(commit));
+  }
+
+  private void dropThousandsOfTimes(Caller caller) {
+    for (int i = 0; i < 5_000; i++) {
+      String id = new UUID(0, i).toString();
+      cluster.deliver(
+          new LeaderRequest.Drop(caller, id, "none", Optional.empty()), Optional.empty());
+    }
+    cluster.pass(Duration.ofMinutes(33).toMillis());
   }
 
   private static LeaderRequest drop(String dataset, String id) {
