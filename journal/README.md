@@ -176,6 +176,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a revoked token could still list queries, and read metrics](bug-revoked-token-on-exempt-routes.md) | fixed |
 | **The replicated state and fair shares** | |
 | [The newest snapshot could be read after its two minutes](bug-newest-snapshot-outlives-its-time.md) | fixed |
+| [An expired snapshot was served while the leader was slow or silent](bug-expired-snapshot-and-silent-leader.md) | fixed for analysts; partly fixed for the operator's token |
 | [the replicated state outgrew its snapshot, and the cluster never started again](bug-state-outgrows-snapshot.md) | fixed |
 | [a decision that was too long for the log, or a state that was too long for a frame, ended each leader](bug-large-log-entries.md) | fixed |
 | [long reasons and names made replies that ended the leader](bug-long-replies.md) | fixed |
@@ -301,6 +302,8 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Files in HDF5 2.0's own format were refused](bug-hdf5-version-2.md) | fixed |
 | [A load on the nodes left out rows that only the planning node lacked](bug-planning-node-lacks-a-file.md) | fixed |
 | [A load left out a snapshot that only the planning node lacked](bug-planning-node-lacks-a-snapshot.md) | fixed |
+| [An append added nothing when only the planning node lacked the new snapshots](bug-append-of-nothing.md) | fixed |
+| [A load with thousands of missing inputs made tasks too large to send](bug-check-too-large-to-send.md) | fixed |
 | [Parquet with Hadoop's LZ4 was called damaged](bug-hadoop-lz4.md) | fixed |
 | [A stripped snapshot was loaded with its order unchecked](bug-stripped-snapshot.md) | fixed; impossible for made-up files |
 | [The console did not notice flipped bits on plain HTTP](bug-console-unchecked-http.md) | fixed |
@@ -372,7 +375,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | the blocks of [a load of 900 snapshots](bug-many-snapshots-fill-the-heap.md) may pass the coordinators' share for an open load | by design: it was run, and needs nodes of 2G |
 | **Security** | |
 | analysts can read each other's data, and [the operator's token changes only with the credentials](bug-revoked-token-at-a-stale-node.md) | by design |
-| [a node that is cut off gives its own metrics to a revoked token](bug-revoked-token-on-exempt-routes.md) | by design |
+| [a node that is cut off gives its own metrics to a revoked token](bug-revoked-token-on-exempt-routes.md) | not a bug: 0.1.0 documented it |
 | **Crashes, hangs and slow queries** | |
 | [a stage that derives a hundred relations may not fit a small node's heap](../docs/limits.md#the-heap) | by design: the query fails alone |
 | [a deep recursion whose index exceeds the page cache all but stops](deep-graph.md#still-open) | only slow, by a factor of 40 |

@@ -7,7 +7,7 @@ read after four, through the node that had read it before. The promise is that s
 the next must not fall behind (promise 5).
 
 **Fix.** A node that serves a snapshot's page asks the leader whether it still exists, if it has not asked for five seconds. So the snapshot is gone at every node within five seconds
-of the leader's sweep. The parts remain only as the running query's state. If the leader does not answer within a second the page is served, so that an election makes no snapshot unavailable.
+of the leader's sweep. The parts remain only as the running query's state. If the leader does not answer within a second the page is [still served to the operator](bug-expired-snapshot-and-silent-leader.md), so that an election makes no snapshot unavailable.
 The cost is that question, and that a slow reader of the newest snapshot is now cut off like that of any other.
 
 **Test.** `ResultCacheTest`.

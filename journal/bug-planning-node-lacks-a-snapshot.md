@@ -10,4 +10,7 @@ node, which may be the planning node. So it does a load's only task.
 running simulation adds to it. The tasks that carry either check are drawn from the whole load. A node checks once for each load, which for a copy costs a listing and two headers of each snapshot.
 A small load is padded to eight tasks with ones that only check, so eight nodes are asked, or all of a smaller cluster.
 
+**Why eight are enough.** What only the planning node lacks is noticed by any one other node. A file that only some nodes have, none of which takes part, goes unnoticed, and that breaks no promise:
+0.1.0's guide has a node compare its files "before it reads them", so a node that reads nothing has never compared anything. What is stored is exactly what every node that took part holds, never a mixture.
+
 **Test.** `OmittedRowsTest`.

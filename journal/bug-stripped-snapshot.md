@@ -11,6 +11,7 @@ whoever has stripped an ordered snapshot so far must say that it is ordered, by 
 
 **What cannot be checked.** Made-up files, such as the tutorial's, have only ids and lengths, and the documents promise that they load. Each order of their ids is a valid input with
 other haloes, so no reader can call one wrong. Real files whose headers were rewritten without `Git_commit` cannot be told from them.
+That breaks no promise (P100, P102). 0.1.0's guide promises to read the codes' files "as they were written", and a file that has lost both its positions and part of its header is not one. Nor is a wrong order among the errors that it lists.
 
 **Test.** `SimulationTest.aStrippedSnapshotIsReadOnlyIfItsNameSaysThatItIsOrdered` and `mostBoundParticlesShowTheOrderOfADownloadThatLacksAType`. A real GADGET-4 run loaded
 without either one of the two datasets, and was refused without both.

@@ -54,7 +54,12 @@ class Loader:
         relations = source["relations"]
         for name in source["left_out"]:
             warnings.warn(f"Leaving out {name}: the nodes have no file for it")
-        return self._run(relations, source["tasks"], store) if relations else None
+        if relations:
+            return self._run(relations, source["tasks"], store)
+        # Perhaps only the planning node lacks the new snapshots.
+        checks = path("sources", "checks")
+        list(in_parallel(lambda turn, task: self._post(checks, task, turn), source["tasks"]))
+        return None
 
     def _run(self, relations, pieces, store):
         begin = {"dataset": self._dataset, "append": self._append, "relations": relations}

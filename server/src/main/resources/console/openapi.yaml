@@ -205,6 +205,11 @@ paths:
                 types: {type: array, items: {type: integer}, description: The particle types to load; all if left out}
                 compare_every_byte: {type: boolean}
       responses: *source
+  /api/v1/sources/checks:
+    post:
+      summary: For a task of a source that has no relations, fail if this node's copy of the folder has something to load
+      requestBody: {content: {application/json: {schema: *task}}}
+      responses: {"200": {description: It has nothing either}, default: *problem}
   /api/v1/sources/backup:
     post:
       summary: Cut a backup, in a folder that the nodes may read, into tasks

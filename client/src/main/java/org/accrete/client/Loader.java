@@ -92,9 +92,18 @@ public final class Loader {
    */
   public Optional<DatasetInfo> readOnNodes(LoadApi.Simulation simulation) {
     String path = "sources/simulation";
-    return Optional.of(describe(path, simulation))
-        .filter(source -> !source.relations().isEmpty())
-        .map(source -> readOnNodes(source, () -> describe(path, simulation.comparingEveryByte())));
+    LoadApi.Source source = describe(path, simulation);
+    if (!source.relations().isEmpty()) {
+      return Optional.of(
+          readOnNodes(source, () -> describe(path, simulation.comparingEveryByte())));
+    }
+    // Perhaps only the planning node lacks the new snapshots.
+    List<LoadApi.Task> checks = source.tasks();
+    ParallelJobs.forEach(
+        checks.size(),
+        ParallelJobs.threads(),
+        job -> connection.call(ApiRequest.post("sources/checks", checks.get(job)).asCostly(), job));
+    return Optional.empty();
   }
 
   /** Has the nodes read a backup. */

@@ -74,6 +74,26 @@ class LoaderTest {
     assertEquals("full", assertThrows(ClusterError.class, () -> read(nodes)).getMessage());
   }
 
+  @Test
+  void anAppendOfNothingFailsIfAnotherNodeHasMore() {
+    List<LoadApi.Task> checks = List.of(new LoadApi.Task("first"), new LoadApi.Task("second"));
+    HttpReply nothing = HttpReply.json(new LoadApi.Source(List.of(), checks, List.of()));
+    HttpReply differ = FakeNodes.refusal(ErrorResponse.Kind.FAILED, "they differ");
+    FakeNodes.Behaviour node =
+        request -> {
+          if (!request.target().endsWith("/sources/checks")) {
+            return nothing;
+          }
+          return new String(request.body(), UTF_8).contains("second") ? differ : HttpReply.json("");
+        };
+    FakeNodes nodes = new FakeNodes().with("one", FakeNodes.healthy(node));
+    Loader loader = nodes.client(Duration.ofMinutes(1)).load("sky", true, (_, _) -> {});
+    LoadApi.Simulation run = new LoadApi.Simulation("/run", null, null, List.of(0), null, null);
+    assertEquals(
+        "they differ",
+        assertThrows(ClusterError.class, () -> loader.readOnNodes(run)).getMessage());
+  }
+
   private static void read(FakeNodes nodes) {
     nodes
         .client(Duration.ofMinutes(1))

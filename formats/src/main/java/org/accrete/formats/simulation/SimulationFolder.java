@@ -2,6 +2,7 @@ package org.accrete.formats.simulation;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,13 +69,29 @@ public final class SimulationFolder {
    */
   public static List<SnapshotFiles> find(
       Path folder, SnapshotSelection selection, Consumer<Path> permit) {
+    return listed(folder, selection, permit).snapshots();
+  }
+
+  /** A file of a snapshot in the selected range, even of a skipped one, that is not a link. */
+  public static Optional<Path> anyPlainFile(
+      Path folder, SnapshotSelection selection, Consumer<Path> permit) {
+    return listed(folder, selection, permit).series.values().stream()
+        .flatMap(files -> files.entrySet().stream())
+        .filter(snapshot -> selection.spans(snapshot.getKey()))
+        .flatMap(snapshot -> snapshot.getValue().chunks.values().stream())
+        .filter(file -> Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS))
+        .findFirst();
+  }
+
+  private static SimulationFolder listed(
+      Path folder, SnapshotSelection selection, Consumer<Path> permit) {
     SimulationFolder simulation = new SimulationFolder(folder, selection, permit);
     simulation.list(folder);
     if (Files.isDirectory(folder.resolve("output"))) {
       simulation.list(folder.resolve("output"));
     }
     simulation.preferOrderedSnapshots();
-    return simulation.snapshots();
+    return simulation;
   }
 
   private void list(Path parent) {

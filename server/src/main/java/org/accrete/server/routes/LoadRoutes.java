@@ -61,6 +61,7 @@ final class LoadRoutes {
     addSource(
         routeTable, "simulation", request -> tasks.plan(request.json(LoadApi.Simulation.class)));
     addSource(routeTable, "backup", request -> tasks.plan(request.json(BackupApi.Restore.class)));
+    routeTable.add("POST", "/api/v1/sources/checks", this::check);
   }
 
   private static void addSource(RouteTable routeTable, String kind, RouteTable.Action plan) {
@@ -77,6 +78,11 @@ final class LoadRoutes {
     GeneratorSpec spec = request.json(GeneratorSpec.class);
     request.room().await(SOURCE_HEAP_BYTES + 2 * spec.heapBytes());
     return tasks.plan(spec);
+  }
+
+  private Object check(RouteRequest request) {
+    tasks.check(request.json(LoadApi.Task.class));
+    return RouteTable.DONE;
   }
 
   private LoadApi begin(RouteRequest request) {

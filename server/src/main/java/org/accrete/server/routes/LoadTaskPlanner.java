@@ -212,9 +212,7 @@ final class LoadTaskPlanner {
         found.stream()
             .<Origin>map(files -> new SimulationOutput(files, everyByte, opening))
             .toList(),
-        found.isEmpty()
-            ? Optional.empty()
-            : Optional.of(SimulationListing.of(folder, selection, found, opening, allowed)));
+        Optional.of(SimulationListing.of(folder, selection, found, opening, allowed)));
   }
 
   LoadApi.Source plan(LoadApi.ServerFiles files) {
@@ -260,13 +258,7 @@ final class LoadTaskPlanner {
     if (totals.values().stream().anyMatch(total -> total > MAX_SPLITS)) {
       throw Refusal.badRequest("that is too much for one load; append it in pieces");
     }
-    List<Input> empty = new ArrayList<>();
-    for (int origin = 0; origin < origins.size(); origin++) {
-      if (origins.get(origin) instanceof Input input && opened.get(origin).isEmpty()) {
-        empty.add(input);
-      }
-    }
-    Omissions omissions = new Omissions(empty, simulation);
+    Omissions omissions = new Omissions(emptyInputs(origins, opened), simulation);
     long bytesIfInEveryTask =
         Codec.encode(Omissions.class, omissions).length
             * totals.values().stream().mapToLong(total -> total).sum();
@@ -303,6 +295,22 @@ final class LoadTaskPlanner {
       tasks.add(task(check));
     }
     return new LoadApi.Source(totals.keySet().stream().map(Schema::of).toList(), tasks, List.of());
+  }
+
+  /** As many as fit in a task that a node accepts, which is thousands. */
+  private static List<Input> emptyInputs(List<Origin> origins, List<Opened> opened) {
+    List<Input> empty = new ArrayList<>();
+    long bytes = 0;
+    for (int origin = 0; origin < origins.size(); origin++) {
+      if (origins.get(origin) instanceof Input input && opened.get(origin).isEmpty()) {
+        bytes += Codec.encode(Input.class, input).length;
+        if (bytes > OMISSIONS_BYTES) {
+          break;
+        }
+        empty.add(input);
+      }
+    }
+    return empty;
   }
 
   /** A relation may have no files at all, but not lack those of only some of its directives. */
@@ -345,6 +353,11 @@ final class LoadTaskPlanner {
             ? Integer.MAX_VALUE / descriptor.place().splits()
             : BLOCKS_PER_SPLIT;
     return new Split(source, descriptor.index(), descriptor.place(), mostBlocks);
+  }
+
+  /** Only compares what the task's issuer left out, for a source that has nothing to load. */
+  void check(LoadApi.Task task) {
+    requireSameOmissions(descriptor(task));
   }
 
   private Omissions requireSameOmissions(TaskDescriptor task) {

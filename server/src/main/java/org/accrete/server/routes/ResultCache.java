@@ -26,6 +26,7 @@ final class ResultCache {
   private static final long FINAL = -1;
   private static final Duration RECHECK_AFTER = Duration.ofSeconds(5);
   private static final Duration RECHECK_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SNAPSHOT_LIFETIME = Duration.ofMinutes(2);
 
   /** An answer, with the declarations that say what to show of it, and without its program. */
   record CachedResult(QueryResult answer, List<Relation> declared) {
@@ -79,6 +80,7 @@ final class ResultCache {
   private final LongSupplier nanos;
   private final LruCache<Name, CachedResult> cache = new LruCache<>();
   private final LruCache<Name, Long> recheckAtNanos = new LruCache<>();
+  private final LruCache<Name, Long> expiredByNanos = new LruCache<>();
 
   ResultCache(ClusterService service, ProgramCompiler compiler, LongSupplier nanos) {
     this.nanos = nanos;
@@ -95,8 +97,14 @@ final class ResultCache {
     CachedResult found =
         cache.get(name, () -> describe(request, await(service.snapshot(query, sequence))));
     long now = nanos.getAsLong();
+    boolean mayBeAlive = now - expiredByNanos.get(name, () -> now) < 0;
     if (now - recheckAtNanos.get(name, () -> now) >= 0) {
-      refuseIfExpired(name);
+      // An analyst's request needs a leader in any case, to be admitted.
+      if (mayBeAlive && request.caller().operator()) {
+        refuseIfExpired(name);
+      } else {
+        await(service.snapshot(query, sequence));
+      }
       postponeRecheck(name);
     }
     return found;
@@ -104,7 +112,7 @@ final class ResultCache {
 
   /**
    * The newest snapshot's tables outlive it, since the next is merged with them. So only the leader
-   * can say that it is gone. While there is no leader, its pages are still served.
+   * can say that it is gone. While there is no leader, the operator is still served its pages.
    */
   private void refuseIfExpired(Name name) {
     try {
@@ -132,6 +140,7 @@ final class ResultCache {
   private CachedResult describe(RouteRequest request, QueryResult result) {
     Name name = new Name(result.query(), result.sequence());
     postponeRecheck(name);
+    expiredByNanos.put(name, nanos.getAsLong() + SNAPSHOT_LIFETIME.toNanos());
     // Another request may have compiled the program while this one waited.
     return cache.get(
         name,

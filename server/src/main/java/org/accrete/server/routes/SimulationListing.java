@@ -3,6 +3,7 @@ package org.accrete.server.routes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.wire.Codec;
 import org.accrete.formats.common.FileErrors;
@@ -18,7 +19,7 @@ import org.accrete.server.security.AllowedFolders;
  * more there.
  *
  * @param snapshots a hash of the names of all their files
- * @param witness one of those files
+ * @param witness one of those files if there are any, or else a skipped one, or else the folder
  * @param opening keeps two loads from sharing one check
  */
 record SimulationListing(
@@ -48,21 +49,33 @@ record SimulationListing(
     return SimulationFolder.find(allowed.check(Path.of(folder)), selection, allowed::check);
   }
 
-  /** {@code found} may not be empty. */
   static SimulationListing of(
       String folder,
       SnapshotSelection selection,
       List<SnapshotFiles> found,
       String opening,
       AllowedFolders allowed) {
-    String witness = found.getFirst().paths().getFirst().toString();
+    Path root = Path.of(folder);
+    String witness =
+        (found.isEmpty()
+                ? SimulationFolder.anyPlainFile(root, selection, allowed::check).orElse(root)
+                : found.getFirst().paths().getFirst())
+            .toString();
     return new SimulationListing(
         folder, selection, hash(found), witness, Identity.of(folder, witness, allowed), opening);
   }
 
   boolean holdsHere(AllowedFolders allowed) {
-    return Identity.of(folder, witness, allowed).equals(identity)
-        || hash(find(folder, selection, allowed)) == snapshots;
+    return isSharedHere(allowed) || hash(find(folder, selection, allowed)) == snapshots;
+  }
+
+  private boolean isSharedHere(AllowedFolders allowed) {
+    try {
+      return Identity.of(folder, witness, allowed).equals(identity);
+    } catch (Refusal _) {
+      // A copy need not have a snapshot that is skipped.
+      return false;
+    }
   }
 
   private static long hash(List<SnapshotFiles> found) {

@@ -84,6 +84,44 @@ class OmittedRowsTest {
     tasks.forEach(node()::open);
   }
 
+  @Test
+  void anAppendOfNothingAsksWhetherOtherCopiesHaveMore() throws IOException {
+    writeSnapshots(folder, 0, 1);
+    List<LoadApi.Task> tasks = planSimulation(List.of(0, 1));
+    Files.move(folder, root.resolve("aside"));
+    makeFolder();
+    Files.copy(root.resolve("aside/snap_1.hdf5"), folder.resolve("snap_1.hdf5"));
+    tasks.forEach(node()::open);
+    writeSnapshots(folder, 2);
+    assertRefused(tasks, "differ in their snapshots");
+  }
+
+  @Test
+  void anAppendOfNothingLetsASimulationRunOnInASharedFolder() throws IOException {
+    Files.createSymbolicLink(folder.resolve("snap_0.hdf5"), root.resolve("archived"));
+    writeSnapshots(folder, 1);
+    List<LoadApi.Task> tasks = planSimulation(List.of(0, 1));
+    Files.writeString(folder.resolve("snap_2.hdf5"), "it is being written");
+    tasks.forEach(node()::open);
+  }
+
+  @Test
+  void thousandsOfMissingInputsMakeNoTaskTooLargeToSend() throws IOException {
+    Path deep = Files.createDirectory(folder.resolve("x".repeat(250)));
+    Files.writeString(deep.resolve("r0.facts"), "1\n");
+    String program =
+        IntStream.range(0, 6000)
+            .mapToObj(each -> ".decl r%d(x: number) .input r%d\n".formatted(each, each))
+            .collect(Collectors.joining());
+    List<LoadApi.Task> tasks =
+        node()
+            .plan(new LoadApi.ServerFiles(new ProgramText("r.dl", program), deep.toString()))
+            .tasks();
+    assertTrue(tasks.stream().allMatch(task -> task.task().length() < 2 << 20));
+    Files.writeString(deep.resolve("r1000.facts"), "1\n");
+    assertRefused(tasks, "of r1000 in");
+  }
+
   /** The command gives each node a run of neighbours, and Python gives it every nth task. */
   @Test
   void everyNodeOfALargeLoadIsAskedAboutEmptyInputs() throws IOException {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Origin;
@@ -18,6 +19,7 @@ import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.server.http.RequestHeap;
 import org.accrete.server.security.AllowedFolders;
 import org.accrete.storage.local.BudgetedMemory;
@@ -31,6 +33,7 @@ class ResultCacheTest {
 
   private final HeapBudget heap = new HeapBudget(1 << 30);
   private CompletableFuture<QueryResult> leadersReply = CompletableFuture.completedFuture(SNAPSHOT);
+  private Caller reader = Caller.OPERATOR;
   private int questions;
   private long nanos;
   private ResultCache results;
@@ -80,11 +83,39 @@ class ResultCacheTest {
     assertEquals(SNAPSHOT, readAt(60));
   }
 
+  @Test
+  void anAnalystWaitsForASlowLeader() {
+    reader = new Caller("vera", false);
+    readAt(112);
+    leadersReply = new CompletableFuture<>();
+    CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS)
+        .execute(() -> leadersReply.completeExceptionally(Refusal.notFound("it is gone")));
+    assertEquals(Refusal.Kind.NOT_FOUND, assertThrows(Refusal.class, () -> readAt(125)).kind());
+  }
+
+  @Test
+  void aSnapshotThatIsSurelyTooOldIsNotServedWithoutALeader() {
+    readAt(0);
+    leadersReply = CompletableFuture.failedFuture(Refusal.unavailable("there is no leader"));
+    assertEquals(SNAPSHOT, readAt(115));
+    assertEquals(Refusal.Kind.UNAVAILABLE, assertThrows(Refusal.class, () -> readAt(125)).kind());
+  }
+
+  /** The snapshot was taken at second 0, which the leader's reply does not say. */
+  @Test
+  void norIsOneThatThisNodeFirstSawLateInItsLife() {
+    readAt(112);
+    leadersReply = CompletableFuture.failedFuture(Refusal.unavailable("there is no leader"));
+    ExpectedFailure.of(
+        "bug-expired-snapshot-and-silent-leader.md",
+        "nothing was thrown",
+        () -> assertThrows(Refusal.class, () -> readAt(140)));
+  }
+
   private QueryResult readAt(long seconds) {
     nanos = Duration.ofSeconds(seconds).toNanos();
     try (RequestHeap.Reservation room = new RequestHeap(heap, Duration.ZERO).open("vera")) {
-      RouteRequest request =
-          new RouteRequest(Origin.of(Caller.OPERATOR, 0), Map.of(), new byte[0], room);
+      RouteRequest request = new RouteRequest(Origin.of(reader, 0), Map.of(), new byte[0], room);
       return results.snapshot(request, SNAPSHOT.query(), SNAPSHOT.sequence()).answer();
     }
   }
