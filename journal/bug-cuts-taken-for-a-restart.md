@@ -6,6 +6,8 @@
 The coordinators' log shows that the three tables from before the change of leader were not derived again. One later cut was, with no fault in between: the plan dropped it when an index appeared, and came back to it.
 That costs time, which `RepeatedStages` bounds.
 
-**Fix.** For that title alone, the checker also reads the log. It still complains unless the log shows that no table was sealed by two stages that began in different epochs.
+**Fix.** For that title alone, the checker also reads the log. It still complains unless the log shows that no table was sealed by two stages that began in different epochs,
+and that no cut from an earlier epoch was dropped before a sealed stage had read it, and followed by another of the same relation. The second condition came from a review, which planted two restarts in this seed: the cuts were thrown away after the recovery,
+and derived again under the same names or under new ones. The old checker caught both, the first condition only the former, and the two together catch both.
 
-**Test.** `PromisesTest.cutsThatShareATitleAreARestartOnlyIfOneTableIsSealedAgain`, and the seed in `SimulationTest`.
+**Test.** `PromisesTest.cutsThatShareATitleAreARestartOnlyIfOneTableIsSealedAgain` and `aCutThatIsDroppedUnreadAfterARecoveryIsARestartWhateverReplacesIt`, and the seed in `SimulationTest`.

@@ -27,7 +27,7 @@ import org.accrete.verification.simulator.promises.FaultLog.Fault;
  *
  * <p>All the cuts of a relation's rules share a title too, but how many there are depends on the
  * samples, which the twin does not share. So those count only if the log has one table sealed
- * twice.
+ * twice, or thrown away unread.
  */
 final class QueriesNeverRestart extends QueryPromise {
   /** How long after a crash its node may still be away. */
@@ -100,7 +100,7 @@ final class QueriesNeverRestart extends QueryPromise {
         .filter(needed::contains)
         .filter(title -> Collections.frequency(done, title) > Collections.frequency(needed, title))
         .filter(title ->
-            !title.startsWith("first joins of")
+            !title.startsWith(SealedTables.CUT)
                 || SealedTables.mayRepeatAfterARecovery(log.get(), status.id()))
         .map(title -> "sealed \"" + title + "\" more often than without faults")
         .findFirst();

@@ -1,48 +1,102 @@
 package org.accrete.verification.simulator.promises;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.control.state.CatalogueEntry;
+import org.accrete.control.state.Epoch;
 import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.core.wire.StoredCodec;
 
-/** Reads in the coordinators' log which tables a query sealed, by their full names. */
+/** Reads in the coordinators' log which tables a query sealed, and what became of them. */
 final class SealedTables {
-  /** A stage's id is that of its first table. */
-  private final NavigableMap<Long, Long> firstEpochByStage = new TreeMap<>(Map.of(0L, 0L));
+  /** How the title of a stage begins that cuts a rule's joins, and the name of its table. */
+  static final String CUT = "first joins of";
 
-  private final Map<String, Long> firstTableByName = new HashMap<>();
+  private record Cut(String label, long begunIn) {}
+
+  /** A stage's id is that of its first table. */
+  private final NavigableMap<Long, RunningStage> stages = new TreeMap<>();
+
+  private final Map<String, Long> firstEpochByName = new HashMap<>();
+
+  /** The cuts that no sealed stage has read yet, by table. */
+  private final Map<Long, Cut> unreadCuts = new HashMap<>();
+
+  /** Of those that were dropped in a later epoch than they began in. */
+  private final Set<String> wastedLabels = new HashSet<>();
+
+  private List<Long> held = List.of();
+  private long epoch;
   private boolean repeats;
 
   private SealedTables() {}
 
-  /** False only if the log shows that no name was sealed by stages that began in two epochs. */
+  /**
+   * False only if the log shows that no name was sealed by stages that began in two epochs, and
+   * that no cut of an earlier epoch was dropped unread for another of the same relation.
+   */
   static boolean mayRepeatAfterARecovery(List<byte[]> log, long query) {
     SealedTables seen = new SealedTables();
     for (byte[] bytes : log) {
       LogEntry entry = StoredCodec.decode(LogEntry.class, bytes);
-      seen.repeats |= !entry.pieces().isEmpty();
-      for (CatalogueEntry put : entry.edits().puts()) {
-        if (put instanceof RunningStage stage && stage.query() == query) {
-          seen.firstEpochByStage.put(stage.id(), stage.rewinds().getFirst().epoch());
-        } else if (put instanceof SealedWork work && work.query() == query) {
-          work.tables().forEach(seen::note);
+      if (!entry.pieces().isEmpty()) {
+        return true;
+      }
+      List<CatalogueEntry> puts = entry.edits().puts();
+      for (CatalogueEntry put : puts) {
+        if (put instanceof Epoch next) {
+          seen.epoch = next.number();
+        } else if (put instanceof RunningStage stage && stage.query() == query) {
+          seen.stages.put(stage.id(), stage);
+        }
+      }
+      for (CatalogueEntry put : puts) {
+        if (put instanceof SealedWork work && work.query() == query) {
+          seen.note(work);
         }
       }
     }
-    return seen.repeats || seen.firstTableByName.isEmpty();
+    return seen.repeats || seen.firstEpochByName.isEmpty();
   }
 
-  private void note(String name, long table) {
-    repeats |= epochOf(firstTableByName.computeIfAbsent(name, _ -> table)) != epochOf(table);
+  private void note(SealedWork work) {
+    List<Long> heldBefore = held;
+    held = work.heldTables();
+    List<Map.Entry<String, Long>> fresh =
+        work.tables().entrySet().stream()
+            .filter(table -> !heldBefore.contains(table.getValue()))
+            .toList();
+    fresh.forEach(table -> noteSeal(table.getKey(), table.getValue()));
+    unreadCuts.forEach((table, cut) -> {
+      if (cut.begunIn() < epoch && !held.contains(table)) {
+        wastedLabels.add(cut.label());
+      }
+    });
+    unreadCuts.keySet().retainAll(held);
+    repeats |=
+        fresh.stream()
+            .anyMatch(table -> wastedLabels.contains(RelationNames.label(table.getKey())));
   }
 
-  private long epochOf(long table) {
-    return firstEpochByStage.floorEntry(table).getValue();
+  private void noteSeal(String name, long table) {
+    if (stages.floorKey(table) == null) {
+      repeats = true; // The log does not reach back to its stage.
+      return;
+    }
+    RunningStage stage = stages.floorEntry(table).getValue();
+    long begunIn = stage.rewinds().getFirst().epoch();
+    repeats |= firstEpochByName.computeIfAbsent(name, _ -> begunIn) != begunIn;
+    stage.inputs().forEach(unreadCuts::remove);
+    if (name.startsWith(CUT)) {
+      unreadCuts.put(table, new Cut(RelationNames.label(name), begunIn));
+    }
   }
 }

@@ -20,11 +20,16 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.state.CatalogueEdits;
 import org.accrete.control.state.ClusterTime;
+import org.accrete.control.state.Epoch;
 import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.plan.Route;
 import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Table;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.table.Statistics;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageUsage;
 import org.accrete.verification.programs.Example;
@@ -163,21 +168,32 @@ final class PromisesTest {
     assertThrows(Promise.Broken.class, () -> judgeTwoCuts(List.of()));
   }
 
+  @Test
+  void aCutThatIsDroppedUnreadAfterARecoveryIsARestartWhateverReplacesIt() {
+    Map<String, Long> first = Map.of("first joins of r~1", 1L);
+    Map<String, Long> second = Map.of("first joins of r~2", 2L);
+    assertThrows(Promise.Broken.class, () -> judgeTwoCuts(List.of(first, second)));
+    judgeTwoCuts(
+        List.of(first, second),
+        new Table(1, List.of(), new Route.Anywhere(), List.of(), Statistics.EMPTY));
+  }
+
   /** The twin has made one cut. The log shows these tables in turn, each time in a new epoch. */
-  private static void judgeTwoCuts(List<Map<String, Long>> sealed) {
+  private static void judgeTwoCuts(List<Map<String, Long>> sealed, Table... read) {
     String cut = "first joins of r";
     QueryReport ending = sealing(List.of(cut, cut));
     List<byte[]> log = new ArrayList<>();
     for (Map<String, Long> tables : sealed) {
       long id = tables.values().stream().max(Long::compare).orElse(0L);
-      StagePlan plan = new StagePlan(cut, List.of(), List.of(), List.of());
+      StagePlan plan = new StagePlan(cut, List.of(read), List.of(), List.of());
       List<Rewind> start = List.of(Rewind.start(log.size() + 1));
       RunningStage stage =
           new RunningStage(
               ending.id(), id, "ada", plan, 0, 0, start, Optional.empty(), 0, false, false, false);
       SealedWork work =
           new SealedWork(ending.id(), tables, Set.of(), List.of(), Map.of(), Map.of(), 0);
-      CatalogueEdits edits = new CatalogueEdits(List.of(stage, work), List.of());
+      Epoch epoch = new Epoch(log.size() + 1, new NodeId("leader:1"), 0, true);
+      CatalogueEdits edits = new CatalogueEdits(List.of(epoch, stage, work), List.of());
       log.add(new LogEntry(log.size() + 1, 1, ClusterTime.ORIGIN, edits).encode().next());
     }
     QueriesNeverRestart promise =
