@@ -35,6 +35,9 @@ final class QuerySpace {
    */
   boolean overdue;
 
+  /** Whether this leader has looked at it yet. */
+  boolean measured;
+
   /** Whether its next stage is waiting for room. */
   boolean waiting;
 

@@ -16,6 +16,7 @@ import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.Member;
+import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableParts;
@@ -226,6 +227,8 @@ final class SpaceManager {
     if (stage.filter(RunningStage::suspended).isPresent()) {
       query.suspendedAtMillis = now;
     }
+    query.overdue |= !query.measured && hasHadALongStage(run);
+    query.measured = true;
     query.overdue |=
         stage
             .filter(its ->
@@ -240,6 +243,12 @@ final class SpaceManager {
         query.stateBytes + ClusterSpace.bytesOf(state, IndexCache.tablesOutside(state, run));
     query.diskClaim = Math.max(query.diskClaim, query.heldBytes);
     query.memoryClaim = Math.max(query.memoryClaim, query.stateBytes);
+  }
+
+  /** Under an earlier leader, who may have let others start beside it. */
+  private boolean hasHadALongStage(ActiveQuery run) {
+    return state.get(QueryHistoryEntry.class, run.id()).stages().stream()
+        .anyMatch(stage -> stage.seconds() > OVERDUE_MILLIS / 1e3);
   }
 
   /** A worker's failure counts until something has been released for it. */

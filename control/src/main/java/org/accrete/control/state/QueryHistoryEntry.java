@@ -8,7 +8,7 @@ import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
 import org.accrete.core.wire.Tag;
 
-/** What has happened to a query, apart from its running stage. Nothing is decided from it. */
+/** What has happened to a query, apart from its running stage. No answer depends on it. */
 @Tag(14)
 public record QueryHistoryEntry(
     @Tag(1) long query,

@@ -18,6 +18,7 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.NodeIdentity;
+import org.accrete.control.state.RunningStage;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.storage.DiskUsage;
@@ -170,6 +171,24 @@ class DiskSharingTest extends QueryScenario {
     assertEquals(QueryState.RUNNING, cluster.status(overdue).state());
     assertEquals(QueryState.RUNNING, cluster.status(query).state());
     assertEquals(begun, stage(query).id());
+  }
+
+  @Test
+  void aQueryBesideAnOverdueOneKeepsItsWorkUnderANewLeader() {
+    String twoStages = ENDLESS + " .decl m(x: number) .output m m(x) :- n(x), !n(x + 2).";
+    long overdue = submit(BOB, request(twoStages));
+    cluster.pass(Duration.ofHours(3).toMillis());
+    long query = submit(ADA, request(ENDLESS));
+    seal(stage(overdue));
+    showThatTwoExceedTheMemory();
+    List<RunningStage> begun = List.of(stage(overdue), stage(query));
+
+    cluster.replaceLeader();
+    showThatTwoExceedTheMemory();
+    cluster.pass(60_000);
+    assertEquals(
+        begun.stream().map(RunningStage::id).toList(),
+        cluster.state().all(RunningStage.class).stream().map(RunningStage::id).toList());
   }
 
   @Test
