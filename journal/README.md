@@ -259,6 +259,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [`lost_seconds` left out handovers, unsaved work and long outages](bug-lost-seconds-leaves-out-handovers.md) | fixed, but for one long firing on real processes, which was traced without result and has no test |
 | [a crash in components slowed the later stages, unreported](bug-restored-parents-are-worse.md) | fixed |
 | [small queries reported over a minute lost after every node had been killed](bug-invented-outage.md) | fixed |
+| [`lost_seconds` leaves out an outage if the restarted leader's clock is far off](bug-outage-left-out.md) | open |
 | [the loss of a node sent a query back to the queue](bug-lost-node-requeues-a-query.md) | fixed |
 | [a new leader gave up a long recursion](bug-new-leader-replans.md) | fixed |
 | [undoing a drain changed owners without an epoch](bug-owners-changed-within-an-epoch.md) | fixed |

@@ -13,3 +13,4 @@ The nodes' protocol has a new field. We also tried the last recovery's length as
 **Test.** The drill `ALL_KILLED_AND_BACK_ONE_BY_ONE`, `OutageTest.aClockThatIsFarFromTheOthersInventsNoOutage`, which replaces a test that asked for the 30 s,
 and `RebalancingTest.aHandoverWaitsUntilItIsWorthTheSlowGenerationsThatItUndoes`.
 The planted flaw `WALL_CLOCK_EXPIRES_SNAPSHOTS` needs a wrong clock that is believed, so a drill on a lone node now catches it.
+For the same reason only one seed in about 200 still caught `WALL_CLOCKS_MEASURE_A_LONE_RESTART`, so `OutageTest` now does.

@@ -151,6 +151,7 @@ final class LeaderFixture implements Consensus {
   private NodeIdentity self = NODES.getFirst();
   private Leader leader;
   private long serial;
+  private long peersIdleNanos;
   private Catalogue copy = new Catalogue();
   private long copiedVersion;
 
@@ -244,11 +245,21 @@ final class LeaderFixture implements Consensus {
 
   /** Every process ends, and others start after so long. They replay the log. */
   void restartAllAfter(long millis) throws IOException {
+    restartAfter(millis, Set.copyOf(up.keySet()));
+  }
+
+  /** The same for the leader's process alone, which is elected again. */
+  void restartLeaderAfter(long millis) throws IOException {
+    peersIdleNanos = committedState.idleNanos() + millis * 1_000_000;
+    restartAfter(millis, Set.of(self.id()));
+  }
+
+  private void restartAfter(long millis, Set<NodeId> nodes) throws IOException {
     clock.advance(millis);
     ByteArrayOutputStream log = new ByteArrayOutputStream();
     committedState.snapshot(log);
     committedState.restore(new ByteArrayInputStream(log.toByteArray()));
-    up.replaceAll((_, old) -> restarted(old));
+    up.replaceAll((id, old) -> nodes.contains(id) ? restarted(old) : old);
     self = Objects.requireNonNull(up.get(self.id()));
     leader = nextLeader();
     up.values().forEach(leader.membership()::joinRequested);
@@ -420,7 +431,7 @@ final class LeaderFixture implements Consensus {
                   folders.getOrDefault(to, HistoryPosition.NONE),
                   folders.getOrDefault(to, HistoryPosition.NONE).version(),
                   remembered,
-                  0,
+                  peersIdleNanos,
                   clock.millis()));
     }
   }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.io.IOException;
 import java.time.Duration;
 import org.accrete.control.api.QueryReport;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Time in which no node runs. */
@@ -41,5 +42,33 @@ class OutageTest extends QueryScenario {
     cluster.wallErrorMillis = 10_000;
     cluster.restartAllAfter(60_000);
     assertEquals(30, cluster.status(query).seconds(), 2);
+  }
+
+  @Test
+  void nodesThatKeptRunningCorrectAClockThatIsALittleOff() throws IOException {
+    long query = submit(ADA, request(REACH));
+    cluster.wallErrorMillis = 20_000;
+    cluster.restartLeaderAfter(5_000);
+    assertEquals(6, cluster.status(query).seconds(), 2);
+  }
+
+  @Test
+  void nodesThatKeptRunningTimeTheOutageForAClockThatIsFarOff() throws IOException {
+    long query = submit(ADA, request(REACH));
+    cluster.wallErrorMillis = BEYOND_THE_TIME_LIMIT.toMillis();
+    cluster.restartLeaderAfter(5_000);
+    assertEquals(6, cluster.status(query).seconds(), 2);
+  }
+
+  @Test
+  void anOutageIsReportedThoughTheLeadersClockIsFarOff() throws IOException {
+    long query = submit(ADA, request(REACH));
+    cluster.wallErrorMillis = BEYOND_THE_TIME_LIMIT.toMillis();
+    cluster.restartAllAfter(20_000);
+    double reported = cluster.status(query).recoveries().getFirst().lostSeconds();
+    ExpectedFailure.of(
+        "bug-outage-left-out.md",
+        "seconds lost",
+        () -> assertEquals(20, reported, 2, "seconds lost"));
   }
 }

@@ -309,7 +309,8 @@ enum Flaw {
       edit("WorkingState", "published.atMillis() + skipped", "published.atMillis()")),
 
   WALL_CLOCKS_MEASURE_A_LONE_RESTART(
-      drill(Drill.LEADER_BACK_AT_ONCE), edit("WorkingState", "time.boundOutage(idleNanos);", "")),
+      test("OutageTest", "nodesThatKeptRunningCorrectAClockThatIsALittleOff"),
+      edit("WorkingState", "time.boundOutage(idleNanos);", "")),
 
   NOTHING_NEW_PUSHES_SNAPSHOTS_OUT(
       drill(Drill.SNAPSHOT_OF_NOTHING_NEW),
