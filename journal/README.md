@@ -136,6 +136,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [After a restart of everything, coordinators did not wait for a worker after all](bug-silent-workers-vouch.md) | fixed |
 | [A worker with an empty folder vouched for old coordinators](bug-emptied-worker-vouches.md) | fixed |
 | [A backup that lacked `last-seen` counted as the operator's consent](bug-backup-without-last-seen.md) | fixed |
+| [A crash at a start could pass for that consent](bug-crash-passes-for-consent.md) | fixed |
 | [Only the elected coordinator explained a refusal of old folders](bug-refusal-unexplained.md) | fixed |
 | [Coordinators served from the folders that a restore had given up](bug-abandoned-folders-return.md) | fixed |
 | [Credentials on a hung file system went unreported, and kept a coordinator from stopping](bug-record-hangs.md) | fixed |

@@ -79,11 +79,19 @@ final class LastSeenFiles {
 
   /** If both fail, an older position is still a true one, and only checks less strictly. */
   void write(LastSeen seen) {
+    if (Files.notExists(file)) {
+      // After a crash, a marker without the file would pass for the operator's consent.
+      writeFile(seen);
+    }
     try {
       rename(seen.position());
     } catch (IOException refused) {
       // The file may yet be written.
     }
+    writeFile(seen);
+  }
+
+  private void writeFile(LastSeen seen) {
     try {
       // This syncs the folder, and with it the marker's name.
       ChecksummedFile.write(file, StoredCodec.encode(LastSeen.class, seen));

@@ -9,7 +9,11 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchKey;
+import java.nio.file.WatchService;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -26,6 +30,9 @@ import org.accrete.server.FileEvents;
 import org.accrete.server.TestFolders;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +116,31 @@ class CoordinatorRecordTest {
     }
     Files.delete(root.resolve("successor/last-seen"));
     assertEquals(LastSeen.only(7).position(), positionAtStart("successor", OTHERS));
+  }
+
+  /** A crash may come between any two files. Linux reports them in the order of their making. */
+  @Test
+  @Timeout(60)
+  @EnabledOnOs(OS.LINUX)
+  void norDoesACrashWhileTheRecordIsCopiedIntoIt() throws IOException, InterruptedException {
+    rollBack(10, 20);
+    Path folder = root.resolve("successor");
+    Files.delete(folder.resolve("last-seen"));
+    List<String> made = new ArrayList<>();
+    try (WatchService watcher = folder.getFileSystem().newWatchService()) {
+      folder.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+      assertEquals(at(20), positionAtStart("successor", OTHERS));
+      while (made.stream().noneMatch(name -> name.startsWith("position."))) {
+        WatchKey key = watcher.take();
+        key.pollEvents().forEach(event -> made.add(event.context().toString()));
+        key.reset();
+      }
+    }
+    assertTrue(
+        made.stream()
+            .takeWhile(name -> !name.startsWith("position."))
+            .anyMatch("last-seen"::equals),
+        made.toString());
   }
 
   @Test
