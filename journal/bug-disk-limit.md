@@ -8,6 +8,6 @@
 
 `LogCompactor` takes a snapshot once the entries have outgrown the last one, so the log is about three times the catalogue at most, and the catalogue has budgets. A sixteenth of the limit, up to 4 GiB, is left for the log to grow into. From 64 GiB on, that holds the largest log that the budgets allow. The cost is that margin, and more snapshots under large programs.
 
-Under a smaller limit, the log can still outgrow its margin while `store/` is full, and the folder is then over the limit until something is dropped. Nothing is lost. Setting the worst case aside does not work there: it is 134 MiB for the smallest node, twice a limit of 64M. Refusing the log would refuse the drop that frees the space. What remains is to let the catalogue's budgets follow the smallest `--disk` as they follow the smallest memory. That would shrink what small clusters accept, and was not tried.
+Under a smaller limit, the log can still outgrow its margin while `store/` is full, and the folder is then over the limit until something is dropped. The log can do that alone: a lone node with `--disk 32M` and `--memory 2G` had 34 MiB after 20 programs of 1 MB, and 48 after 31. Its queries failed from the 19th on. Nothing is lost. Setting the worst case aside does not work there: it is 134 MiB for the smallest node, twice a limit of 64M. Refusing the log would refuse the drop that frees the space. What remains is to let the catalogue's budgets follow the smallest `--disk` as they follow the smallest memory. That would shrink what small clusters accept, and was not tried.
 
 **Test.** `DiskLimitTest`, of which `soDoesASmallOne` is expected to fail, `LogUpkeepTest.aFewLargeEntriesAreCompactedToo`, and in `FileDiskTest`, `aSmallFileTakesAWholeBlockOfTheLimit` and `twoWritersAreNotGivenTheSameFreeSpace`.
