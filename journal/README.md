@@ -257,7 +257,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a handover that had waited long could begin a stage of minutes again](bug-handover-undoes-minutes.md) | fixed |
 | [a slow leader evicted every other node](bug-slow-leader-evicts-everyone.md) | fixed |
 | [a node whose disk had been full stayed idle for the rest of a query](bug-idle-after-a-full-disk.md) | fixed |
-| [`lost_seconds` left out handovers, unsaved work and long outages](bug-lost-seconds-leaves-out-handovers.md) | fixed, but for one long firing on real processes, which was traced without result and has no test |
+| [`lost_seconds` left out handovers, unsaved work and long outages](bug-lost-seconds-leaves-out-handovers.md) | fixed; what seemed missing after one long firing was the pace of the processes |
 | [a crash in components slowed the later stages, unreported](bug-restored-parents-are-worse.md) | fixed |
 | [small queries reported over a minute lost after every node had been killed](bug-invented-outage.md) | fixed |
 | [`lost_seconds` leaves out an outage if the restarted leader's clock is far off](bug-outage-left-out.md) | open |

@@ -12,9 +12,17 @@ fault is also charged with further epochs, with the time that busy workers spend
 a long outage is reported if most nodes' clocks agree with the leader's, and still makes nothing expire. The figure is still an estimate. Where a drill's own time is steady, it is now up to 10 s too high, and in components it was too low for [another reason](bug-restored-parents-are-worse.md). A query is shown as recovering for longer.
 Two things are left out on purpose: the work that a machine would have done while it was away, which is not lost work, and more than 30 s of an outage whose length no second clock confirms, as on a lone node.
 
-**Still open.** On real processes one long firing of 87 s took 102 s with a crash, and reported 5.5 s. We ran such a firing of 35 s twice with a crash, on shared cores. It was 2 and 17 s late, and reported 6 s each time.
-We then followed its progress through two crashes by snapshots. It fell about 5 s behind each time, reported 6 and 7, and went on at its old pace. So the recovery itself was covered there. We suspect that
-the restarted process sometimes runs the same loop more slowly, which no figure could tell from slower work, but did not show that. There is no test, since it has not been seen in the simulator.
+**One long firing.** On real processes a firing of 87 s took 102 s with a crash and reported 5.5 s, and several other pairs of runs looked alike. Such a comparison cannot tell a loss from a change of pace:
+with no fault, one firing took 59 and then 78 s on shared cores, and another 74 and then 59. So we made the range log its position every second, killed its node three times, and timed how long it took to get as far again.
+
+| seconds | first crash | second | third |
+| --- | --- | --- | --- |
+| later than the run without a crash | 4.2 | 11.6 | 8.9 |
+| until the range was as far again | 5.0 | 5.6 | 5.5 |
+| `lost_seconds` | 5.1 | 5.3 | 4.8 |
+
+The report was right to within a second, which is also how finely we measured. The rest was pace: the restarted process listed 2.0 million rows a second where the first had listed 2.3, also before it met any crash.
+That is not lost work, and neither is the second or so that a new process loses while it warms up. The earlier runs had no such log. In the simulator, eight such crashes cost 4.2 s on average and reported 4.7.
 
 **Test.** `ReplayProgressTest`, `OutageTest`, and `RebalancingTest`: `aCrashIsChargedWithItsNodesIdleTimeAndWithTheHandoverBack` and `aMachineThatStaysAwayCostsTheCopyingButNotItsOwnWork`.
 Each fails with its part of the fix taken out.
