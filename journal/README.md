@@ -215,8 +215,9 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [an error in the group of a `count` or `sum` was hidden](bug-error-hidden-in-a-count-group.md) | fixed |
 | [`remove-unused-columns` hid an overflow inside a recursion](bug-error-hidden-by-an-unused-column.md) | fixed |
 | [`match-components` left a failing relation underived](bug-error-hidden-by-components.md) | fixed |
-| [a long formula failed for a row that its rule leaves out](bug-guarded-formula-fails.md) | fixed |
+| [a long formula failed for a row that its rule leaves out](bug-guarded-formula-fails.md) | partly fixed |
 | [a recursive rule with eleven counts was refused](bug-many-counts-in-a-recursion.md) | fixed |
+| [each round of a recursion derived its aggregates' inputs again](bug-inputs-derived-in-each-round.md) | fixed |
 | [`.override` took out the rules of an instance inside the base](bug-override-reaches-into-instances.md) | fixed |
 | [some passes were trusted not to hide errors](bug-exempt-passes.md) | narrowed, proved and tested; no hidden error was found |
 | [`views` counted every copy of a row, and `load` gave a bound for a known count](bug-row-counts-in-listings.md) | fixed |

@@ -11,5 +11,5 @@ one table five times over with no new table and no loss in between, and says so.
 
 **Test.** `PlannerTest.aPlanDoesNotComeBackOnceTheTableThatEndedItIsDropped`, `CachedTablesTest` and `RepeatedStagesTest`.
 `CachedTablesTest.aQueryWhoseIndexIsLostAgainAndAgainIsNotTakenToGoInCircles` shows that losses are no circles, and
-`aQueryWhosePlansDropEachOthersTablesFails` that the leader stops a real one. No other input of the cost model was found to bring a plan back: hubs, observed sizes and errors only
+`aQueryWhosePlansDropEachOthersTablesFails` that the leader stops a real one. A new index [can bring a cut back](bug-cuts-taken-for-a-restart.md), as with `PlansAgreeTest`'s seed 100059, which only costs time. No other input of the cost model was found to: hubs, observed sizes and errors only
 accumulate, a query holds on to the cached tables that it used, and `PlansAgreeTest` requires of its undisturbed random queries that no table is derived twice.

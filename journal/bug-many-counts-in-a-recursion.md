@@ -5,6 +5,7 @@ counted relation was large.
 
 **Cause.** Each count split the rule in two, for the groups with rows and those without. The zeros were filled in first only if the groups were known before the recursion.
 
-**Fix.** With over nine counts and sums, such a rule computes each in place, or else in rounds that fill in the zeros. A rule whose many counts share one group did not need that, and may now be slower.
+**Fix.** Such a rule now computes each in place, or else in rounds that fill in the zeros. The first fix did so from ten counts on, and nine beside one more aggregate were still refused, since each case repeats the other aggregates.
+A rule now splits only if its cases have at most 512 aggregates between them, which allows six counts. One with seven to nine, or whose many counts share one group, may be slower if it needs rounds.
 
-**Test.** `PlannedRoundsTest.aRecursionMayPickTheGroupsOfManyCounts`.
+**Test.** `PlannedRoundsTest.aRecursionMayPickTheGroupsOfManyCounts` and `eachCaseOfNineCountsNeedNotRepeatAFurtherAggregate`.

@@ -58,6 +58,8 @@ final class RoundBasedRecursion {
       defineRound(round);
       if (!worklist.needAll(groups.stream().map(each -> inRound(each.name(), current)).toList())) {
         worklist.needAll(growing.stream().map(each -> inRound(each.name(), current)).toList());
+        // Or what only an aggregate reads would be dropped, and derived again in each round.
+        worklist.needAll(stratum.inputs());
         return;
       }
       List<Definition> grown =

@@ -16,6 +16,7 @@ import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 
@@ -269,6 +270,14 @@ final class PlannedErrorsTest {
     String tests = repeated(11, ", ", at -> "v != -k%d".formatted(at));
     runOnce(Example.of(text.formatted(1, values, tests), Map.of()));
     runOnce(Example.of(text.formatted(3, values, tests), Map.of()));
+  }
+
+  @Test
+  void soIsOneOfManyComputedJoinKeysAndAggregates() {
+    Example example =
+        withCopiesOf(33, "x / y > 0, e(x + %d - %<d, _), min v%<d : { e(x, v%<d) } >= 0", 1);
+    ExpectedFailure.of(
+        "bug-guarded-formula-fails.md", "too many aggregates", () -> runOnce(example));
   }
 
   @Test

@@ -66,6 +66,41 @@ final class PlannedRoundsTest {
     assertTrue(rounds.stream().skip(1).allMatch(PlannedRoundsTest::scansATable));
   }
 
+  @Test
+  void whatOnlyTheAggregateReadsIsKeptFromRoundToRound() {
+    Example example =
+        Example.of(
+            """
+            .decl a(y: number) a(3). a(y + 3) :- a(y), y < 9.
+            .decl r(x: number) .output r
+            r(0).
+            r(x + 1) :- r(x), count : { a(y), y < x } < 3.
+            """,
+            Map.of());
+    InterpretedQuery query = new InterpretedQuery(2, NOTHING_IS_SMALL, new Random(1));
+    PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+    PlansAgreeTest.requireThatNoPlanCameBack(query);
+  }
+
+  @Test
+  void eachCaseOfNineCountsNeedNotRepeatAFurtherAggregate() {
+    StringBuilder text =
+        new StringBuilder(
+            """
+            .decl a(y: number) a(3). a(12).
+            .decl r(x: number) .output r
+            r(0).
+            r(x + 1) :- r(x), x < 2
+            """);
+    for (int at = 0; at < 9; at++) {
+      text.append(", k%d = x bxor %<d, count : { a(k%<d) } != 2 - x".formatted(at));
+    }
+    text.append(", min m : { a(m), m > k8, count : { a(z), z < m } < 5 } > 0.");
+    Example example = Example.of(text.toString(), Map.of());
+    InterpretedQuery query = new InterpretedQuery(2, PlannerThresholds.DEFAULT, new Random(1));
+    PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a(k%d)", "a(k%d), a(j%<d), j%<d < 4", "a(j%d), j%<d < k%<d"})
   void aRecursionMayPickTheGroupsOfManyCounts(String body) {

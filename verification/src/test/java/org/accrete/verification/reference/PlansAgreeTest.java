@@ -167,7 +167,7 @@ class PlansAgreeTest {
     }
   }
 
-  private static void requireThatNoPlanCameBack(InterpretedQuery query) {
+  static void requireThatNoPlanCameBack(InterpretedQuery query) {
     Set<String> sealed = new HashSet<>();
     query.stages.stream()
         .flatMap(stage -> stage.stores().stream())

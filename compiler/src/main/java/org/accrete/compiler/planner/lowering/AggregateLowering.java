@@ -34,8 +34,11 @@ final class AggregateLowering {
   /** Each default doubles a rule's clauses, so with more than this they are filled in first. */
   private static final int MOST_DEFAULTS = 3;
 
-  /** The same, where only a recursion knows the groups, and avoiding that may take rounds. */
-  private static final int MOST_DEFAULTS_IN_RECURSION = 9;
+  /**
+   * Where only a recursion knows the groups, filling them in may take rounds. So the clauses double
+   * further, unless they would then have more aggregates than this between them.
+   */
+  private static final int MOST_SPLIT_AGGREGATES = 512;
 
   private final RuleLowering lowering;
   private final LoweringScope scope;
@@ -59,13 +62,16 @@ final class AggregateLowering {
     this.scope = scope;
   }
 
-  /** The branch binds the aggregate's group. */
-  List<Case> cases(Body.Aggregate aggregate, Branch branch, long defaults) {
+  /** The branch binds the group of the aggregate, which is one of the whole body's. */
+  List<Case> cases(Body.Aggregate aggregate, Branch branch, Body whole) {
+    long defaults = whole.aggregates().stream().filter(Body.Aggregate::hasDefault).count();
     List<Register> group = aggregate.group();
     List<Goal> settled =
         Goal.evaluable(branch.goals().stream().filter(goal -> !scope.isRecursive(goal)).toList());
     if (!Goal.boundBy(settled).containsAll(group)) {
-      boolean maySplit = !aggregate.hasDefault() || defaults <= MOST_DEFAULTS_IN_RECURSION;
+      boolean maySplit =
+          !aggregate.hasDefault()
+              || Math.pow(2, (double) defaults) * whole.aggregateCount() <= MOST_SPLIT_AGGREGATES;
       if (maySplit && bindsItsGroup(aggregate)) {
         return casesOf(aggregate, branch, resultsForAll(aggregate), List.of());
       }

@@ -160,6 +160,11 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
     return found.stream().distinct().toList();
   }
 
+  /** Nested ones count too. */
+  int aggregateCount() {
+    return aggregates.stream().mapToInt(each -> 1 + each.body().aggregateCount()).sum();
+  }
+
   public boolean canFail() {
     return goals.stream().anyMatch(Goal::canFail)
         || aggregates.stream().anyMatch(each -> each.addsUp() || each.body().canFail());

@@ -113,13 +113,12 @@ public final class RuleLowering {
             ? SingleDefinitions.of(StandIns.of(written, wanted, variables()), variables())
             : written;
     int mostCases = mode == Mode.CHECK ? MOST_SPLIT_CASES : ProgramLimits.MAX_ALTERNATIVES;
-    long defaults = body.aggregates().stream().filter(Body.Aggregate::hasDefault).count();
     List<Branch> branches = new ArrayList<>();
     Deque<Partial> waiting = new ArrayDeque<>(List.of(new Partial(Branch.EMPTY, body)));
     while (!waiting.isEmpty()) {
       Cancellation.check();
       Partial partial = waiting.pop();
-      List<Partial> next = advance(partial.branch(), partial.rest(), defaults);
+      List<Partial> next = advance(partial.branch(), partial.rest(), body);
       next.reversed().forEach(waiting::push);
       if (next.isEmpty()) {
         branches.add(partial.branch());
@@ -137,7 +136,7 @@ public final class RuleLowering {
   }
 
   /** Takes one more goal or aggregate into the branch; empty if there is none that it can take. */
-  private List<Partial> advance(Branch branch, Body body, long defaults) {
+  private List<Partial> advance(Branch branch, Body body, Body whole) {
     if (!isCheck && body.aggregates().isEmpty() && !body.goals().isEmpty()) {
       return List.of(new Partial(branch.and(body.goals().toArray(Goal[]::new)), Body.EMPTY));
     }
@@ -161,7 +160,7 @@ public final class RuleLowering {
       if (bound.containsAll(aggregate.group())) {
         Body rest = body.without(aggregate);
         Body witnessed = rest.and(aggregate.witnesses());
-        return aggregation.cases(aggregate, branch, defaults).stream()
+        return aggregation.cases(aggregate, branch, whole).stream()
             .map(each ->
                 new Partial(each.branch(), each.hasResult() ? witnessed.after(each.goals()) : rest))
             .toList();
