@@ -169,7 +169,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a failed load forgot why](bug-failed-load-forgets-why.md) | fixed |
 | [late copies of `limits`, `revoke` and `drain` acted again](bug-late-limits-and-drains.md) | fixed |
 | [a drop acted again after a pause of half an hour](bug-request-outlives-its-receipt.md) | fixed |
-| [a drop that was sent again after half an hour deleted a later load](bug-drop-repeated-much-later.md) | fixed, unless thousands of drops overtake it, for which no fix is possible |
+| [a drop that was sent again after half an hour deleted a later load](bug-drop-repeated-much-later.md) | fixed for the command, Python and any client that asks for its ids; no fix is possible for an undated id that has been forgotten |
 | [a refused drop deleted a later load](bug-refused-drop-acts-later.md) | fixed |
 | [an impostor kept a connection, and relayed it to the restarted node](bug-connection-kept-across-a-restart.md) | fixed |
 | [a console's link outlived its five minutes](bug-sign-in-clock.md) | fixed |

@@ -10,7 +10,17 @@ one that has only just reached it.
 fewer refusals, which keep their messages. Those who have most lose their oldest first, so nobody can push another analyst's ids below an equal share. That room comes out of the
 existing budgets, and no format has changed. A script that gives every drop the same id, against the API's rule, now has only its first obeyed.
 
-The bug is left for a copy that is overtaken by thousands of drops. A random id has no date, so only a record of every id could tell such a copy from
-a new request, and the coordinators' memory is bounded. Ids that the cluster issues would do, but scripts that draw their own would all be refused.
+That left a copy that thousands of drops overtake. It also left a relative that needs far less: a submission with `replace`, sent again after 30 minutes
+and the deletion of its query, ran again and overwrote whatever had been saved since.
 
-**Test.** `LateCopiesTest.aDropThatIsSentAgainHoursLaterDoesNothing` and `norDoOthersDropsPushItsIdOut`. `norDoItsAnalystsOwn` is expected to fail.
+**Second fix.** `POST /request-ids` issues an id that holds the cluster's time, and the command and Python use one for each drop and replacement. The console does neither.
+Any receipt for that id is younger than its date, and stays for 30 minutes. So the leader obeys a dated id that has no receipt only within 30 minutes of the date.
+Later it answers 503, because a copy may have acted. The date is committed before it is given out, so no later leader's clock is behind it, and no client's clock is involved.
+The cost is one more request and one more commit for each drop or replacement, and one more message in the nodes' protocol. Nothing stored has changed.
+A drop that names the tables it saw was weighed too, but an append in between would fail a valid drop, and replacements would need a rule of their own.
+
+The bug is left for a client that draws its own id. A random id has no date, so only a record of every id could tell a late copy from
+a new request, and the coordinators' memory is bounded. Refusing such ids would break the documented API and every script that uses it.
+
+**Test.** In `LateCopiesTest`: `aDropThatIsSentAgainHoursLaterDoesNothing`, `norDoOthersDropsPushItsIdOut`, and `aDropWithADatedIdActsOnceThoughItsReceiptHasGone` with the two after it.
+`norDoItsAnalystsOwn` is expected to fail. For the clients: `HedgedCallTest.dropsUnderIdsThatTheClusterIssued`, `QueryOptionsTest`, and Python's `test_what_destroys_data_has_an_id_that_the_cluster_dated`.

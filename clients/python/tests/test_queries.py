@@ -80,6 +80,20 @@ def test_saved_outputs_outlive_their_query(cluster):
     cluster.drop("counted")
 
 
+def test_what_destroys_data_has_an_id_that_the_cluster_dated(cluster, monkeypatch):
+    sent, call = [], cluster._connection.call
+
+    def record(method, target, body=None, **options):
+        sent.append(f"{method} {target} {body}")
+        return call(method, target, body, **options)
+
+    monkeypatch.setattr(cluster._connection, "call", record)
+    cluster.query(counting(3), save_as="dated", replace=True)
+    cluster.drop("dated")
+    changes = [each for each in sent if "request_id" in each]
+    assert len(changes) == 2 and all("dated-" in each for each in changes), changes
+
+
 def test_analysts_keep_to_their_own_work(cluster, folder, monkeypatch):
     monkeypatch.setenv("ACCRETE_CLUSTER", cluster.status()["url"])
     monkeypatch.setenv("ACCRETE_CERTIFICATE", str(folder / "credentials/cluster.pem"))

@@ -76,6 +76,12 @@ paths:
       summary: Exchange a link's code, sent in place of a token, for the token of whoever made it
       responses: *token
 
+  /api/v1/request-ids:
+    post:
+      summary: An id for one drop or replacement, to be used within 30 minutes. No copy acts again, however late it comes
+      responses:
+        "200": {description: The id, content: {application/json: {schema: {type: object, properties: {request_id: *string}}}}}
+        default: *problem
   /api/v1/datasets:
     get:
       summary: Every data set

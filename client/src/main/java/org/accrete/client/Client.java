@@ -12,6 +12,7 @@ import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
+import org.accrete.client.api.IssuedId;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.QueryLimits;
 import org.accrete.client.api.QueryProfile;
@@ -102,13 +103,18 @@ public final class Client {
     return connection.call(ApiRequest.get("datasets/" + escape(name)), DatasetInfo.class);
   }
 
+  /** An id for a change that destroys data. It must be used within 30 minutes. */
+  public String issueRequestId() {
+    return connection.call(ApiRequest.post("request-ids"), IssuedId.class).requestId();
+  }
+
   public void drop(String dataset) {
-    deleteOnce("datasets/" + escape(dataset));
+    deleteOnce("datasets/" + escape(dataset), issueRequestId());
   }
 
   /** Queries that are already reading the relation go on. */
   public void drop(String dataset, String relation) {
-    deleteOnce(path(dataset, relation));
+    deleteOnce(path(dataset, relation), issueRequestId());
   }
 
   /** The materialised views and indexes that are cached for a data set. */
@@ -120,7 +126,8 @@ public final class Client {
 
   /** Drops the view with this id, or "all". */
   public void dropViews(String dataset, String id) {
-    deleteOnce("datasets/" + escape(dataset) + "/views/" + escape(id));
+    deleteOnce(
+        "datasets/" + escape(dataset) + "/views/" + escape(id), UUID.randomUUID().toString());
   }
 
   /** Some rows of a stored relation, as text. No query is run. */
@@ -238,7 +245,7 @@ public final class Client {
         .rows();
   }
 
-  private void deleteOnce(String path) {
-    connection.call(ApiRequest.delete(path + "?request_id=" + UUID.randomUUID()), 0);
+  private void deleteOnce(String path, String requestId) {
+    connection.call(ApiRequest.delete(path + "?request_id=" + requestId), 0);
   }
 }

@@ -5,17 +5,20 @@ import static org.accrete.client.FakeNodes.DEAD;
 import static org.accrete.client.FakeNodes.SILENT;
 import static org.accrete.client.FakeNodes.healthy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
+import org.accrete.client.api.IssuedId;
 import org.accrete.client.api.SnapshotInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,8 +55,8 @@ class HedgedCallTest {
         new FakeNodes()
             .with(
                 "only",
-                request ->
-                    tries.incrementAndGet() < 4 ? CUT_OFF.answer(request) : HttpReply.json(""));
+                issuingIds(request ->
+                    tries.incrementAndGet() < 4 ? CUT_OFF.answer(request) : HttpReply.json("")));
     nodes.client(AMPLE).drop("sky");
     assertEquals(4, tries.get());
     assertEquals(
@@ -65,10 +68,20 @@ class HedgedCallTest {
   }
 
   @Test
+  void dropsUnderIdsThatTheClusterIssued() {
+    FakeNodes nodes = new FakeNodes().with("only", issuingIds(_ -> HttpReply.json("")));
+    nodes.client(AMPLE).drop("sky");
+    nodes.client(AMPLE).drop("sky", "halo");
+    assertFalse(nodes.asked("/sky?request_id=issued-").isEmpty());
+    assertFalse(nodes.asked("/halo?request_id=issued-").isEmpty());
+  }
+
+  @Test
   void takesARefusalAsTheAnswer() {
     FakeNodes nodes =
         new FakeNodes()
-            .with("only", _ -> FakeNodes.refusal(ErrorResponse.Kind.NOT_FOUND, "no sky"));
+            .with(
+                "only", issuingIds(_ -> FakeNodes.refusal(ErrorResponse.Kind.NOT_FOUND, "no sky")));
     ClusterError error = assertThrows(ClusterError.class, () -> nodes.client(AMPLE).drop("sky"));
     assertEquals("no sky", error.getMessage());
     assertEquals(1, nodes.asked("sky").size());
@@ -118,5 +131,12 @@ class HedgedCallTest {
   void movesCostlyWorkFromASilentNode() {
     FakeNodes nodes = new FakeNodes().with("silent", SILENT).with("good", _ -> SNAPSHOT);
     assertEquals(7, nodes.client(AMPLE).snapshot("1").sequence());
+  }
+
+  private static FakeNodes.Behaviour issuingIds(FakeNodes.Behaviour rest) {
+    return request ->
+        request.target().contains("/request-ids")
+            ? HttpReply.json(new IssuedId("issued-" + UUID.randomUUID()))
+            : rest.answer(request);
   }
 }

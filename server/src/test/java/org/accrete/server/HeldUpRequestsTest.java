@@ -85,6 +85,12 @@ class HeldUpRequestsTest {
   }
 
   @Test
+  void issuedIdsHaveADateAndARandomPart() throws Exception {
+    String id = nodes.client().issueRequestId();
+    assertTrue(id.matches("dated-\\d+-[-0-9a-f]{36}"), id);
+  }
+
+  @Test
   void aSubmissionThatTookEffectIsNotRefusedOnceItsDataSetHasGone() throws Exception {
     load("sky");
     Map<String, Object> submission =

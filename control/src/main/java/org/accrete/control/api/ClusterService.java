@@ -25,6 +25,9 @@ public interface ClusterService {
   /** Has the leader check the {@link Origin}'s token, and tell its time. */
   CompletableFuture<Ticket> admit();
 
+  /** The beginning of a request id that is good only for as long as it would be remembered. */
+  CompletableFuture<String> dateRequestId();
+
   CompletableFuture<ClusterReport> cluster();
 
   /** Moves a node's partitions to the others, or stops doing so. For the operator. */

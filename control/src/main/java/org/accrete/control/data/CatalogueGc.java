@@ -45,7 +45,6 @@ public final class CatalogueGc {
 
   private static final long SURPLUS_RESULT_MILLIS = 60_000;
   private static final long SNAPSHOT_MILLIS = 120_000;
-  private static final long RECEIPT_MILLIS = 30 * 60_000;
   private static final long OLD_DROPS_BYTES = 1 << 20;
   private static final int MOST_CACHED_INDEXES = 1000;
   private static final long BUSY_PERIOD_MILLIS = 250;
@@ -150,7 +149,7 @@ public final class CatalogueGc {
   private void expireReceipts(long now) {
     Map<String, List<RequestReceipt>> oldDrops = new TreeMap<>();
     for (RequestReceipt receipt : state.all(RequestReceipt.class)) {
-      if (now - receipt.atMillis() <= RECEIPT_MILLIS || isOfKeptQuery(receipt)) {
+      if (now - receipt.atMillis() <= RequestReceipt.KEPT_MILLIS || isOfKeptQuery(receipt)) {
         continue;
       }
       if (receipt.isOfDrop()) {

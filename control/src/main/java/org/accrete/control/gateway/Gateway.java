@@ -94,6 +94,11 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
+  public CompletableFuture<String> dateRequestId() {
+    return ask(new LeaderRequest.DateRequestId(), LeaderReply.Text.class, LeaderReply.Text::text);
+  }
+
+  @Override
   public CompletableFuture<ClusterReport> cluster() {
     return ask(
         new LeaderRequest.DescribeCluster(),

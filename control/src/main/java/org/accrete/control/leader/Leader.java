@@ -197,6 +197,7 @@ public final class Leader {
     return switch (request) {
       case LeaderRequest.Admit _ ->
           DeferredReply.of(new LeaderReply.Admitted(ledger.issueTicket()));
+      case LeaderRequest.DateRequestId _ -> DeferredReply.of(new LeaderReply.Text(ledger.dateId()));
       case LeaderRequest.DescribeCluster _ -> DeferredReply.of(new LeaderReply.Cluster(describe()));
       case LeaderRequest.Drain r when membership.isInConflict(r.node()) ->
           done(() -> membership.waiveConflict(r.caller(), r.node(), r.draining()));

@@ -10,6 +10,8 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
@@ -33,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  * is older than the records is turned away too. A client that is still waiting then just repeats
  * it.
  *
+ * <p>A copy that a proxy or a suspended client held gets a fresh ticket, so only its id can date
+ * it. A {@linkplain #dateId dated id} that has no receipt is turned away once a receipt could have
+ * gone.
+ *
  * <p>A client may also give up, and start afresh with another id. So a change that would undo
  * another is turned away if that other was made after its client was last seen.
  */
@@ -40,6 +46,7 @@ final class RequestLedger {
   /** Well within the time for which receipts are kept. */
   private static final long TICKET_NANOS = Duration.ofMinutes(10).toNanos();
 
+  private static final Pattern DATED_RECEIPT = Pattern.compile("\\S+ \\S+ dated-(\\d{1,18})-");
   private static final int MOST_TIMES = 10_000;
   private static final long RECOUNT_MILLIS = 1_000;
 
@@ -64,6 +71,12 @@ final class RequestLedger {
 
   Ticket issueTicket() {
     return new Ticket(term, clock.nanos(), clock.nanos());
+  }
+
+  /** The beginning of an id. It makes a commit, so that no later leader's clock is behind it. */
+  String dateId() {
+    workingState.put(workingState.state().counters());
+    return "dated-" + workingState.millis() + "-";
   }
 
   /**
@@ -108,6 +121,7 @@ final class RequestLedger {
                     .orElseGet(() -> repeat.apply(earlier.get().id())));
         return;
       }
+      change.receipt().ifPresent(RequestLedger.this::checkDate);
       ticket.ifPresent(each -> checkFresh(change, each));
       if (change.success() == Change.Success.NEEDS_RECEIPT) {
         checkRoom(change.caller());
@@ -154,6 +168,17 @@ final class RequestLedger {
   private void checkAge(Ticket ticket) {
     if (ticket.term() == term && clock.nanos() - ticket.sentNanos() > TICKET_NANOS) {
       throw heldUp();
+    }
+  }
+
+  /** The refusal is not a final one, since a copy may have acted. */
+  private void checkDate(String receipt) {
+    Matcher date = DATED_RECEIPT.matcher(receipt);
+    if (date.lookingAt()
+        && workingState.millis() - Long.parseLong(date.group(1)) > RequestReceipt.KEPT_MILLIS) {
+      throw Refusal.unavailable(
+          "the request's id is over 30 minutes old, so the cluster no longer knows whether it has"
+              + " acted; look, and make a new request if it has not");
     }
   }
 

@@ -95,4 +95,6 @@ public sealed interface LeaderRequest {
   record FindPolicy() implements LeaderRequest {}
 
   record ChangePolicy(Caller caller, PolicyChange change) implements LeaderRequest {}
+
+  record DateRequestId() implements LeaderRequest {}
 }

@@ -17,6 +17,9 @@ public record RequestReceipt(
     @Tag(3) long atMillis,
     @Tag(4) Optional<Reason> refusal)
     implements CatalogueEntry {
+  /** Every receipt is kept for this long at least. */
+  public static final long KEPT_MILLIS = 30 * 60_000;
+
   private static final int MOST_MESSAGE_CHARACTERS = 2_000;
 
   /** Why a request was refused. */

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.accrete.control.api.Caller;
@@ -95,6 +96,54 @@ class LateCopiesTest extends QueryScenario {
         "bug-drop-repeated-much-later.md",
         "was dropped",
         () -> assertTrue(has("web"), "the later load was dropped"));
+  }
+
+  @Test
+  void aDropWithADatedIdActsOnceThoughItsReceiptHasGone() {
+    cluster.load("web", 10);
+    String id = datedId();
+    cluster.pass(Duration.ofMinutes(29).toMillis());
+    assertInstanceOf(LeaderReply.Done.class, ask(drop("web", id), origin(ADA, id)));
+    dropThousandsOfTimes(ADA);
+    cluster.load("web", 10);
+    cluster.replaceLeader();
+
+    assertRefused(Refusal.Kind.UNAVAILABLE, ask(drop("web", id), origin(ADA, id)));
+    assertTrue(has("web"));
+  }
+
+  @Test
+  void soDoesAReplacementWhoseQueryHasBeenDeleted() {
+    String id = datedId();
+    QueryRequest replacement =
+        new QueryRequest(
+            id,
+            "p.dl",
+            ".decl edge(x: number) .output edge edge(1).",
+            Optional.empty(),
+            Map.of(),
+            Optional.of("sky"),
+            0,
+            0,
+            true,
+            Map.of());
+    long query = submit(ADA, replacement);
+    finish(query);
+    cluster.ask(new LeaderRequest.Forget(ADA, query), LeaderReply.Done.class);
+    cluster.pass(Duration.ofMinutes(33).toMillis());
+
+    assertRefused(
+        Refusal.Kind.UNAVAILABLE, ask(new LeaderRequest.Submit(ADA, replacement), origin(ADA, id)));
+  }
+
+  /**
+   * A restarted leader's clock goes on from the last commit, and would date a receipt too early.
+   */
+  @Test
+  void anIdsDateIsCommittedBeforeItIsGivenOut() {
+    cluster.pass(Duration.ofMinutes(70).toMillis());
+    long date = Long.parseLong(datedId().split("-", 3)[1]);
+    assertTrue(cluster.committedState.asLogEntry().time().millis() >= date);
   }
 
   @ParameterizedTest
@@ -227,6 +276,10 @@ class LateCopiesTest extends QueryScenario {
 
     assertRefused(Refusal.Kind.FAILED, first.get().orElseThrow());
     assertEquals(first.get().orElseThrow(), cluster.refusal(commit));
+  }
+
+  private String datedId() {
+    return cluster.ask(new LeaderRequest.DateRequestId(), LeaderReply.Text.class).text() + "random";
   }
 
   private void dropThousandsOfTimes(Caller caller) {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.UUID;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.IssuedId;
 import org.accrete.client.api.ViewInfo;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.DatasetStatus;
@@ -32,6 +33,7 @@ final class ClusterRoutes {
     routeTable.add("POST", "/api/v1/nodes/{node}/drain", request -> drain(request, true));
     routeTable.add("DELETE", "/api/v1/nodes/{node}/drain", request -> drain(request, false));
 
+    routeTable.add("POST", "/api/v1/request-ids", this::issueId);
     routeTable.add(
         "GET", "/api/v1/datasets", request -> new DatasetInfo.Listing(datasets(request)));
     routeTable.add("GET", "/api/v1/datasets/{dataset}", this::dataset);
@@ -61,6 +63,10 @@ final class ClusterRoutes {
             .from(request.origin())
             .drain(request.caller(), new NodeId(request.text("node")), draining));
     return status();
+  }
+
+  private IssuedId issueId(RouteRequest request) {
+    return new IssuedId(await(service.from(request.origin()).dateRequestId()) + UUID.randomUUID());
   }
 
   private List<DatasetInfo> datasets(RouteRequest request) {

@@ -65,7 +65,7 @@ public final class QueryCommand extends Subcommand {
             file,
             program.facts(),
             input.open(file),
-            saveAs == null ? null : new QueryOptions.Save(saveAs, replace));
+            saveAs == null ? null : new QueryOptions.Save(saveAs, replace, this::connect));
     output.prepare(terminal());
     Client client = connect();
     QueryStatus submitted = client.submit(submission);

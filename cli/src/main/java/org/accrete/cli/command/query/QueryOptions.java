@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.cli.command.ClientSupplier;
 import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.files.ProgramFile;
 import org.accrete.cli.terminal.CommandFailure;
@@ -35,7 +36,7 @@ public final class QueryOptions {
   private @Nullable Long quotaBytes;
 
   /** Where to keep a query's outputs, and whether they replace relations of the same names. */
-  public record Save(String dataset, boolean replace) {}
+  public record Save(String dataset, boolean replace, ClientSupplier cluster) {}
 
   /** Reads the sources, which must be small, into the submission. */
   public QuerySubmission submission(
@@ -61,7 +62,9 @@ public final class QueryOptions {
       }
     }
     return new QuerySubmission(
-        UUID.randomUUID().toString(),
+        save != null && save.replace()
+            ? save.cluster().issueRequestId()
+            : UUID.randomUUID().toString(),
         program.source(),
         null,
         facts,

@@ -199,7 +199,7 @@ final class ShellSession {
             run(
                 "",
                 require(name, arguments, "\\S+ \\S+").getFirst(),
-                new QueryOptions.Save(arguments.getLast(), true));
+                new QueryOptions.Save(arguments.getLast(), true, () -> client));
         terminal.print(
             "Saved in "
                 + arguments.getLast()
