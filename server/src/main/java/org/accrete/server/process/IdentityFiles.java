@@ -101,6 +101,8 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
   @Override
   public synchronized void record(LastSeen seen) {
     if (!latest.position().hasCluster()) {
+      // After a crash, a folder of the cluster with no position would vouch for any coordinators.
+      lastSeenFiles.write(seen);
       try {
         mark(seen.position().cluster());
         FolderSync.ancestors(marked.getFirst());

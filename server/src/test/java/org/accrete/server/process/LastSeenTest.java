@@ -8,11 +8,18 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchKey;
+import java.nio.file.WatchService;
+import java.util.ArrayList;
 import java.util.List;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class LastSeenTest {
@@ -58,6 +65,31 @@ class LastSeenTest {
     assertEquals(SEEN, position());
     Files.writeString(root.resolve("last-seen"), "garbage");
     assertTrue(assertThrows(IOException.class, this::position).toString().contains("delete it"));
+  }
+
+  /**
+   * A crash in between would leave a folder that seems to have been in the cluster from the start.
+   */
+  @Test
+  @Timeout(60)
+  @EnabledOnOs(OS.LINUX)
+  void aNewFolderSaysWhenItJoinedBeforeItNamesItsCluster(@TempDir Path empty)
+      throws IOException, InterruptedException {
+    List<String> made = new ArrayList<>();
+    try (DataFolder folder = new DataFolder(empty);
+        WatchService watcher = empty.getFileSystem().newWatchService()) {
+      empty.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+      folder.identity().record(new LastSeen(SEEN, List.of()));
+      while (!made.contains("last-seen")) {
+        WatchKey key = watcher.take();
+        key.pollEvents().forEach(event -> made.add(event.context().toString()));
+        key.reset();
+      }
+    }
+    assertTrue(
+        made.subList(0, made.indexOf("last-seen")).stream()
+            .noneMatch(name -> name.contains("cluster")),
+        made.toString());
   }
 
   private void record(HistoryPosition position) throws IOException {
