@@ -4,6 +4,7 @@
 
 **Cause.** The tasks that pad a small load carried the whole list of empty inputs, however long.
 
-**Fix.** The list ends at 1 MiB, which is several thousand inputs. Further ones are not compared, as none were in 0.1.0. The command still names each relation that has no file.
+**Fix.** A first fix ended the list at 1 MiB. Further inputs were then not compared, so rows that only other nodes had for them were left out with no error.
+The list now names its folder once, and so holds tens of thousands of inputs. A load that has more is refused, though 0.1.0 took it. A node remembers only a hash of each list that it has checked.
 
-**Test.** `OmittedRowsTest.thousandsOfMissingInputsMakeNoTaskTooLargeToSend`.
+**Test.** `OmittedRowsTest.thousandsOfMissingInputsMakeNoTaskTooLargeToSend` and `aLoadIsRefusedIfItsMissingInputsAreTooManyToCompare`. Both fail with the first fix.

@@ -22,6 +22,7 @@ import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
+import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
@@ -96,11 +97,21 @@ final class LoadTaskPlanner {
   /**
    * Where the planning node found nothing to read, so that no task compares the files there.
    *
-   * @param empty inputs that have no rows
    * @param simulation which has no other snapshots
    */
-  record Omissions(List<Input> empty, Optional<SimulationListing> simulation) {
-    static final Omissions NONE = new Omissions(List.of(), Optional.empty());
+  record Omissions(Optional<EmptyInputs> empty, Optional<SimulationListing> simulation) {
+    static final Omissions NONE = new Omissions(Optional.empty(), Optional.empty());
+  }
+
+  /** Inputs that have no rows. What they share is said once, so that very many fit in a task. */
+  record EmptyInputs(String folder, List<Directive> directives, String opening) {
+    record Directive(RelationSchema schema, Map<String, String> options) {}
+
+    List<Input> inputs() {
+      return directives.stream()
+          .map(each -> new Input(folder, each.schema(), each.options(), false, opening))
+          .toList();
+    }
   }
 
   /**
@@ -181,8 +192,8 @@ final class LoadTaskPlanner {
   private final AllowedFolders allowed;
   private final LruCache<Origin, LazySource> lazySources = new LruCache<>();
 
-  /** Omissions that hold here too. Checking them may open many files. */
-  private final LruCache<Omissions, Omissions> agreed = new LruCache<>();
+  /** Hashes of the omissions that hold here too. Checking them may open many files. */
+  private final LruCache<Long, Boolean> agreed = new LruCache<>();
 
   /** A large generator keeps tens of megabytes, for as long as it is here. */
   private final LruCache<GeneratorSpec, LazySource> generators =
@@ -297,20 +308,29 @@ final class LoadTaskPlanner {
     return new LoadApi.Source(totals.keySet().stream().map(Schema::of).toList(), tasks, List.of());
   }
 
-  /** As many as fit in a task that a node accepts, which is thousands. */
-  private static List<Input> emptyInputs(List<Origin> origins, List<Opened> opened) {
-    List<Input> empty = new ArrayList<>();
-    long bytes = 0;
+  private static Optional<EmptyInputs> emptyInputs(List<Origin> origins, List<Opened> opened) {
+    List<Input> inputs = new ArrayList<>();
     for (int origin = 0; origin < origins.size(); origin++) {
       if (origins.get(origin) instanceof Input input && opened.get(origin).isEmpty()) {
-        bytes += Codec.encode(Input.class, input).length;
-        if (bytes > OMISSIONS_BYTES) {
-          break;
-        }
-        empty.add(input);
+        inputs.add(input);
       }
     }
-    return empty;
+    if (inputs.isEmpty()) {
+      return Optional.empty();
+    }
+    EmptyInputs empty =
+        new EmptyInputs(
+            inputs.getFirst().folder(),
+            inputs.stream()
+                .map(each -> new EmptyInputs.Directive(each.schema(), each.options()))
+                .toList(),
+            inputs.getFirst().opening());
+    if (Codec.encode(EmptyInputs.class, empty).length > OMISSIONS_BYTES) {
+      throw Refusal.badRequest(
+          inputs.size()
+              + " inputs are missing or empty, too many to compare between nodes; leave them out");
+    }
+    return Optional.of(empty);
   }
 
   /** A relation may have no files at all, but not lack those of only some of its directives. */
@@ -340,7 +360,12 @@ final class LoadTaskPlanner {
     TaskDescriptor descriptor = descriptor(task);
     Opened found = open(descriptor.origin());
     found.fingerprint().mustMatch(descriptor.files(), which(found.name(), descriptor));
-    agreed.get(descriptor.omissions(), () -> requireSameOmissions(descriptor));
+    agreed.get(
+        Hashing.bytes(Codec.encode(Omissions.class, descriptor.omissions())),
+        () -> {
+          requireSameOmissions(descriptor);
+          return true;
+        });
     RowSource source =
         found.sources().stream()
             .skip(descriptor.relation())
@@ -360,8 +385,8 @@ final class LoadTaskPlanner {
     requireSameOmissions(descriptor(task));
   }
 
-  private Omissions requireSameOmissions(TaskDescriptor task) {
-    for (Input input : task.omissions().empty()) {
+  private void requireSameOmissions(TaskDescriptor task) {
+    for (Input input : task.omissions().empty().map(EmptyInputs::inputs).orElse(List.of())) {
       Opened here = openFiles(input);
       if (!here.isEmpty()) {
         throw FileFingerprint.differ(which(here.name(), task), "number or size");
@@ -372,7 +397,6 @@ final class LoadTaskPlanner {
       throw FileFingerprint.differ(
           which(simulation.get().folder(), task), "their snapshots or catalogues");
     }
-    return task.omissions();
   }
 
   private String which(String files, TaskDescriptor task) {

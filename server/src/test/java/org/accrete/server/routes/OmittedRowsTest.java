@@ -120,6 +120,20 @@ class OmittedRowsTest {
     assertTrue(tasks.stream().allMatch(task -> task.task().length() < 2 << 20));
     Files.writeString(deep.resolve("r1000.facts"), "1\n");
     assertRefused(tasks, "of r1000 in");
+    Files.move(deep.resolve("r1000.facts"), deep.resolve("r5999.facts"));
+    assertRefused(tasks, "of r5999 in");
+  }
+
+  @Test
+  void aLoadIsRefusedIfItsMissingInputsAreTooManyToCompare() throws IOException {
+    Files.writeString(folder.resolve("a.facts"), "1\n");
+    String names =
+        IntStream.range(0, 1100).mapToObj(each -> "r" + each).collect(Collectors.joining(", "));
+    String program = ".decl a, %s(%s: number) .input a, %1$s".formatted(names, "x".repeat(1000));
+    LoadApi.ServerFiles files =
+        new LoadApi.ServerFiles(new ProgramText("r.dl", program), folder.toString());
+    Refusal refusal = assertThrows(Refusal.class, () -> node().plan(files));
+    assertTrue(refusal.toString().contains("1100 inputs are missing or empty"), refusal::toString);
   }
 
   /** The command gives each node a run of neighbours, and Python gives it every nth task. */
