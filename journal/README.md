@@ -177,7 +177,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a revoked token could still list queries, and read metrics](bug-revoked-token-on-exempt-routes.md) | fixed |
 | **The replicated state and fair shares** | |
 | [The newest snapshot could be read after its two minutes](bug-newest-snapshot-outlives-its-time.md) | fixed |
-| [An expired snapshot was served while the leader was slow or silent](bug-expired-snapshot-and-silent-leader.md) | fixed for analysts; partly fixed for the operator's token |
+| [An expired snapshot was served while the leader was slow or silent](bug-expired-snapshot-and-silent-leader.md) | fixed |
 | [the replicated state outgrew its snapshot, and the cluster never started again](bug-state-outgrows-snapshot.md) | fixed |
 | [a decision that was too long for the log, or a state that was too long for a frame, ended each leader](bug-large-log-entries.md) | fixed |
 | [long reasons and names made replies that ended the leader](bug-long-replies.md) | fixed |

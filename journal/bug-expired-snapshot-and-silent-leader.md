@@ -6,9 +6,6 @@ The rows were the snapshot's own, and marked as partial.
 **Cause.** Silence counted as "it still exists", so that an election would make no snapshot unavailable.
 
 **Fix.** An analyst's request now waits for the leader's answer. That costs no availability, since the leader must admit the request anyway. The operator's token needs no leader, so its requests still take silence
-for a yes, but only for two minutes after the node fetched the snapshot.
+for a yes, but only until the snapshot is two minutes old. A first fix counted those from when the node fetched it, which could be late in its life. The leader's reply now gives the age, so the nodes' messages have changed.
 
-**What is left.** A node that first sees a snapshot late in its life, and then loses the leader, serves it to the operator for up to two minutes too long. The leader's reply does not give the snapshot's age, so the node cannot tell it from a
-new one, which must stay readable (`ResultCacheTest.pagesShareOneQuestionAndDoNotNeedALeader`). Sending the age would mend that. It changes the nodes' messages, and was not tried.
-
-**Test.** `ResultCacheTest.anAnalystWaitsForASlowLeader` and `aSnapshotThatIsSurelyTooOldIsNotServedWithoutALeader`. `norIsOneThatThisNodeFirstSawLateInItsLife` is expected to fail.
+**Test.** `ResultCacheTest.anAnalystWaitsForASlowLeader`, `aSnapshotThatIsSurelyTooOldIsNotServedWithoutALeader` and `norIsOneThatThisNodeFirstSawLateInItsLife`, and `SnapshottingTest.aSnapshotIsFoundWithItsAge`.

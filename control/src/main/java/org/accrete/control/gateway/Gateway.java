@@ -17,6 +17,7 @@ import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.KeptSnapshot;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.PolicyChange;
@@ -284,8 +285,11 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<QueryResult> snapshot(long query, long sequence) {
-    return askAnswer(new LeaderRequest.FindSnapshot(query, sequence));
+  public CompletableFuture<KeptSnapshot> snapshot(long query, long sequence) {
+    return ask(
+        new LeaderRequest.FindSnapshot(query, sequence),
+        LeaderReply.Outputs.class,
+        reply -> new KeptSnapshot(reply.result(), reply.ageMillis()));
   }
 
   @Override

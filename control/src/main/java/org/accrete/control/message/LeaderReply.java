@@ -65,7 +65,12 @@ public sealed interface LeaderReply {
 
   record Text(String text) implements LeaderReply {}
 
-  record Outputs(QueryResult result) implements LeaderReply {}
+  /** Only a snapshot that was taken earlier has an age. */
+  record Outputs(QueryResult result, long ageMillis) implements LeaderReply {
+    public Outputs(QueryResult result) {
+      this(result, 0);
+    }
+  }
 
   record StoredRelation(QueryResult.Relation relation) implements LeaderReply {}
 

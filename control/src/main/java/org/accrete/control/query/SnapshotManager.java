@@ -139,7 +139,10 @@ final class SnapshotManager {
     return state.all(PublishedSnapshot.class, query).stream()
         .filter(published -> published.sequence() == sequence)
         .findAny()
-        .map(published -> answer(submission, false, sequence, published.tables()))
+        .map(published ->
+            new LeaderReply.Outputs(
+                answer(submission, false, sequence, published.tables()).result(),
+                workingState.millis() - published.atMillis()))
         .orElseThrow(() ->
             Refusal.notFound(
                 "snapshot " + sequence + " of query " + query + " is gone; take another"));
@@ -268,7 +271,7 @@ final class SnapshotManager {
     return state.hasTable(table) && !replicaTracker.unavailable().contains(table);
   }
 
-  private LeaderReply answer(
+  private LeaderReply.Outputs answer(
       SubmissionEntry submission, boolean complete, long sequence, Map<String, Long> tables) {
     List<QueryResult.Relation> relations = new ArrayList<>();
     for (RelationSchema schema : submission.outputs()) {

@@ -14,6 +14,7 @@ import org.accrete.client.api.Schema;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.KeptSnapshot;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.Digest;
@@ -89,13 +90,20 @@ final class ResultCache {
   }
 
   CachedResult result(RouteRequest request, long query) {
-    return cache.get(new Name(query, FINAL), () -> describe(request, await(service.result(query))));
+    return cache.get(
+        new Name(query, FINAL),
+        () -> describe(request, await(service.result(query)), Duration.ZERO));
   }
 
   CachedResult snapshot(RouteRequest request, long query, long sequence) {
     Name name = new Name(query, sequence);
     CachedResult found =
-        cache.get(name, () -> describe(request, await(service.snapshot(query, sequence))));
+        cache.get(
+            name,
+            () -> {
+              KeptSnapshot kept = await(service.snapshot(query, sequence));
+              return describe(request, kept.result(), Duration.ofMillis(kept.ageMillis()));
+            });
     long now = nanos.getAsLong();
     boolean mayBeAlive = now - expiredByNanos.get(name, () -> now) < 0;
     if (now - recheckAtNanos.get(name, () -> now) >= 0) {
@@ -133,14 +141,14 @@ final class ResultCache {
   }
 
   CachedResult takeSnapshot(RouteRequest request, long query) {
-    return describe(
-        request, await(service.from(request.origin()).snapshot(request.caller(), query)));
+    QueryResult taken = await(service.from(request.origin()).snapshot(request.caller(), query));
+    return describe(request, taken, Duration.ZERO);
   }
 
-  private CachedResult describe(RouteRequest request, QueryResult result) {
+  private CachedResult describe(RouteRequest request, QueryResult result, Duration age) {
     Name name = new Name(result.query(), result.sequence());
     postponeRecheck(name);
-    expiredByNanos.put(name, nanos.getAsLong() + SNAPSHOT_LIFETIME.toNanos());
+    expiredByNanos.put(name, nanos.getAsLong() + SNAPSHOT_LIFETIME.minus(age).toNanos());
     // Another request may have compiled the program while this one waited.
     return cache.get(
         name,

@@ -14,12 +14,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.KeptSnapshot;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.server.http.RequestHeap;
 import org.accrete.server.security.AllowedFolders;
 import org.accrete.storage.local.BudgetedMemory;
@@ -32,7 +32,7 @@ class ResultCacheTest {
   private static final QueryResult SNAPSHOT = new QueryResult(1, false, 7, "", List.of());
 
   private final HeapBudget heap = new HeapBudget(1 << 30);
-  private CompletableFuture<QueryResult> leadersReply = CompletableFuture.completedFuture(SNAPSHOT);
+  private CompletableFuture<KeptSnapshot> leadersReply = foundAtAge(0);
   private Caller reader = Caller.OPERATOR;
   private int questions;
   private long nanos;
@@ -101,15 +101,17 @@ class ResultCacheTest {
     assertEquals(Refusal.Kind.UNAVAILABLE, assertThrows(Refusal.class, () -> readAt(125)).kind());
   }
 
-  /** The snapshot was taken at second 0, which the leader's reply does not say. */
   @Test
   void norIsOneThatThisNodeFirstSawLateInItsLife() {
+    leadersReply = foundAtAge(112);
     readAt(112);
     leadersReply = CompletableFuture.failedFuture(Refusal.unavailable("there is no leader"));
-    ExpectedFailure.of(
-        "bug-expired-snapshot-and-silent-leader.md",
-        "nothing was thrown",
-        () -> assertThrows(Refusal.class, () -> readAt(140)));
+    assertEquals(SNAPSHOT, readAt(119));
+    assertEquals(Refusal.Kind.UNAVAILABLE, assertThrows(Refusal.class, () -> readAt(125)).kind());
+  }
+
+  private static CompletableFuture<KeptSnapshot> foundAtAge(long seconds) {
+    return CompletableFuture.completedFuture(new KeptSnapshot(SNAPSHOT, 1000 * seconds));
   }
 
   private QueryResult readAt(long seconds) {

@@ -321,9 +321,9 @@ public final class DrillCluster {
 
   /** Reads the rows of a snapshot by its number, as the readers of its pages do. */
   public void read(QueryResult snapshot) {
-    await(
-        QuerySession.read(
-            client, ask(service -> service.snapshot(snapshot.query(), snapshot.sequence()))));
+    QueryResult found =
+        ask(service -> service.snapshot(snapshot.query(), snapshot.sequence())).result();
+    await(QuerySession.read(client, found));
   }
 
   /** The fault begins now, and ends by itself. */
