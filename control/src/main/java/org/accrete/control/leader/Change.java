@@ -47,7 +47,8 @@ record Change(
       case LeaderRequest.Drain r ->
           namedByOrigin(
               request, r.draining() ? "drain" : "undrain", r.caller(), NEEDS_RECEIPT, origin);
-      case LeaderRequest.ChangePolicy r ->
+      // A copy of a request for a serial number only wastes one.
+      case LeaderRequest.ChangePolicy r when r.change().newSerial().isEmpty() ->
           namedByOrigin(
               request,
               r.change().revocation().isPresent() ? "revoke" : "limit",

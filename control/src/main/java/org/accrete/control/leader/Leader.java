@@ -251,6 +251,7 @@ public final class Leader {
         change
             .revocation()
             .map(each -> "the operator revoked a token of " + each.analyst())
+            .or(() -> change.newSerial().map(_ -> "the operator made a token"))
             .orElse("the operator changed the limits on queries"));
     return new LeaderReply.Policy(policy);
   }

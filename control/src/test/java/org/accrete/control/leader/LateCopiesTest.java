@@ -224,10 +224,8 @@ class LateCopiesTest extends QueryScenario {
   @Test
   void aTokenThatIsRevokedOnTheWayDoesNothing() {
     Origin admitted = origin(ADA, "stolen");
-    var revocation = Optional.of(new ClusterPolicy.Revocation("ada", 0, 10));
-    cluster.send(
-        new LeaderRequest.ChangePolicy(
-            OPERATOR, new PolicyChange(Optional.empty(), Optional.empty(), revocation)));
+    var revocation = new ClusterPolicy.Revocation("ada", 0, 10);
+    cluster.send(new LeaderRequest.ChangePolicy(OPERATOR, PolicyChange.of(revocation)));
 
     assertRefused(Refusal.Kind.UNAUTHENTICATED, ask(drop("sky", "stolen"), admitted));
     assertRefused(Refusal.Kind.UNAUTHENTICATED, ask(new LeaderRequest.Admit(), Origin.of(ADA, 1)));
@@ -297,7 +295,7 @@ class LateCopiesTest extends QueryScenario {
 
   private static LeaderRequest limit(long millis) {
     return new LeaderRequest.ChangePolicy(
-        OPERATOR, new PolicyChange(Optional.of(millis), Optional.empty(), Optional.empty()));
+        OPERATOR, PolicyChange.ofLimits(Optional.of(millis), Optional.empty()));
   }
 
   private Origin anonymous() {

@@ -4,6 +4,7 @@ import static org.accrete.server.routes.Futures.await;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import org.accrete.client.api.AccessToken;
 import org.accrete.client.api.QueryLimits;
@@ -31,7 +32,8 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
     }
     Optional<Instant> expiry =
         Optional.ofNullable(wanted.days()).map(days -> Instant.now().plus(Duration.ofDays(days)));
-    return new AccessToken(wanted.analyst(), tokens.mint(wanted.analyst(), expiry));
+    long serial = change(request, PolicyChange.ofNewToken(serialByTheClock())).lastSerial();
+    return new AccessToken(wanted.analyst(), tokens.mint(wanted.analyst(), expiry, serial));
   }
 
   private Object revoke(RouteRequest request) {
@@ -46,7 +48,7 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
       revocation =
           new ClusterPolicy.Revocation(token.caller().analyst(), token.serial(), token.serial());
     } else if (wanted.analyst() != null && wanted.token() == null) {
-      revocation = new ClusterPolicy.Revocation(wanted.analyst(), 0, tokens.nextSerial());
+      revocation = new ClusterPolicy.Revocation(wanted.analyst(), 0, serialByTheClock());
     } else {
       throw Refusal.badRequest("name either a token or an analyst");
     }
@@ -55,12 +57,7 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
           "the operator's token follows from the cluster's secret; make new credentials to change"
               + " it");
     }
-    await(
-        service
-            .from(request.origin())
-            .changePolicy(
-                request.caller(),
-                new PolicyChange(Optional.empty(), Optional.empty(), Optional.of(revocation))));
+    change(request, PolicyChange.of(revocation));
     return RouteTable.DONE;
   }
 
@@ -74,12 +71,16 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
     if (millis.orElse(1L) <= 0 || bytes.orElse(0L) < 0) {
       throw Refusal.badRequest("the time must be positive, and the quota positive or 0");
     }
-    return limits(
-        await(
-            service
-                .from(request.origin())
-                .changePolicy(
-                    request.caller(), new PolicyChange(millis, bytes, Optional.empty()))));
+    return limits(change(request, PolicyChange.ofLimits(millis, bytes)));
+  }
+
+  private ClusterPolicy change(RouteRequest request, PolicyChange change) {
+    return await(service.from(request.origin()).changePolicy(request.caller(), change));
+  }
+
+  /** Only the clock can stand for tokens that the log never had, or lost in a restore. */
+  private static long serialByTheClock() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
   private static QueryLimits limits(ClusterPolicy policy) {

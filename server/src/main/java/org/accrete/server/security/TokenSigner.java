@@ -5,10 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,7 +29,6 @@ public final class TokenSigner {
   public record Verified(Caller caller, long serial, String token) {}
 
   private final byte[] key;
-  private final AtomicLong lastSerial = new AtomicLong();
 
   TokenSigner(byte[] secret) {
     key = secret.clone();
@@ -52,19 +49,12 @@ public final class TokenSigner {
     return signed(Caller.OPERATOR.analyst() + "." + NEVER);
   }
 
-  /** Above the serial number of every token so far: the time, in microseconds. */
-  public long nextSerial() {
-    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-    return lastSerial.updateAndGet(last -> Math.max(last + 1, micros));
-  }
-
-  public String mint(String name, Optional<Instant> expiry) {
+  public String mint(String name, Optional<Instant> expiry, long serial) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
           "an analyst's name is 1 to 64 letters, digits or any of _ @ . -");
     }
-    return signed(
-        name + "." + expiry.map(Instant::getEpochSecond).orElse(NEVER) + "-" + nextSerial());
+    return signed(name + "." + expiry.map(Instant::getEpochSecond).orElse(NEVER) + "-" + serial);
   }
 
   /** Empty if the token is forged, garbled or expired. */

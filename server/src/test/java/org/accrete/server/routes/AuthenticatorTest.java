@@ -42,7 +42,7 @@ class AuthenticatorTest {
 
   @Test
   void theRefusalOfAnExpiredTokenIsProvenAndThatOfAForgedOneIsNot() {
-    String expired = tokens.mint("vera", Optional.of(wall.minusSeconds(1)));
+    String expired = tokens.mint("vera", Optional.of(wall.minusSeconds(1)), 1);
     assertThrows(Refusal.class, () -> authenticator.verify(showing(expired)));
     assertEquals(
         Optional.of(BoundToken.proof(expired, NODE, "challenge")),

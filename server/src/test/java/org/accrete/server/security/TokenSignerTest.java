@@ -15,7 +15,7 @@ class TokenSignerTest {
 
   @Test
   void aTokenNamesItsHolderUntilItExpires() {
-    String token = tokens.mint("v.rubin", Optional.of(NOW.plusSeconds(1)));
+    String token = tokens.mint("v.rubin", Optional.of(NOW.plusSeconds(1)), 1);
     assertEquals(
         Optional.of(new Caller("v.rubin", false)),
         tokens.check(token, NOW).map(TokenSigner.Verified::caller));
@@ -27,7 +27,7 @@ class TokenSignerTest {
 
   @Test
   void anAlteredOrForeignTokenIsWorthless() {
-    String token = tokens.mint("ada", Optional.of(NOW.minusSeconds(1)));
+    String token = tokens.mint("ada", Optional.of(NOW.minusSeconds(1)), 1);
     String signature = token.substring(token.lastIndexOf('.'));
     for (String forged :
         List.of(
