@@ -8,6 +8,16 @@
 
 `LogCompactor` takes a snapshot once the entries have outgrown the last one, so the log is about three times the catalogue at most, and the catalogue has budgets. A sixteenth of the limit, up to 4 GiB, is left for the log to grow into. From 64 GiB on, that holds the largest log that the budgets allow. The cost is that margin, and more snapshots under large programs.
 
-Under a smaller limit, the log can still outgrow its margin while `store/` is full, and the folder is then over the limit until something is dropped. The log can do that alone: a lone node with `--disk 32M` and `--memory 2G` had 34 MiB after 20 programs of 1 MB, and 48 after 31. Its queries failed from the 19th on. Nothing is lost. Setting the worst case aside does not work there: it is 134 MiB for the smallest node, twice a limit of 64M. Refusing the log would refuse the drop that frees the space. What remains is to let the catalogue's budgets follow the smallest `--disk` as they follow the smallest memory. That would shrink what small clusters accept, and was not tried.
+Under a smaller limit, the log can still outgrow its margin while `store/` is full, and the folder is then over the limit until something is dropped. The log can do that alone: a lone node with `--disk 32M` and `--memory 2G` had 34 MiB after 20 programs of 1 MB, and 48 after 31. Its queries failed from the 19th on. Nothing is lost. Setting the worst case aside does not work there: it is 134 MiB for the smallest node, twice a limit of 64M. Refusing the log would refuse the drop that frees the space.
+
+**An attempt that failed.** The catalogue's budgets could follow the smallest `--disk`, as they follow the smallest memory. For the log to fit its margin, the budget must be a 128th of the limit. That was tried on a lone node with `--memory 2G`, by setting the budget by hand.
+
+| `--disk` | budget | what happened |
+| --- | --- | --- |
+| 32M | 256 KiB, a 128th | Programs of 100 KB were refused. After 85 refusals their receipts had filled their budget too, and further ones got a 503 |
+| 32M | 2 MiB | Programs of 1 MB were refused. With those of 100 KB the log still reached 17 MiB, of 14 set aside, since its reserve and its segments do not shrink |
+| 2G | 16 MiB, a 128th, where it had been 102 | After a restart with that budget, the cluster deleted 12 of its 20 answers to fit in it |
+
+So it mends no small limit, and under a larger one an upgrade would delete answers, to cure a defect that loses nothing. It was not kept.
 
 **Test.** `DiskLimitTest`, of which `soDoesASmallOne` is expected to fail, `LogUpkeepTest.aFewLargeEntriesAreCompactedToo`, and in `FileDiskTest`, `aSmallFileTakesAWholeBlockOfTheLimit` and `twoWritersAreNotGivenTheSameFreeSpace`.
