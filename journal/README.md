@@ -174,7 +174,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a refused drop deleted a later load](bug-refused-drop-acts-later.md) | fixed |
 | [an impostor kept a connection, and relayed it to the restarted node](bug-connection-kept-across-a-restart.md) | fixed |
 | [a console's link outlived its five minutes](bug-sign-in-clock.md) | fixed |
-| [a request with no id, held by a proxy, acts late](bug-request-without-an-id.md) | no fix is possible |
+| [a request with no id, held by a proxy, acts late](bug-request-without-an-id.md) | fixed for drops and replacements, which now need an id |
 | [a revoked token could still list queries, and read metrics](bug-revoked-token-on-exempt-routes.md) | fixed |
 | **The replicated state and fair shares** | |
 | [The newest snapshot could be read after its two minutes](bug-newest-snapshot-outlives-its-time.md) | fixed |

@@ -20,7 +20,7 @@ The cost is one more request and one more commit for each drop or replacement, a
 A drop that names the tables it saw was weighed too, but an append in between would fail a valid drop, and replacements would need a rule of their own.
 
 The bug is left for a client that draws its own id. A random id has no date, so only a record of every id could tell a late copy from
-a new request, and the coordinators' memory is bounded. Refusing such ids would break the documented API and every script that uses it.
+a new request, and the coordinators' memory is bounded. Refusing such ids would break the promise that a client may draw its own, for which the API has always named 30 minutes.
 
 **Test.** In `LateCopiesTest`: `aDropThatIsSentAgainHoursLaterDoesNothing`, `norDoOthersDropsPushItsIdOut`, and `aDropWithADatedIdActsOnceThoughItsReceiptHasGone` with the two after it.
 `norDoItsAnalystsOwn` is expected to fail. For the clients: `HedgedCallTest.dropsUnderIdsThatTheClusterIssued`, `QueryOptionsTest`, and Python's `test_what_destroys_data_has_an_id_that_the_cluster_dated`.

@@ -7,10 +7,11 @@ the connection open.
 
 **Cause.** In that case the node sees a fresh connection with the same bytes as a new drop, which it must obey.
 
-**No fix is possible,** short of refusing every change that has no id, which would break the documented API and any script that uses it. The command, Python and the console always send one. The
-API's page now names this case.
+**Fix.** A drop of a data set or a relation, or a submission with `replace`, is refused if it has no id, and the message says where to get one. A drop that would
+fail anyway keeps its 403 or 404. The cost is compatibility: a script that did these over plain HTTP with no id must now send one. The command and Python always did.
+Other changes may still go without an id, since a late copy of them destroys no data. The API's page says what it can do.
 
-Take a script that drops, loads and drops again, and one that drops and loads while a proxy holds a copy of its drop. The cluster gets the same bytes at the same times. It must obey the last request in the first case, and must not in the second. Three ways round that were weighed:
+Nothing gentler works. Take a script that drops, loads and drops again, and one that drops and loads while a proxy holds a copy of its drop. The cluster gets the same bytes at the same times. It must obey the last request in the first case, and must not in the second. Three ways round that were weighed:
 
 - *Refuse only a drop whose text has been answered before.* That is safe, but the second run of any script that drops and then loads would fail. Release 0.1.0 asked for ids only on requests that create something.
 - *Answer such a drop with a 503 once,* which only a living client repeats. But a client behind a stalled proxy leaves several copies there, and the second would pass for the repeat.
@@ -18,4 +19,5 @@ Take a script that drops, loads and drops again, and one that drops and loads wh
 
 An id protects against a proxy for [as long as it is remembered](bug-drop-repeated-much-later.md). A copy that a node holds is harmless for ever.
 
-**Test.** `HeldUpRequestsTest` has the cases that a node can tell apart. `aDropWithNoIdThatAProxyHeldLeavesALaterLoadAlone` is expected to fail.
+**Test.** `HeldUpRequestsTest` has the cases that a node can tell apart. `aDropWithNoIdThatAProxyHeldLeavesALaterLoadAlone` and the one after it have the rest.
+`LateCopiesTest.aCopyWithNoIdDoesNothingOnceItsTextHasBeenAnswered` used to end with a drop that acted without an id. The test after it now checks that with a drop of views.

@@ -99,7 +99,7 @@ paths:
         default: *problem
     delete:
       summary: Drop a data set (its owner or the operator)
-      parameters: *change
+      parameters: &drop [{name: request_id, in: query, required: true, description: "Best from /request-ids, and the same in every repeat", schema: *string}]
       responses: &done
         "200": {description: Done}
         default: *problem
@@ -117,7 +117,7 @@ paths:
         default: *problem
     delete:
       summary: Drop one relation (the data set's owner or the operator). A data set goes with its last one
-      parameters: *change
+      parameters: *drop
       responses: *done
 
   /api/v1/loads:
@@ -531,7 +531,7 @@ components:
         parameters: *byName
         only: {type: array, items: *string, description: The relations to write in place of the program's outputs}
         save_as: *string
-        replace: {type: boolean, description: Saved outputs take the place of relations of the same names}
+        replace: {type: boolean, description: Saved outputs take the place of relations of the same names. Needs a request_id}
         time_limit_seconds: *number
         memory_limit_bytes: *integer
     Output:

@@ -13,12 +13,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.Schema;
 import org.accrete.core.rows.RelationSchema;
-import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -79,9 +79,25 @@ class HeldUpRequestsTest {
               .formatted(target, nodes.operator()));
       readUntil(proxy, "\n");
     }
-    int status = nodes.send(0, nodes.operator(), "GET", target, NOTHING).status();
-    ExpectedFailure.of(
-        "bug-request-without-an-id.md", "but was: <404>", () -> assertEquals(200, status));
+    assertEquals(200, nodes.send(0, nodes.operator(), "GET", target, NOTHING).status());
+  }
+
+  @Test
+  void aRelationIsNeitherDroppedNorReplacedWithoutAnId() throws Exception {
+    load("kept");
+    String relation = "/api/v1/datasets/kept/relations/edge";
+    assertEquals(400, nodes.send(0, nodes.operator(), "DELETE", relation, NOTHING).status());
+    Map<String, Object> replacement =
+        Map.of(
+            "save_as",
+            "kept",
+            "replace",
+            true,
+            "program",
+            new ProgramText("q.dl", ".decl edge(x: number) .output edge edge(1)."));
+    HttpReply reply = nodes.send(0, nodes.operator(), "POST", "/api/v1/queries", replacement);
+    assertEquals(400, reply.status());
+    assertTrue(InProcessCluster.text(reply).contains("needs a request_id"));
   }
 
   @Test

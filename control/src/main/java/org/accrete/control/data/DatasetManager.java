@@ -233,11 +233,17 @@ public final class DatasetManager {
     workingState.put(new DatasetEntry(name, dataset.owner(), List.copyOf(byName.values())));
   }
 
-  /** Drops one relation, or else all. A data set goes with its last one. */
-  public void drop(Caller caller, String name, Optional<String> relation) {
+  /** Refuses unless the caller could drop this. */
+  public void checkDrop(Caller caller, String name, Optional<String> relation) {
     DatasetEntry dataset = named(name);
     caller.mustOwn(dataset.owner(), "data set " + name);
     relation.ifPresent(wanted -> stored(dataset, wanted));
+  }
+
+  /** Drops one relation, or else all. A data set goes with its last one. */
+  public void drop(Caller caller, String name, Optional<String> relation) {
+    checkDrop(caller, name, relation);
+    DatasetEntry dataset = named(name);
     workingState.logAfterCommit(
         caller.analyst()
             + " dropped "

@@ -94,6 +94,11 @@ record Change(
         : success == NEEDS_RECEIPT;
   }
 
+  boolean destroysData() {
+    return request instanceof LeaderRequest.Drop
+        || (request instanceof LeaderRequest.Submit r && r.query().replace());
+  }
+
   /** The same for all its copies. */
   String key() {
     return isAnonymous() ? caller.analyst() + " " + digest() : receipt.orElseThrow();

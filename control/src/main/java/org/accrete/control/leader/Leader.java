@@ -157,7 +157,7 @@ public final class Leader {
     DeferredReply reply =
         Change.of(request, call.origin())
             .map(change ->
-                ledger.once(change, () -> begin(from, request), id -> repeat(request, id)))
+                ledger.once(change, () -> beginChange(from, change), id -> repeat(request, id)))
             .orElseGet(() -> begin(from, request));
     return () -> {
       Optional<LeaderReply> ready = reply.poll();
@@ -191,6 +191,19 @@ public final class Leader {
       case LeaderRequest.ChangePolicy _ -> new LeaderReply.Policy(workingState.state().policy());
       default -> new LeaderReply.Done();
     };
+  }
+
+  /** With no id, nothing tells a copy that a proxy has held back from a new request. */
+  private DeferredReply beginChange(NodeId from, Change change) {
+    if (change.isAnonymous() && change.destroysData()) {
+      if (change.request() instanceof LeaderRequest.Drop r) {
+        datasets.checkDrop(r.caller(), r.dataset(), r.relation());
+      }
+      throw Refusal.badRequest(
+          "a drop or a replacement needs a request_id, so that a late copy cannot destroy newer"
+              + " data; get one from POST /api/v1/request-ids, and add ?request_id=ID");
+    }
+    return begin(from, change.request());
   }
 
   private DeferredReply begin(NodeId from, LeaderRequest request) {

@@ -158,7 +158,17 @@ class LateCopiesTest extends QueryScenario {
 
     assertRefused(Refusal.Kind.UNAVAILABLE, ask(drop("web", "first"), late));
     assertTrue(has("web"));
-    assertInstanceOf(LeaderReply.Done.class, ask(drop("web", "a new request"), anonymous()));
+    assertRefused(Refusal.Kind.BAD_REQUEST, ask(drop("web", "a new request"), anonymous()));
+  }
+
+  @Test
+  void aChangeThatDestroysNoDataNeedsNoIdAndMayBeMadeAgain() {
+    LeaderRequest dropViews = new LeaderRequest.DropViews(ADA, "first", "sky", Optional.empty());
+    Origin late = anonymous();
+    assertInstanceOf(LeaderReply.Done.class, ask(dropViews, anonymous()));
+    LeaderRequest again = new LeaderRequest.DropViews(ADA, "again", "sky", Optional.empty());
+    assertRefused(Refusal.Kind.UNAVAILABLE, ask(again, late));
+    assertInstanceOf(LeaderReply.Done.class, ask(again, anonymous()));
   }
 
   @Test
