@@ -19,6 +19,8 @@ Later it answers 503, because a copy may have acted. The date is committed befor
 The cost is one more request and one more commit for each drop or replacement, and one more message in the nodes' protocol. Nothing stored has changed.
 A drop that names the tables it saw was weighed too, but an append in between would fail a valid drop, and replacements would need a rule of their own.
 
+On three processes, two replacements were sent again after 31 minutes and a change of leader. Python's got a 503, and one with an id of its own overwrote the newer relation.
+
 The bug is left for a client that draws its own id. A random id has no date, so only a record of every id could tell a late copy from
 a new request, and the coordinators' memory is bounded. Refusing such ids would break the promise that a client may draw its own, for which the API has always named 30 minutes.
 
