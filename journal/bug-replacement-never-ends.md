@@ -9,8 +9,13 @@ stays pending until the leader is idle or deposed, and only one change can be pe
 first snapshot, which purges entries that a sender may be reading. No stack was kept, so that this was the trigger is an
 inference; a sender that is made to fail gives the same symptom.
 
-**Fix.** A leader whose change is still copying after 20 failure timeouts (30 s, and 1.5 s more for each MiB of snapshot) steps
+**Fix.** A leader whose change is still copying after 20 failure timeouts (30 s, and 6 s more for each MiB of snapshot) steps
 down, whatever holds the copy up. That cancels the change, and the next leader begins again. It costs an election, and running
 queries a recovery.
 
+At first it allowed 1.5 s for each MiB, though a follower may take 4.5 s to store one. A review sent a snapshot of 22 MiB at 3.5 s a MiB: the
+leader stepped down about once a minute, and each copy began from nothing. It now ends, after 81 s. The price is that a copy of a large snapshot
+that really is stuck is given up four times later.
+
 **Test.** `InterruptedReplacementTest.aCopyWhoseSenderFailsIsGivenUpWhileCommitsGoOn`, which gave up after 90 s without the fix.
+`aCopyWhoseChunksAllArriveInTimeIsNotGivenUp` checks only the allowance, since the slow copy itself needs delays too close to a timeout.

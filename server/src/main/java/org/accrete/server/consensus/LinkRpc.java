@@ -39,6 +39,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 /** What Ratis sends, carried over the node's links. {@link RatisServer} takes what arrives. */
 final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
 
+  /** How many failure timeouts a follower has to store one request. */
+  static final int TIMEOUTS_TO_WRITE = 3;
+
   /** Ratis would otherwise send a snapshot that was refused again at once, and without end. */
   private static final Duration BETWEEN_INSTALLS = Duration.ofMillis(250);
 
@@ -257,7 +260,7 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
 
   /** A follower's fsync may queue behind a load's, and a resend would only queue behind both. */
   private Duration writeTimeout() {
-    return peers.timeout().multipliedBy(3);
+    return peers.timeout().multipliedBy(TIMEOUTS_TO_WRITE);
   }
 
   private static NodeId addressee(RaftRpcRequestProto request) {

@@ -22,6 +22,7 @@ final class RatisSettings {
   private static final long LEAST_TIMEOUT_MILLIS = 1500;
   private static final long MEBIBYTE = 1 << 20;
   static final long MAX_ENTRY_BYTES = 16 * MEBIBYTE;
+  static final long SNAPSHOT_CHUNK_BYTES = MEBIBYTE;
 
   private RatisSettings() {}
 
@@ -59,7 +60,7 @@ final class RatisSettings {
 
   private static void sizes(RaftProperties properties) {
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
-    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(MEBIBYTE));
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(SNAPSHOT_CHUNK_BYTES));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES + Long.BYTES));
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(4 * MEBIBYTE));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf(MEBIBYTE));

@@ -32,7 +32,9 @@ final class Replacement {
   private static final long OPENING_POLL_MILLIS = 30;
 
   private static final int TIMEOUTS_TO_COPY = 20;
-  private static final long BYTES_PER_FURTHER_TIMEOUT = 1 << 20;
+
+  /** All that one chunk of a snapshot may take: its write, and the check of those who stay. */
+  private static final int TIMEOUTS_PER_CHUNK = LinkRpc.TIMEOUTS_TO_WRITE + 1;
 
   private final CoordinatorPeers peers;
   private final Executor executor;
@@ -117,7 +119,9 @@ final class Replacement {
   private CompletableFuture<Void> change(
       RatisServer server, VoterConfiguration before, VoterConfiguration after) {
     CompletableFuture<Void> change = server.client().replace(before.current(), after.current());
-    CompletableFuture.delayedExecutor(timeToCopy(server).toMillis(), MILLISECONDS, executor)
+    long bytes = server.snapshotFile().map(file -> file.toFile().length()).orElse(0L);
+    CompletableFuture.delayedExecutor(
+            timeToCopy(bytes, peers.timings()).toMillis(), MILLISECONDS, executor)
         .execute(() -> {
           if (!change.isDone() && before.equals(server.configuration())) {
             LOG.warning("the log has not reached " + successor + ": stepping down, to try again");
@@ -127,12 +131,12 @@ final class Replacement {
     return change;
   }
 
-  private Duration timeToCopy(RatisServer server) {
-    long bytes = server.snapshotFile().map(file -> file.toFile().length()).orElse(0L);
-    long timeoutNanos =
-        Math.max(peers.timings().silenceNanos(), HeartbeatSettings.DEFAULT.silenceNanos());
+  /** A copy that is only slow must end in this time, since the next would begin from nothing. */
+  static Duration timeToCopy(long snapshotBytes, HeartbeatSettings timings) {
+    long chunks = snapshotBytes / RatisSettings.SNAPSHOT_CHUNK_BYTES;
+    long timeoutNanos = Math.max(timings.silenceNanos(), HeartbeatSettings.DEFAULT.silenceNanos());
     return Duration.ofNanos(timeoutNanos)
-        .multipliedBy(TIMEOUTS_TO_COPY + bytes / BYTES_PER_FURTHER_TIMEOUT);
+        .multipliedBy(TIMEOUTS_TO_COPY + chunks * TIMEOUTS_PER_CHUNK);
   }
 
   /**

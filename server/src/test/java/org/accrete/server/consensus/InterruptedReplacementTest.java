@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToIntFunction;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.port.LastSeen;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.process.Logs;
@@ -129,6 +130,15 @@ class InterruptedReplacementTest {
       replaceWhileBusy(group, leaving, SUCCESSOR);
       assertTrue(failed.get());
     }
+  }
+
+  @Test
+  void aCopyWhoseChunksAllArriveInTimeIsNotGivenUp() {
+    long chunks = 100;
+    HeartbeatSettings timings = HeartbeatSettings.DEFAULT;
+    long slowestNanos = chunks * LinkRpc.TIMEOUTS_TO_WRITE * timings.silenceNanos();
+    Duration allowed = Replacement.timeToCopy(chunks * RatisSettings.SNAPSHOT_CHUNK_BYTES, timings);
+    assertTrue(allowed.toNanos() > slowestNanos, allowed::toString);
   }
 
   @Test
