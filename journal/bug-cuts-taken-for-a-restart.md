@@ -10,4 +10,7 @@ That costs time, which `RepeatedStages` bounds.
 and that no cut from an earlier epoch was dropped before a sealed stage had read it, and followed by another of the same relation. The second condition came from a review, which planted two restarts in this seed: the cuts were thrown away after the recovery,
 and derived again under the same names or under new ones. The old checker caught both, the first condition only the former, and the two together catch both.
 
-**Test.** `PromisesTest.cutsThatShareATitleAreARestartOnlyIfOneTableIsSealedAgain` and `aCutThatIsDroppedUnreadAfterARecoveryIsARestartWhateverReplacesIt`, and the seed in `SimulationTest`.
+A second reading found one more restart that only the old checker would catch: a cut is indexed, and then both are thrown away. Building an index now does not count as reading the cut.
+A cut that is kept but ignored would still pass, but the leader drops whatever a plan does not need when the next stage starts. All other titles are judged as before.
+
+**Test.** `PromisesTest.cutsThatShareATitleAreARestartOnlyIfOneTableIsSealedAgain`, `aCutThatOnlyItsIndexHasReadIsUnread` and `aCutThatIsDroppedUnreadAfterARecoveryIsARestartWhateverReplacesIt`, and the seed in `SimulationTest`.

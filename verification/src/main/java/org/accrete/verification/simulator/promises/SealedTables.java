@@ -27,7 +27,7 @@ final class SealedTables {
 
   private final Map<String, Long> firstEpochByName = new HashMap<>();
 
-  /** The cuts that no sealed stage has read yet, by table. */
+  /** The cuts that no sealed stage has read yet, by their table or that of their index. */
   private final Map<Long, Cut> unreadCuts = new HashMap<>();
 
   /** Of those that were dropped in a later epoch than they began in. */
@@ -94,7 +94,12 @@ final class SealedTables {
     RunningStage stage = stages.floorEntry(table).getValue();
     long begunIn = stage.rewinds().getFirst().epoch();
     repeats |= firstEpochByName.computeIfAbsent(name, _ -> begunIn) != begunIn;
-    stage.inputs().forEach(unreadCuts::remove);
+    for (long input : stage.inputs()) {
+      Cut cut = unreadCuts.remove(input);
+      if (cut != null && stage.plan().title().startsWith("index of")) {
+        unreadCuts.put(table, cut);
+      }
+    }
     if (name.startsWith(CUT)) {
       unreadCuts.put(table, new Cut(RelationNames.label(name), begunIn));
     }

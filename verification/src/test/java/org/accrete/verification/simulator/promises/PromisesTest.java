@@ -178,6 +178,19 @@ final class PromisesTest {
         new Table(1, List.of(), new Route.Anywhere(), List.of(), Statistics.EMPTY));
   }
 
+  @Test
+  void aCutThatOnlyItsIndexHasReadIsUnread() {
+    List<Map<String, Long>> sealed =
+        List.of(
+            Map.of("first joins of r~1", 1L),
+            Map.of("index", 2L),
+            Map.of("first joins of r~2", 3L));
+    Table cut = new Table(1, List.of(), new Route.Anywhere(), List.of(), Statistics.EMPTY);
+    Table index = new Table(2, List.of(), new Route.Anywhere(), List.of(), Statistics.EMPTY);
+    assertThrows(Promise.Broken.class, () -> judgeTwoCuts(sealed, cut));
+    judgeTwoCuts(sealed, cut, index);
+  }
+
   /** The twin has made one cut. The log shows these tables in turn, each time in a new epoch. */
   private static void judgeTwoCuts(List<Map<String, Long>> sealed, Table... read) {
     String cut = "first joins of r";
@@ -185,7 +198,8 @@ final class PromisesTest {
     List<byte[]> log = new ArrayList<>();
     for (Map<String, Long> tables : sealed) {
       long id = tables.values().stream().max(Long::compare).orElse(0L);
-      StagePlan plan = new StagePlan(cut, List.of(read), List.of(), List.of());
+      String title = tables.containsKey("index") ? "index of " + cut : cut;
+      StagePlan plan = new StagePlan(title, List.of(read), List.of(), List.of());
       List<Rewind> start = List.of(Rewind.start(log.size() + 1));
       RunningStage stage =
           new RunningStage(
