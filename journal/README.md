@@ -261,8 +261,9 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a node whose disk had been full stayed idle for the rest of a query](bug-idle-after-a-full-disk.md) | fixed |
 | [`lost_seconds` left out handovers, unsaved work and long outages](bug-lost-seconds-leaves-out-handovers.md) | fixed; what seemed missing after one long firing was the pace of the processes |
 | [a crash in components slowed the later stages, unreported](bug-restored-parents-are-worse.md) | fixed |
-| [small queries reported over a minute lost after every node had been killed](bug-invented-outage.md) | fixed |
-| [`lost_seconds` leaves out an outage if the restarted leader's clock is far off](bug-outage-left-out.md) | open |
+| [small queries reported over a minute lost after every node had been killed](bug-invented-outage.md) | partly fixed |
+| [`lost_seconds` left out an outage if a wall clock was far off](bug-outage-left-out.md) | fixed, unless the former leader's clock was wrong and no longer shows it |
+| [a node that is back can own nothing for over 100 seconds](bug-partitions-return-late.md) | partly fixed |
 | [the loss of a node sent a query back to the queue](bug-lost-node-requeues-a-query.md) | fixed |
 | [a new leader gave up a long recursion](bug-new-leader-replans.md) | fixed |
 | [undoing a drain changed owners without an epoch](bug-owners-changed-within-an-epoch.md) | fixed |

@@ -10,6 +10,9 @@ Things expire later for it, and never sooner. With that alone, 2 seeds of 160 st
 None of the 160 fails: the median report fell from 39 s to 29, and the worst is 59. On busy machines partitions move back later, but as before they are overdue after a minute.
 The nodes' protocol has a new field. We also tried the last recovery's length as the estimate. It did no better, and it counts a restore that a handover does not need.
 
+**Second reading.** The drill passes partly because it leaves the outage out: the simulator's wall clocks are up to an hour apart, so none is believed. With clocks that are right, 5 seeds of 64 report 61 to 63 s.
+So the bug is only partly fixed, and that form is the drill `ALL_KILLED_WITH_RIGHT_CLOCKS`, which is expected to fail. The unit test that was replaced asked for a wrong figure, and its successor is as exact.
+
 **Test.** The drill `ALL_KILLED_AND_BACK_ONE_BY_ONE`, `OutageTest.aClockThatIsFarFromTheOthersInventsNoOutage`, which replaces a test that asked for the 30 s,
 and `RebalancingTest.aHandoverWaitsUntilItIsWorthTheSlowGenerationsThatItUndoes`.
 The planted flaw `WALL_CLOCK_EXPIRES_SNAPSHOTS` needs a wrong clock that is believed, so a drill on a lone node now catches it.

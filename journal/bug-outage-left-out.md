@@ -1,12 +1,16 @@
-# `lost_seconds` leaves out an outage if the restarted leader's clock is far off
+# `lost_seconds` left out an outage if a wall clock was far off
 
 **How it showed.** In a review of [the fix for invented outages](bug-invented-outage.md). Every node is down for 20 s, and the new leader's wall clock is two days ahead of the others.
-The query reports next to nothing lost. Before that fix it reported 30 s, however short the outage, or nothing if the clock was behind.
+The query reported next to nothing lost. So it did if the other coordinators kept running, and said that the outage had lasted 45 s.
 
-**Cause.** Only wall clocks can time an outage of every coordinator, and `ClusterClock` reads only the leader's. It believes none of it if most other clocks are over 30 s away.
-By reading, the same happens when coordinators that kept running say that the outage was longer than 30 s. Answers are not affected, and things expire later, never sooner.
+**Cause.** Only wall clocks can time an outage of every coordinator, and `ClusterClock` read only the leader's. It believed none of it if most other clocks were over 30 s away.
 
-**Fix.** None was tried. The other nodes' clocks could time the outage, but the last entry is dated by the former leader's clock, which may be the wrong one. Believing them would then invent an outage again.
-Taking only a result of under 30 s would mend most cases.
+**Fix.** Every node that answers gives a reading: its wall clock, less the date of the last entry. Two readings count. The former leader's is right unless its clock has jumped, since that clock dated the entry.
+The one that most nodes agree on is right unless the date was wrong. The shorter is reported, unless it is negative. Where no two clocks agree, only the former leader's counts, and only up to 30 s.
+The cluster's own clock moves as before, so nothing expires sooner. No format changed.
 
-**Test.** `OutageTest.anOutageIsReportedThoughTheLeadersClockIsFarOff` is expected to fail.
+**Still open.** If the former leader's clock was ahead, and it is put right during the outage or its node does not return in time, no reading is right, and too little is reported. If it was behind, too much is.
+The log holds no other date. Each node would have to keep one of its own on disk, which was not tried. Answers are not affected.
+
+**Test.** In `OutageTest`, `anOutageIsReportedThoughTheLeadersClockIsFarOff`, `aClockThatWasAlwaysFarOffTimesIt`, `nodesThatKeptRunningTimeALongOutageToo` and `theOtherClocksTimeItForOneThatIsALittleOff` fail without the fix.
+The last replaces a test that asked for 30 s of an outage of 60. `anOutageIsReportedThoughTheLeadersClockWasPutRightDuringIt` is expected to fail.

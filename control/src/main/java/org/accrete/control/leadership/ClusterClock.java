@@ -1,15 +1,21 @@
 package org.accrete.control.leadership;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.accrete.control.state.ClusterTime;
+import org.accrete.core.env.NodeId;
 
 /**
  * The time by which queries are measured and things expire. It goes on from the last commit by
  * monotonic clocks, so a leader with a wrong date cannot fail a query or delete a result.
  *
  * <p>A leader that has itself restarted asks the coordinators that have not. If there are none,
- * only wall clocks know how long it was down. They are believed up to half a minute. The rest of a
- * longer outage makes nothing expire. It is only reported, and only if the nodes' clocks agree. A
- * clock that differs from most others by more than half a minute is not believed at all.
+ * only wall clocks know how long it was down. Its own is believed up to half a minute, unless it
+ * differs from most others by more than that. The rest of the outage makes nothing expire, and is
+ * only reported.
  */
 final class ClusterClock {
   private static final long LONGEST_OUTAGE_MILLIS = 30_000;
@@ -21,62 +27,61 @@ final class ClusterClock {
   private final long startNanos;
   private long startMillis;
 
-  /** How far the clock is behind, by the word of two wall clocks or of a coordinator. */
-  private long outageMillis;
+  /** How far the clock is behind, by this node's wall clock. */
+  private final long ownOutageMillis;
 
-  /** What the wall clocks say beyond that. */
-  private long longerByMillis;
+  /** The same by the wall clock of each node that has answered, and of this one. */
+  private final Map<NodeId, Long> outageMillisByNode = new HashMap<>();
 
-  /** Whether a coordinator that has not restarted has timed the outage. */
-  private boolean confirmed;
-
-  private int agreeingClocks;
-  private int disagreeingClocks;
-
-  /** Those of the disagreeing clocks that are off by more than any outage that is believed. */
-  private int distantClocks;
+  /** The most that it can be behind, by the word of nodes that have not restarted. */
+  private long mostOutageMillis;
 
   /** Goes on from the last committed change, which a restarted node has only replayed. */
   ClusterClock(LeaderContext context, ClusterTime last, boolean restarted) {
     this.context = context;
     lastMillis = last.millis();
     startNanos = context.scheduler().nanos();
-    long wallMillis = restarted ? context.wallClock().millis() - last.wallMillis() : 0;
     long idleMillis = context.committedState().idleNanos() / 1_000_000;
-    outageMillis = Math.max(0, Math.min(wallMillis, LONGEST_OUTAGE_MILLIS) - idleMillis);
-    longerByMillis = Math.max(0, wallMillis - idleMillis - outageMillis);
     startMillis = lastMillis + idleMillis;
+    ownOutageMillis = context.wallClock().millis() - last.wallMillis() - idleMillis;
+    outageMillisByNode.put(context.self().id(), ownOutageMillis);
+    mostOutageMillis = restarted ? Long.MAX_VALUE : 0;
   }
 
   /** A coordinator that has not restarted applied the last change so long ago. */
   void boundOutage(long idleNanos) {
-    long mostMillis = lastMillis + idleNanos / 1_000_000 - millis();
-    confirmed |= mostMillis <= outageMillis;
-    outageMillis = Math.clamp(mostMillis, 0, outageMillis);
-    longerByMillis = Math.clamp(mostMillis - outageMillis, 0, longerByMillis);
+    mostOutageMillis =
+        Math.clamp(lastMillis + idleNanos / 1_000_000 - millis(), 0, mostOutageMillis);
   }
 
-  void compareWith(long peersWallMillis) {
-    long apartMillis = Math.abs(peersWallMillis - context.wallClock().millis());
-    if (apartMillis <= AGREEING_CLOCKS_MILLIS) {
-      agreeingClocks++;
-    } else {
-      disagreeingClocks++;
-      distantClocks += apartMillis > LONGEST_OUTAGE_MILLIS ? 1 : 0;
-    }
+  void compareWith(NodeId peer, long wallMillis) {
+    outageMillisByNode.put(peer, ownOutageMillis + wallMillis - context.wallClock().millis());
   }
 
-  /** How much of the outage {@link #skipOutage} leaves out, as far as that is known. */
-  long uncountedMillis() {
-    return agreeingClocks > disagreeingClocks ? longerByMillis : 0;
+  /**
+   * How much of the outage {@link #skipOutage} leaves out, as far as that is known. The last change
+   * was dated by the former leader's wall clock. That clock times the outage unless it has jumped
+   * since, and those of most nodes do unless it was wrong. A wrong reading is probably negative or
+   * too long, so the shorter of the two counts.
+   */
+  long uncountedMillis(NodeId formerLeader) {
+    Optional<Long> agreed = agreedOutageMillis();
+    Optional<Long> former =
+        Optional.ofNullable(outageMillisByNode.get(formerLeader))
+            .filter(millis -> agreed.isPresent() || millis <= LONGEST_OUTAGE_MILLIS);
+    long outageMillis =
+        Stream.concat(agreed.stream(), former.stream())
+            .filter(millis -> millis >= -AGREEING_CLOCKS_MILLIS)
+            .min(Long::compare)
+            .orElse(0L);
+    return Math.max(0, Math.min(outageMillis, mostOutageMillis) - believedOutageMillis());
   }
 
   /** Moves the clock on by the time that this node was down, and says how far. */
   long skipOutage() {
-    boolean believed = confirmed || 2 * distantClocks <= agreeingClocks + disagreeingClocks;
-    long skipped = believed ? outageMillis : 0;
+    long skipped = believedOutageMillis();
     startMillis += skipped;
-    outageMillis = 0;
+    mostOutageMillis = 0;
     return skipped;
   }
 
@@ -86,5 +91,27 @@ final class ClusterClock {
 
   ClusterTime now() {
     return new ClusterTime(millis(), context.wallClock().millis());
+  }
+
+  private long believedOutageMillis() {
+    long claimed =
+        Math.max(0, Math.min(ownOutageMillis, LONGEST_OUTAGE_MILLIS - (startMillis - lastMillis)));
+    if (mostOutageMillis <= claimed) {
+      return mostOutageMillis;
+    }
+    long distantClocks =
+        outageMillisByNode.values().stream()
+            .filter(millis -> Math.abs(millis - ownOutageMillis) > LONGEST_OUTAGE_MILLIS)
+            .count();
+    return 2 * distantClocks < outageMillisByNode.size() ? claimed : 0;
+  }
+
+  /** What most of the wall clocks say, and at least two. */
+  private Optional<Long> agreedOutageMillis() {
+    List<Long> all = outageMillisByNode.values().stream().sorted().toList();
+    long median = all.get(all.size() / 2);
+    long agreeing =
+        all.stream().filter(millis -> Math.abs(millis - median) <= AGREEING_CLOCKS_MILLIS).count();
+    return Optional.of(median).filter(_ -> agreeing > Math.max(1, all.size() / 2));
   }
 }

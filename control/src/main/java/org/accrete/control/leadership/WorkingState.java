@@ -31,6 +31,7 @@ import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TableParts;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Part;
@@ -126,15 +127,15 @@ public final class WorkingState {
   }
 
   /** Notes what another node's wall clock says. */
-  public void compareClocks(long peersWallMillis) {
-    time.compareWith(peersWallMillis);
+  public void compareClocks(NodeId peer, long wallMillis) {
+    time.compareWith(peer, wallMillis);
   }
 
   /** Once, with the term's first epoch. The time that is skipped may not really have passed. */
-  public void skipOutage() {
-    if (time.uncountedMillis() > 0) {
-      QueryHistoryEntry.Outage outage =
-          new QueryHistoryEntry.Outage(millis(), time.uncountedMillis());
+  public void skipOutage(NodeId formerLeader) {
+    long uncountedMillis = time.uncountedMillis(formerLeader);
+    if (uncountedMillis > 0) {
+      QueryHistoryEntry.Outage outage = new QueryHistoryEntry.Outage(millis(), uncountedMillis);
       state.all(QueryHistoryEntry.class).stream()
           .filter(history -> state.find(QueryOutcome.class, history.query()).isEmpty())
           .forEach(history -> put(history.withOutage(outage)));

@@ -63,6 +63,11 @@ final class HandoverPolicy {
     beginWaiting(nowMillis);
   }
 
+  /** A node that the last handover left without work has waited already, so it waits less now. */
+  void leftANodeIdle() {
+    waitingSinceMillis -= OVERDUE_MILLIS / 2;
+  }
+
   /** What the stages redo from now on is not the last handover's doing. */
   void membersChanged() {
     timingLastHandover = false;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -206,11 +207,18 @@ final class HandoverScheduler {
         ready.stream().map(aim -> towards(aim, now.get(aim.partition()), lastStage)).toList();
     Set<ReplicaSet> moved = Set.copyOf(next);
     moving = moving.stream().filter(replicaSet -> !moved.contains(replicaSet)).toList();
+    commitPlacement(moving.isEmpty() ? target : next, ownersChange);
     if (ownersChange) {
       policy.handedOver();
+      if (!owners(state.view().placement()).containsAll(owners(moving))) {
+        policy.leftANodeIdle();
+      }
     }
-    commitPlacement(moving.isEmpty() ? target : next, ownersChange);
     estimateGain(state.view().placement(), state.view().live());
+  }
+
+  private static Set<NodeId> owners(List<ReplicaSet> placement) {
+    return placement.stream().map(ReplicaSet::owner).collect(Collectors.toSet());
   }
 
   /**

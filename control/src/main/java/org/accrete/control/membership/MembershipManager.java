@@ -157,7 +157,7 @@ public final class MembershipManager {
     long incarnation = reply.incarnation();
     listening.answered(from);
     if (!from.equals(context.self().id())) {
-      workingState.compareClocks(reply.wallMillis());
+      workingState.compareClocks(from, reply.wallMillis());
     }
     if (refusedNodes.refuses(from, reply)) {
       detector.refused(from);
@@ -309,7 +309,7 @@ public final class MembershipManager {
     if (before.live().stream().map(Member::identity).noneMatch(this::isKnownToRun)) {
       refusedNodes.requireAWitness(before);
     }
-    workingState.skipOutage();
+    workingState.skipOutage(predecessor);
     if (restarted) {
       listening.begin(workingState.millis());
     } else {

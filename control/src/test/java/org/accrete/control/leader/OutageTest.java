@@ -9,6 +9,8 @@ import java.time.Duration;
 import org.accrete.control.api.QueryReport;
 import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Time in which no node runs. */
 class OutageTest extends QueryScenario {
@@ -37,11 +39,11 @@ class OutageTest extends QueryScenario {
   }
 
   @Test
-  void aClockThatIsALittleOffIsBelievedForHalfAMinute() throws IOException {
+  void theOtherClocksTimeItForOneThatIsALittleOff() throws IOException {
     long query = submit(ADA, request(REACH));
     cluster.wallErrorMillis = 10_000;
     cluster.restartAllAfter(60_000);
-    assertEquals(30, cluster.status(query).seconds(), 2);
+    assertEquals(60, cluster.status(query).seconds(), 2);
   }
 
   @Test
@@ -65,10 +67,39 @@ class OutageTest extends QueryScenario {
     long query = submit(ADA, request(REACH));
     cluster.wallErrorMillis = BEYOND_THE_TIME_LIMIT.toMillis();
     cluster.restartAllAfter(20_000);
-    double reported = cluster.status(query).recoveries().getFirst().lostSeconds();
+    assertEquals(20, lostSeconds(query), 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 20", "-2, 20", "2, 600", "-2, 600"})
+  void aClockThatWasAlwaysFarOffTimesIt(int daysAhead, int seconds) throws IOException {
+    cluster.wallErrorMillis = Duration.ofDays(daysAhead).toMillis();
+    long query = submit(ADA, request(REACH));
+    cluster.restartAllAfter(seconds * 1_000L);
+    assertEquals(seconds, lostSeconds(query), 2);
+  }
+
+  @Test
+  void nodesThatKeptRunningTimeALongOutageToo() throws IOException {
+    long query = submit(ADA, request(REACH));
+    cluster.wallErrorMillis = -BEYOND_THE_TIME_LIMIT.toMillis();
+    cluster.restartLeaderAfter(45_000);
+    assertEquals(45, lostSeconds(query), 2);
+  }
+
+  @Test
+  void anOutageIsReportedThoughTheLeadersClockWasPutRightDuringIt() throws IOException {
+    cluster.wallErrorMillis = BEYOND_THE_TIME_LIMIT.toMillis();
+    long query = submit(ADA, request(REACH));
+    cluster.wallErrorMillis = 0;
+    cluster.restartAllAfter(20_000);
     ExpectedFailure.of(
         "bug-outage-left-out.md",
         "seconds lost",
-        () -> assertEquals(20, reported, 2, "seconds lost"));
+        () -> assertEquals(20, lostSeconds(query), 2, "seconds lost"));
+  }
+
+  private double lostSeconds(long query) {
+    return cluster.status(query).recoveries().getFirst().lostSeconds();
   }
 }

@@ -166,6 +166,23 @@ class RebalancingTest extends QueryScenario {
     assertEquals(4, cluster.owners());
   }
 
+  @Test
+  void aNodeThatJustMissesAHandoverOwnsAPartitionWithinAHundredSeconds() {
+    submit(ADA, request(REACH));
+    cluster.pass(120_000);
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    cluster.kill(2);
+    restartNode();
+    cluster.start(LeaderFixture.NODES.get(2));
+    showCaughtUp(0, 20_000_000_000L);
+    cluster.uncheckpointed.remove(3);
+    cluster.pass(61_000);
+    assertEquals(3, cluster.owners());
+    cluster.uncheckpointed.clear();
+    cluster.pass(39_000);
+    assertEquals(4, cluster.owners());
+  }
+
   private void restartNode() {
     cluster.kill(3);
     cluster.start(LeaderFixture.NODES.get(3));

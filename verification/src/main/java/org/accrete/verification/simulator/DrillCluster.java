@@ -114,6 +114,11 @@ public final class DrillCluster {
     return timeline;
   }
 
+  /** For good, so that they can time an outage of every node. */
+  public void setClocksRight() {
+    cluster.clocksAreRight = true;
+  }
+
   public SimulatedNetwork network() {
     return cluster.network;
   }

@@ -36,6 +36,9 @@ final class SimulatedCluster implements AutoCloseable {
   /** What a node started from now on may hold before its memory is short. */
   long budgetBytes = Long.MAX_VALUE;
 
+  /** Otherwise each process has a wall clock that is wrong by up to an hour. */
+  boolean clocksAreRight;
+
   private final Arena mappings = Arena.ofConfined();
 
   SimulatedCluster(

@@ -106,7 +106,10 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
         new Node(
             settings,
             process,
-            () -> Instant.ofEpochSecond(1_800_000_000, cluster.timeline.now() + wallClockError),
+            () ->
+                Instant.ofEpochSecond(
+                    1_800_000_000,
+                    cluster.timeline.now() + (cluster.clocksAreRight ? 0 : wallClockError)),
             network,
             disk,
             memory,

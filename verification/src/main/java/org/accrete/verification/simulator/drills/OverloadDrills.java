@@ -69,6 +69,12 @@ final class OverloadDrills {
     }
   }
 
+  /** The reports then include the time in which no coordinator ran. */
+  static void allKilledWithRightClocks(DrillCluster cluster) {
+    cluster.setClocksRight();
+    allKilledAndBackOneByOne(cluster);
+  }
+
   private static List<Long> submitThrice(DrillCluster cluster, Example job) {
     long first = cluster.submit(job);
     return List.of(first, cluster.submitAgain(first), cluster.submitAgain(first));

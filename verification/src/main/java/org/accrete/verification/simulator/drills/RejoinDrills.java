@@ -99,6 +99,25 @@ final class RejoinDrills {
     running.forEach(cluster::finish);
   }
 
+  /** Its disk is empty, and its peers are slow to send the parts of many tables. */
+  static void withMuchToCopy(DrillCluster cluster) {
+    for (int datasets = 0; datasets < 120; datasets++) {
+      cluster.finish(
+          cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 100, 50), 1)));
+    }
+    NodeId node = cluster.random().pick(cluster.workers());
+    cluster
+        .network()
+        .delay(
+            frame -> frame.traffic() == Traffic.PARTS && frame.to().equals(node) ? SECOND / 2 : 0);
+    cluster.inject(FaultType.EMPTY_DISK, node, 5 * SECOND);
+    cluster.advance(6 * SECOND);
+    for (int idle = 0; !ownsAnything(cluster, node); idle++) {
+      cluster.assertAtMost("seconds that a node is back and idle", idle, 100);
+      cluster.advance(SECOND);
+    }
+  }
+
   /** Another program fills its disk for a moment, early in a long query. */
   static void afterAFullDisk(DrillCluster cluster) {
     long query =
