@@ -53,6 +53,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private final CoordinatorPeers peers;
   private final List<NodeId> seeds;
   private final Replacement replacement;
+  private final TermCheck termCheck;
   private final SuccessorReset reset = new SuccessorReset();
 
   private volatile @Nullable ElectionMonitor monitor;
@@ -89,6 +90,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
         new CoordinatorPeers(
             self, host, rpc, identity, timings, new HistoryCheck(self, applied::join));
     replacement = new Replacement(peers, serving);
+    termCheck = new TermCheck(peers);
     founding = identity.mayFound() && seeds.contains(self);
     resting = !this.folder.hasLog() && !founding;
   }
@@ -153,7 +155,10 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> confirm() {
-    return whenProven(server -> server.client().read());
+    return whenProven(server -> {
+      CompletableFuture<Void> stillLatest = termCheck.begin(server);
+      return server.client().read().thenCompose(_ -> stillLatest);
+    });
   }
 
   @Override

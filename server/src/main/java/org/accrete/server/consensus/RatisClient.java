@@ -36,6 +36,7 @@ final class RatisClient {
     return submit(RaftClientRequest.writeRequestType(), entry);
   }
 
+  /** Waits for what this term's leader has committed. Only a {@link TermCheck} rules out more. */
   CompletableFuture<Void> read() {
     return submit(RaftClientRequest.readRequestType(), Message.EMPTY);
   }

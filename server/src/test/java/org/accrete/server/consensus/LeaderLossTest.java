@@ -60,6 +60,25 @@ class LeaderLossTest {
     }
   }
 
+  /** Ratis asks nobody about a read if nothing has been committed since the last one. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void norDoesOneWhoseLogIsIdle(int size) throws InterruptedException {
+    try (TestCoordinators group = new TestCoordinators(root, size)) {
+      group.commit("before");
+      // Ratis follows each entry with one of its own, which must be committed too.
+      Thread.sleep(1000);
+      int deposed = group.leader();
+      group.confirmed(deposed);
+      group.cutOff(deposed);
+      CompletableFuture<Void> early = group.consensus(deposed).confirm();
+      group.commit("after");
+      CompletableFuture<Void> late = group.consensus(deposed).confirm();
+      assertFalse(TestCoordinators.succeeds(late), "it hid a committed entry");
+      assertFalse(TestCoordinators.succeeds(early), "it asked no quorum");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 5})
   void theWholeGroupRestarts(int size) {
