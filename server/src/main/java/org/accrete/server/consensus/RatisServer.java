@@ -51,6 +51,7 @@ final class RatisServer implements AutoCloseable {
   private final RaftServer server;
   private final RatisClient client;
   private final RaftServer.Division division;
+  private final ConfigurationGuard configurationGuard;
   private volatile boolean started;
   private long checkedAtNanos = System.nanoTime();
 
@@ -85,6 +86,7 @@ final class RatisServer implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(RatisIds.GROUP);
+      configurationGuard = new ConfigurationGuard(this, division, reader);
       if (division.getRaftConf().getLogEntryIndex() < expected.configurationIndex()) {
         throw new IOException("cannot read " + folder.configurationFile());
       }
@@ -277,6 +279,7 @@ final class RatisServer implements AutoCloseable {
   void beforeCanvassing(RequestVoteRequestProto request) throws IOException {
     silentCandidateNanos.set(0);
     if (!request.getPreVote()) {
+      configurationGuard.requireCurrent();
       voter.requireMayElect(peers.self(), request.getCandidateTerm());
       LogFiles.sync(folder.segments());
     }
@@ -292,7 +295,7 @@ final class RatisServer implements AutoCloseable {
     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message);
     requireCurrentTerm(request.getLeaderTerm(), senders);
     voter.requireMayFollow(request.getLeaderTerm());
-    byte[] reply = server.appendEntries(passiveUntilNamed(request)).toByteArray();
+    byte[] reply = configurationGuard.append(passiveUntilNamed(request)).toByteArray();
     voter.requireMayFollow(request.getLeaderTerm());
     return reply;
   }

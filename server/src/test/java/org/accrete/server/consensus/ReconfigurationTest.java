@@ -1,5 +1,6 @@
 package org.accrete.server.consensus;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -69,6 +70,26 @@ class ReconfigurationTest {
       group.start(0, old);
       List.of(3, 4).forEach(group::start);
       assertEquals(List.of("early", "1", "2"), group.confirmed(0));
+    }
+  }
+
+  /** One request both cuts its log and tells it of the change. */
+  @Test
+  void aDeposedLeaderLearnsOfAReplacementAsItsLastEntryIsOverwritten() {
+    try (TestCoordinators group = new TestCoordinators(root, 5)) {
+      group.commit("before");
+      int deposed = group.leader();
+      group.cutOff(deposed);
+      var _ = group.consensus(deposed).propose("lost".getBytes(UTF_8));
+      group.commit("after");
+      int lost = (deposed + 1) % 5;
+      replace(group, lost, 5);
+      group.heal();
+
+      assertEquals(List.of("before", "after", Integer.toString(lost)), group.confirmed(deposed));
+      TestCoordinators.await(
+          "the new coordinators",
+          () -> group.consensus(deposed).voters().members().contains(group.id(5)));
     }
   }
 

@@ -1,0 +1,83 @@
+package org.accrete.server.consensus;
+
+import java.io.IOException;
+import java.util.List;
+import org.accrete.core.env.NodeId;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/**
+ * Keeps a follower from acting on an older configuration than its log holds.
+ *
+ * <p>When a request overlaps the log, Ratis may forget configurations that the log still has, even
+ * those in that very request. Former coordinators could then elect this one. Nothing can tell Ratis
+ * of them again, so the log is failed, and they are read as it is opened anew.
+ */
+final class ConfigurationGuard {
+  private final RatisServer server;
+  private final RaftServer.Division division;
+  private final RatisStateMachine reader;
+  private volatile boolean overlapping;
+
+  ConfigurationGuard(RatisServer server, RaftServer.Division division, RatisStateMachine reader) {
+    this.server = server;
+    this.division = division;
+    this.reader = reader;
+  }
+
+  /** A heartbeat does not wait for entries that are being written. */
+  AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    return request.getEntriesCount() == 0
+        ? division.getRaftServer().appendEntries(request)
+        : write(request);
+  }
+
+  private synchronized AppendEntriesReplyProto write(AppendEntriesRequestProto request)
+      throws IOException {
+    long first = request.getEntries(0).getIndex();
+    overlapping = first <= server.lastEntry().getIndex();
+    try {
+      AppendEntriesReplyProto reply = division.getRaftServer().appendEntries(request);
+      if (overlapping
+          && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+          && hasForgottenAChangeSince(first)) {
+        IOException stale = new IOException("it must be opened again, to learn of a replacement");
+        reader.notifyLogFailed(stale, null);
+        throw stale;
+      }
+      return reply;
+    } finally {
+      overlapping = false;
+    }
+  }
+
+  /** Throws unless this node may count votes by the configuration that Ratis has. */
+  void requireCurrent() throws IOException {
+    if (overlapping || reader.failure().isPresent()) {
+      throw new IOException("not sure who the coordinators are");
+    }
+  }
+
+  private boolean hasForgottenAChangeSince(long first) throws IOException {
+    VoterConfiguration known = server.configuration();
+    RaftLog log = division.getRaftLog();
+    for (long index = log.getNextIndex() - 1; index >= first && index > known.index(); index--) {
+      LogEntryProto entry = log.get(index);
+      if (entry != null && entry.hasConfigurationEntry()) {
+        RaftConfigurationProto logged = entry.getConfigurationEntry();
+        return !nodes(logged.getPeersList()).equals(known.current())
+            || !nodes(logged.getOldPeersList()).equals(known.previous());
+      }
+    }
+    return false;
+  }
+
+  private static List<NodeId> nodes(List<RaftPeerProto> peers) {
+    return peers.stream().map(peer -> RatisIds.node(peer.getId())).sorted().toList();
+  }
+}
