@@ -94,6 +94,8 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | bug | state |
 | --- | --- |
 | **The coordinators' log and drains** | |
+| [a leader that was cut off answered from the past](bug-cut-off-leader-reads.md) | fixed |
+| [a coordinator caught up, and still believed in the former coordinators](bug-forgotten-configuration.md) | fixed |
 | [A replacement of a coordinator never ended, and blocked every later one](bug-replacement-never-ends.md) | fixed |
 | [a log that could not be read once was deleted](bug-unreadable-log-is-deleted.md) | fixed |
 | [a few failed opens destroyed the log](bug-failed-opens-destroy-the-log.md) | fixed |
@@ -389,6 +391,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [one very slow machine sets everyone's pace](overload.md) | only slow |
 | [keys that are chosen to collide can fill one partition](bug-colliding-keys.md) | only slow |
 | [snapshots of components show little until the last stage](components.md) | by design |
+| a node can warn that a part is unusable when it has just deleted that spare copy itself | only a false warning: the listing overlapped the deletion, and the file never counts as a copy |
 | [the clients of a refused node of 0.1.0 are given no reason](bug-old-node-refused-silently.md) | no fix is possible |
 | **Promise 4** | |
 | [an upgrade starts unfinished queries again](cluster-identity.md), and [a query that yields memory or disk repeats its work](disk-space.md) | by design |
@@ -401,6 +404,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [a query was recovering for 64 s after a power cut](runs-of-crashes.md) | seen once; the change was timed only in the simulator |
 | [one seed of a run of crashes on 24 nodes cost 66 s](bug-another-even-placement.md) | the seed passes now; its cause was not traced |
 | **Never explained** | |
+| [`FaultRunTest` broke off with an exception after 58 s](bug-fault-run-margin.md#one-failure-that-was-never-explained) | seen once, never reproduced |
 | [a leader exited without a word under 99,000 facts](limits.md) | seen once, never reproduced |
 | [two nodes exited after an eviction, and a leader committed nothing for 13 s](outside-checks.md) | each seen once, never reproduced |
 | with one coordinator emptied and another restarted, the third called no election for 37 s | seen once, before the fixes of the log; [288 more tries](coordinators.md#two-stalls-that-were-seen-once) did not show it |

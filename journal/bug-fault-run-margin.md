@@ -12,3 +12,18 @@ and limits are unchanged. It can still fail on a machine that something else kee
 
 **Test.** `CheckersTest.aSubmissionMayBeRefusedOnlyForWhatMustFailTheQuery`. A review found that the excuse at first covered any refusal that matched any expected failure, and
 planning that took too long. It now covers only the leader's memory. None shows a margin. The verdict prints the worst of each measure, and every excuse.
+
+## One failure that was never explained
+
+On `68cff99d`, on an idle machine, the test once ended after 58 seconds with exit code 2, which is an exception in the run itself and no verdict. By the seed, that is about when it kills the leader and then
+corrupts a disk. Only the test's message was kept, and that did not name the exception. It may have been a node that exited, or one that would not start.
+
+About 35 replays and 130 other faults did not show it again. Nor did these attempts to make it likelier:
+
+| suspect | attempt |
+| --- | --- |
+| a full heap | 30 faults beside seven hostile analysts, nine of them with a quarter less heap. No node exited |
+| damage that stops a start | 70 corrupt disks, with twice the files spoiled, mostly in their first and last bytes. Every node came back |
+| an error in the status while nodes come and go | three clients asked for it without a pause during all of those, and got only answers and 503s |
+
+Nothing was fixed, and the test is unchanged, except that its message now has the exception and what any node logged as it stopped.
