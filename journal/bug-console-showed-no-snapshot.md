@@ -1,6 +1,6 @@
 # The console seemed to show no marked snapshot
 
-**How it showed.** Once, on starved cores, [the check from outside](checks-on-one-machine.md#the-last-check) saw no marked snapshot and no download.
+**How it showed.** Once, on starved cores, [the check from outside](checks-on-one-machine.md#the-check-of-52d317fb) saw no marked snapshot and no download.
 
 **Cause.** A race in the checking script. It waited for "3 of 3 nodes up", and at once looked for the query's link, which the page draws one request later. Finding none, it went to
 `#undefined`, stayed on the overview, and never asked for a snapshot. With the list of queries delayed by 0.7 s, the script fails in the same two clauses and passes the same two.

@@ -1,6 +1,6 @@
 # Four failures came late on a starved machine
 
-**How it showed.** [The last check](../docs/promises.md#results-on-one-machine) timed them on overloaded cores. Each was then traced on three cores, both idle and shared with 24 spinning processes.
+**How it showed.** [A check from outside](checks-on-one-machine.md#the-check-of-52d317fb) timed them on overloaded cores. Each was then traced on three cores, both idle and shared with 24 spinning processes.
 
 | promise | late by | cause | fix |
 | --- | --- | --- | --- |

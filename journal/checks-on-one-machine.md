@@ -49,7 +49,7 @@ and eight that judge time were not run. A further history, on `7e0f7fc0` (seed 9
 
 New scripts reached P20, P24, P50, P66, P69, P70, P71 and P88. These were found broken:
 
-| promise | what happened | in the last check |
+| promise | what happened | on `52d317fb` |
 | --- | --- | --- |
 | P5 | [A sealed table was given up while its holders were briefly away](bug-sealed-table-not-awaited.md) | held |
 | P60 | A node took an immutable folder for a full disk, and stayed | held |
@@ -59,10 +59,10 @@ New scripts reached P20, P24, P50, P66, P69, P70, P71 and P88. These were found 
 | P88 | A console link lasted longer if the clock was put back | held |
 | P36 | [The newest snapshot outlived its time](bug-newest-snapshot-outlives-its-time.md) | the same |
 
-## The last check
+## The check of `52d317fb`
 
-It ran on `52d317fb`, with all parts at once on 32 cores, beside the project's tests. The load average was 200 to 270 for ten of its minutes.
-[docs/promises.md](../docs/promises.md#results-on-one-machine) describes the complaints and excuses.
+It ran with all parts at once on 32 cores, beside the project's tests. The load average was 200 to 270 for ten of its minutes.
+No answer was wrong, and no data was lost.
 
 | run | seed | minutes | faults | queries | complaints |
 | --- | --- | --- | --- | --- | --- |
@@ -75,6 +75,18 @@ It ran on `52d317fb`, with all parts at once on 32 cores, beside the project's t
 The reported losses are far above the 38 s of `98f92cdb`. The machine was busier, and [`lost_seconds` now includes more](bug-lost-seconds-leaves-out-handovers.md). Whether recovery itself has become slower
 was not measured. Nine reproductions of mended bugs passed.
 
+The scripts found seven more promises broken. The first four were then [traced, and three deadlines mended](bug-late-failures.md).
+
+| promise | what happened |
+| --- | --- |
+| P71 | Two loads onto full disks took 30 and 33 seconds to fail, not about ten |
+| P70 | A query that could not fit failed 23 seconds after the disk first refused it |
+| P66 | A stuck step's query failed after 73 seconds of processor time, not 60 |
+| P39 | A command without a quorum gave up after 28 seconds, not 20 |
+| P69 | A disk of 128 MiB had 7.8 free, not 8 |
+| P36 | A running query's newest snapshot outlived its two minutes. That is [fixed](bug-newest-snapshot-outlives-its-time.md) |
+| P108 | The console showed no marked snapshot within 30 seconds. That was [a race in the script](bug-console-showed-no-snapshot.md) |
+
 Two parts ran twice:
 
 - **`bin/fault-run`** was killed after four faults, [probably by itself](bug-fault-run-kills-a-stale-pid.md), and was started again with the same seed. The table has the second run. The checkers' only complaints about the first record
@@ -84,7 +96,7 @@ Two parts ran twice:
 The script for P72 was changed beforehand, since `--disk 12M` is now refused: it uses 32M, and twice the rows. The scripts for P70 and P87 each failed a test of their own set-up: no query was seen queued,
 and no bound token reached the stranger. Those clauses count as not tried.
 
-The part that strikes components had reported up to 259 seconds lost in the last check. To tell a slower recovery from a starved machine, it was then run
+The part that strikes components had reported up to 259 seconds lost. To tell a slower recovery from a starved machine, it was then run
 with the same seed on both builds, side by side, with 16 idle cores each. On `52d317fb`, 52 faults cost at most 24 reported seconds and 9 to a new answer.
 On `982424d7`, 57 faults cost at most 26 and 22. Neither broke a promise. That does not undo the result on starved cores.
 
@@ -102,7 +114,7 @@ It had eight cores of a busy machine, and four to six of them for each run. No a
 | `bin/fault-run`, with `FaultRunTest`'s options | 9495 | 7.5 | 11 | 533 | **It ended with exit code 2: a lost coordinator was not replaced in three minutes (P48)** |
 
 In the last run the leader had begun to replace another coordinator a minute earlier, which then returned. That replacement logged neither success nor failure, and the leader began no other.
-Queries went on completing, and the only other complaint about the record is that twelve were still running when it broke off. By reading, a replacement's last step has no deadline, and only one runs at a time.
+Queries went on completing, and the only other complaint about the record is that twelve were still running when it broke off. By reading, a replacement's last step has no deadline, and only one runs at a time. That was [mended](bug-replacement-never-ends.md) in `9b9709bb`.
 
 Partitions moved slowly under the first history's load. Two of six nodes owned them all for about two minutes with no fault, and two drains took 136 and 148 s of the 150 allowed.
 
@@ -110,3 +122,47 @@ The eight timed reproductions of promise 4 passed, and so did nine others. Of th
 With three cores each, P39, P66, P69 and P71 held: loads onto full disks failed in 10 to 14 s, and a stuck step's query after 63 s. A query that could not fit failed 5 s after the disk refused it.
 It listed that shortage as a recovery, which the script for P70 rejects and P70 does not forbid. The scripts for P70 and P87 again failed their own set-up, and were changed: with queries twice as large some were queued with a reason,
 and a bound token that a live node had been sent was refused by the other nodes, and by that node after a restart.
+
+## The check of `810bb821`
+
+Each run had six cores, which the project's whole test suite used too. The load average was 100 to 320 on 32 cores. No run was repeated.
+The second checker's extensions had been lost, and were written again. Each node now has an ext4 file system of its own, so a power cut really loses what was not synced.
+All 19 of its checkers noticed a doctored copy of the first record.
+
+| run | seed | minutes | faults | queries | complaints |
+| --- | --- | --- | --- | --- | --- |
+| history: every kind of fault | 10100 | 13.4 | 35 | 260 | Eight delays: up to 76 s to a new answer, and up to 135 s lost |
+| `bin/fault-run`, with 500K rows | 10101 | about 12 | 28 | 476 | None. 21 excuses, all for delays, of 60 to 202 s |
+| history: components | 10102 | 10.0 | 45 | 118 | **A leader that was cut off called a complete query unfinished.** Three delays, of up to 142 s lost |
+| history: coordinators, disks and clocks | 10103 | 9.7 | 33 | 361 | **26 of 347 requests with a revoked token were served** |
+
+Each of the two new bugs was then shown by a script of its own, on three nodes:
+
+- **[A leader that was cut off answered from the past](bug-cut-off-leader-reads.md)** in four tries of four. After the others had acknowledged a load and a revocation, it listed the data sets without the load, and served the token.
+  Earlier histories had cut leaders off too. It shows only if the leader's log is idle, and a client asks it about something that changed in the few seconds before it steps down.
+- **[`revoke --analyst` depended on the nodes' clocks](bug-revocation-by-the-clock.md).** A difference of 90 s let an earlier token live, and a clock that had been ahead ended later ones.
+
+In the first history, healthy nodes warned 17 times that a file was missing, and so unusable. That was within 4 s of a move of partitions. By reading, a listing of the folder that overlaps a deletion
+takes the file for found. Such a file never counts as a copy, so only the warning is wrong.
+
+Of the 127 reproductions of mended bugs, 112 were run, with three cores each, and 109 passed. The 13 that time recoveries and the two that take half an hour were not run. The other three:
+
+- Two could not set up their restore from a backup, which the coordinators' records now refuse. Copies that were adapted to that passed. One of them also counts to 1.5 million and not 4, since it had run out of time while still advancing.
+- In that of [long polls](bug-long-polls-fill-the-leader.md), one of five requests got no answer in 20 s, with 16 nodes on the three cores. No node exited. It was run once more, on nine cores, and passed. The first result stands.
+
+The scripts for single promises had been lost too, and were not written again. Where [the list](../docs/promise-list.md) rests on them, its evidence is from the checks above.
+
+### After the two fixes
+
+Each script passes with its fix. These runs were on the sources of `fb0ec088`, which has both.
+
+| run | seed | minutes | faults | queries | complaints |
+| --- | --- | --- | --- | --- | --- |
+| history: leaders cut off, other partitions and clocks, on six cores | 10231 | 8.5 | 43 | 474 | None. At most 14 s to a new answer, and 15 s lost |
+| `bin/fault-run`, with 300K rows, on four cores | 10232 | about 9 | 20 | 267 | None. 13 excuses, all for delays, of 73 to 309 s. The most `lost_seconds` was 45 |
+
+A history with seed 10230 was stopped in its first two minutes, unread, because its build lacked one of the fixes.
+
+Short trials of the checking scripts ran on `9adc0d6c`, with twelve cores for all. In the first (seeds 10200 to 10207), four runs of `bin/fault-run` had 8 faults and no complaint, and the histories' clusters
+did not start within their minute. In the second (10210 to 10213), four histories had 36 faults and 193 queries. No new query completed for 71 s under seven faults in a row, and a command gave up while no node was listening.
+A third was cut off on purpose.
