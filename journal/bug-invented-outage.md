@@ -13,6 +13,20 @@ The nodes' protocol has a new field. We also tried the last recovery's length as
 **Second reading.** The drill passes partly because it leaves the outage out: the simulator's wall clocks are up to an hour apart, so none is believed. With clocks that are right, 5 seeds of 64 report 61 to 63 s.
 So the bug is only partly fixed, and that form is the drill `ALL_KILLED_WITH_RIGHT_CLOCKS`, which is expected to fail. The unit test that was replaced asked for a wrong figure, and its successor is as exact.
 
+**Still open.** We traced seeds 23 and 26. About 16 s pass before the first epoch: the outage, the election, the wait for the other nodes and a slow commit. Restoring and redoing take 11 s more.
+The emptied node then owns nothing for about 30 s, which is charged as 11. The handover that gives it work undoes generations of 12 s, and costs over 20, shortly before the stage would have ended.
+The leader cannot know that it is so near its end. We tried these, and kept none:
+
+| tried | seeds of 64 that fail | the worst report that failed, in seconds |
+| --- | --- | --- |
+| as it is | 5 | 63.4 |
+| a handover's gain is reckoned from when its wait began, so that the outage is not taken for the stage's age | 1 | 60.8 |
+| a handover is expected to cost three generations | 1 | 60.8 |
+| both | 2 | 62.9 |
+| no handover while a stage runs | 0 | |
+
+Waiting longer only changes which seeds meet a handover late in the stage. The last leaves a node idle for as long as any query runs, and [more than doubles what a crash costs longer ones](bug-starved-processors.md).
+
 **Test.** The drill `ALL_KILLED_AND_BACK_ONE_BY_ONE`, `OutageTest.aClockThatIsFarFromTheOthersInventsNoOutage`, which replaces a test that asked for the 30 s,
 and `RebalancingTest.aHandoverWaitsUntilItIsWorthTheSlowGenerationsThatItUndoes`.
 The planted flaw `WALL_CLOCK_EXPIRES_SNAPSHOTS` needs a wrong clock that is believed, so a drill on a lone node now catches it.

@@ -10,7 +10,12 @@ The one that most nodes agree on is right unless the date was wrong. The shorter
 The cluster's own clock moves as before, so nothing expires sooner. No format changed.
 
 **Still open.** If the former leader's clock was ahead, and it is put right during the outage or its node does not return in time, no reading is right, and too little is reported. If it was behind, too much is.
-The log holds no other date. Each node would have to keep one of its own on disk, which was not tried. Answers are not affected.
+The log holds no other date, so no rule can tell these cases from an outage of another length. Answers are not affected.
+
+We tried a second date: each entry also says how far the leader's clock is from the median of those that answered its probes. The test below then passes, and so does an outage of 600 s with a clock that was two days ahead or behind.
+Two cases still failed, both with an outage of 20 s. A leader that took over without a restart has probed too few nodes, and 1 s was reported. A clock that was behind and is put right agrees with the others, so the cluster's own clock
+moves on by its 30 s, and 31 were reported. A whole fix needs every leader to keep asking for the clocks, a new field in every entry of the log, and other nodes' clocks to have a say in what expires. It was not kept.
+A date on each node's own disk was not tried.
 
 **Test.** In `OutageTest`, `anOutageIsReportedThoughTheLeadersClockIsFarOff`, `aClockThatWasAlwaysFarOffTimesIt`, `nodesThatKeptRunningTimeALongOutageToo` and `theOtherClocksTimeItForOneThatIsALittleOff` fail without the fix.
 The last replaces a test that asked for 30 s of an outage of 60. `anOutageIsReportedThoughTheLeadersClockWasPutRightDuringIt` is expected to fail.
