@@ -12,4 +12,7 @@ takes the read's place, as before. Making every read a commit would have been si
 
 **Cost.** Each batch of reads takes a round trip to the other coordinators, where an idle leader used to take none. It needs no disk.
 
+At first a read took its own term from the coordinator's status, which reads the log. That takes a lock, and threw on the caller's thread if Ratis had just closed the log
+(`ReconfigurationTest.aReadOnACoordinatorThatIsBeingDismissedFailsWithoutThrowing`).
+
 **Test.** `LeaderLossTest.norDoesOneWhoseLogIsIdle`. On real processes, the four tries now get no answer from the old leader.

@@ -5,6 +5,8 @@ import java.util.List;
 import org.accrete.core.env.NodeId;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
@@ -54,6 +56,24 @@ final class ConfigurationGuard {
     } finally {
       overlapping = false;
     }
+  }
+
+  /**
+   * Ratis adopts the configuration that comes with a chunk even if it refuses the chunk, so that of
+   * a late one is taken out. Any other is dated no later than the snapshot, or Ratis would forget
+   * it with the next entry.
+   */
+  synchronized InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+      throws IOException {
+    long snapshot = request.getSnapshotChunk().getTermIndex().getIndex();
+    InstallSnapshotRequestProto.Builder safe = request.toBuilder();
+    if (request.getLeaderTerm() < server.term()
+        || snapshot < division.getRaftLog().getLastCommittedIndex()) {
+      safe.clearLastRaftConfigurationLogEntryProto();
+    } else if (request.getLastRaftConfigurationLogEntryProto().getIndex() > snapshot) {
+      safe.getLastRaftConfigurationLogEntryProtoBuilder().setIndex(snapshot);
+    }
+    return division.getRaftServer().installSnapshot(safe.build());
   }
 
   /** Throws unless this node may count votes by the configuration that Ratis has. */

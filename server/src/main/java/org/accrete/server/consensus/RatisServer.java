@@ -141,6 +141,11 @@ final class RatisServer implements AutoCloseable {
     return division.getInfo().getCurrentTerm();
   }
 
+  /** Also counts a vote that Ratis does not know of. Unlike {@link #status}, it reads no log. */
+  long latestTerm() {
+    return voter.term();
+  }
+
   boolean leads() {
     return division.getInfo().isLeaderReady();
   }
@@ -193,7 +198,7 @@ final class RatisServer implements AutoCloseable {
         restartGuard.witnessed(askers),
         restartGuard.proven(),
         configuration().contains(peers.self()) && configuration().stays(peers.self()),
-        voter.term(),
+        latestTerm(),
         last.getTerm(),
         last.getIndex(),
         syncedIndex(),
@@ -323,7 +328,7 @@ final class RatisServer implements AutoCloseable {
     if (request.getSnapshotChunk().getRequestIndex() == 0) {
       FileUtils.deleteFully(folder.incoming());
     }
-    byte[] reply = server.installSnapshot(request).toByteArray();
+    byte[] reply = configurationGuard.install(request).toByteArray();
     if (request.getSnapshotChunk().getDone()) {
       syncInstalledNames();
     }

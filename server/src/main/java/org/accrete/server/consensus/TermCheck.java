@@ -27,15 +27,17 @@ final class TermCheck {
   /**
    * Completes if a majority say, after this call, that they know no later term than the server's.
    * Otherwise it never does. An unproven coordinator may have forgotten a vote, and does not count.
+   *
+   * @param server one that is proven
    */
   synchronized CompletableFuture<Void> begin(RatisServer server) {
     long term = server.term();
     VoterConfiguration voters = server.configuration();
     Set<NodeId> agreeing = ConcurrentHashMap.newKeySet();
     CompletableFuture<Void> agreed = new CompletableFuture<>();
-    BiConsumer<NodeId, CoordinatorStatus> count =
-        (node, status) -> {
-          if (status.proven() && status.term() <= term) {
+    BiConsumer<NodeId, Long> count =
+        (node, latest) -> {
+          if (latest <= term) {
             agreeing.add(node);
             if (voters.isMajority(agreeing)) {
               agreed.complete(null);
@@ -44,14 +46,18 @@ final class TermCheck {
         };
     for (NodeId node : voters.all()) {
       if (node.equals(peers.self())) {
-        count.accept(node, server.status(voters, () -> false));
+        count.accept(node, server.latestTerm());
       } else if (!questions.containsKey(node) || questions.get(node).isDone()) {
         CompletableFuture<byte[]> answer =
             peers.ask(node, voters, new ConsensusRequest.GetStatus(), peers.timeout());
         questions.put(node, answer);
         var _ =
-            answer.thenAccept(
-                bytes -> count.accept(node, Codec.decode(CoordinatorStatus.class, bytes)));
+            answer.thenAccept(bytes -> {
+              CoordinatorStatus status = Codec.decode(CoordinatorStatus.class, bytes);
+              if (status.proven()) {
+                count.accept(node, status.term());
+              }
+            });
       }
     }
     return agreed;

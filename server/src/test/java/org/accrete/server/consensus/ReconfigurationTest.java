@@ -6,11 +6,18 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,12 +26,15 @@ import org.accrete.control.port.LastSeen;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.TestFolders;
 import org.accrete.server.process.Logs;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators 0 to 2 are replaced by the nodes from 3 on, whose seeds are still 0 to 2. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -90,6 +100,88 @@ class ReconfigurationTest {
       TestCoordinators.await(
           "the new coordinators",
           () -> group.consensus(deposed).voters().members().contains(group.id(5)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSnapshotThatComesLateUndoesNoReplacement(boolean senderIsDeposed) throws Exception {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      int behind = (group.leader() + 1) % 3;
+      group.cutOff(behind);
+      group.outrunTheLog("x");
+      int sender = group.leader();
+      CompletableFuture<Void> late = new CompletableFuture<>();
+      AtomicBoolean held = new AtomicBoolean();
+      group.detour =
+          (_, request) ->
+              request instanceof ConsensusRequest.Install && !held.getAndSet(true)
+                  ? late.thenApply(_ -> request)
+                  : CompletableFuture.completedFuture(request);
+      group.heal();
+      TestCoordinators.await("a snapshot", held::get);
+      group.confirmed(behind);
+      replace(group, senderIsDeposed ? sender : 3 - sender - behind, 3);
+      BooleanSupplier knows =
+          () -> group.consensus(behind).voters().members().contains(group.id(3));
+      TestCoordinators.await("the new coordinators", knows);
+      Thread.sleep(Duration.ofSeconds(1)); // It refuses snapshots just after it has loaded one.
+
+      late.complete(null);
+      Thread.sleep(TEMPTATION);
+      assertTrue(knows.getAsBoolean());
+    }
+  }
+
+  /** The leader's latest list of coordinators is in an entry that has yet to arrive. */
+  @Test
+  void theEntriesAfterASnapshotUndoNoReplacement() {
+    try (TestCoordinators group = new TestCoordinators(root, 5)) {
+      int behind = (group.leader() + 1) % 5;
+      group.cutOff(behind);
+      replace(group, (behind + 1) % 5, 5);
+      group.outrunTheLog("x");
+      replace(group, (behind + 2) % 5, 6);
+      Set<Long> afterSnapshot = ConcurrentHashMap.newKeySet();
+      LongPredicate upToTheFirst =
+          index -> {
+            if (index >= RatisSettings.ENTRIES_PER_SNAPSHOT) {
+              afterSnapshot.add(index);
+            }
+            return index < RatisSettings.ENTRIES_PER_SNAPSHOT || afterSnapshot.size() < 2;
+          };
+      group.detour =
+          (to, request) ->
+              to == behind && request instanceof ConsensusRequest.Append append
+                  ? firstEntryOnly(append, upToTheFirst)
+                  : CompletableFuture.completedFuture(request);
+      group.reconnect(behind);
+      TestCoordinators.await(
+          "a snapshot, and an entry",
+          () -> {
+            group.commit("more");
+            return afterSnapshot.size() > 1
+                && group.entries(behind).size() >= RatisSettings.ENTRIES_PER_SNAPSHOT / 4;
+          });
+      assertTrue(group.consensus(behind).voters().members().contains(group.id(5)));
+    }
+  }
+
+  /** Ratis closes its log a moment before the node notices. */
+  @Test
+  void aReadOnACoordinatorThatIsBeingDismissedFailsWithoutThrowing() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      int leaving = (group.leader() + 1) % 3;
+      RaftConsensus drained = group.consensus(leaving);
+      group.start(3);
+      group.replace(leaving, 3);
+      TestCoordinators.await(
+          "a dismissal",
+          () -> {
+            var _ = drained.confirm();
+            // It never asks a leader that it does not know, and so is not dismissed.
+            return !drained.caughtUp() || group.consensus(3).leadingTerm().isPresent();
+          });
     }
   }
 
@@ -282,6 +374,24 @@ class ReconfigurationTest {
       Thread.sleep(TEMPTATION);
       assertFalse(returned.caughtUp());
       assertEquals(List.of("first", "a", "b", "c"), group.confirmed(0));
+    }
+  }
+
+  /** Ratis may send any part of what is due. The request is lost unless that entry is wanted. */
+  private static CompletableFuture<ConsensusRequest> firstEntryOnly(
+      ConsensusRequest.Append append, LongPredicate wanted) {
+    try {
+      AppendEntriesRequestProto whole = AppendEntriesRequestProto.parseFrom(append.message());
+      if (whole.getEntriesCount() == 0) {
+        return CompletableFuture.completedFuture(append);
+      }
+      byte[] part =
+          whole.toBuilder().clearEntries().addEntries(whole.getEntries(0)).build().toByteArray();
+      return wanted.test(whole.getEntries(0).getIndex())
+          ? CompletableFuture.completedFuture(new ConsensusRequest.Append(part))
+          : new CompletableFuture<>();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -37,11 +39,14 @@ import org.accrete.control.port.HistoryPosition;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
+import org.accrete.server.consensus.ConsensusRequest.Envelope;
 import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Real Ratis servers on real folders, joined by a network that a test can cut. */
 final class TestCoordinators implements AutoCloseable {
   private static final int SPARES = 4;
+  private static final int HEADER_BYTES = 1 + Long.BYTES;
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
   /** A state machine that lists its entries. */
@@ -109,6 +114,10 @@ final class TestCoordinators implements AutoCloseable {
 
   /** Whether a request is delivered to the member that it is for. */
   volatile BiPredicate<Integer, ConsensusRequest> passes = (_, _) -> true;
+
+  /** Takes a request that passes on its way to a member, and may delay it or change it. */
+  volatile @Nullable BiFunction<Integer, ConsensusRequest, CompletableFuture<ConsensusRequest>>
+      detour;
 
   TestCoordinators(Path root, int size) {
     this(root, size, member -> "host" + member);
@@ -279,9 +288,20 @@ final class TestCoordinators implements AutoCloseable {
   }
 
   /** See {@link org.accrete.server.rpc.RpcChannel} for the header. */
-  private static ConsensusRequest requestIn(byte[] frame) {
-    byte[] body = Arrays.copyOfRange(frame, 1 + Long.BYTES, frame.length);
-    return Codec.decode(ConsensusRequest.Envelope.class, body).request();
+  private static Envelope envelopeIn(byte[] frame) {
+    return Codec.decode(Envelope.class, Arrays.copyOfRange(frame, HEADER_BYTES, frame.length));
+  }
+
+  private static byte[] withRequest(byte[] frame, ConsensusRequest request) {
+    Envelope sent = envelopeIn(frame);
+    byte[] body =
+        Codec.encode(
+            Envelope.class,
+            new Envelope(sent.cluster(), sent.applied(), sent.configuration(), request));
+    return ByteBuffer.allocate(HEADER_BYTES + body.length)
+        .put(frame, 0, HEADER_BYTES)
+        .put(body)
+        .array();
   }
 
   private void deliver(int from, Entries life, int to, byte[] frame) {
@@ -290,11 +310,17 @@ final class TestCoordinators implements AutoCloseable {
     if (sender == null || sender.entries() != life || cut.contains(from) || cut.contains(to)) {
       return;
     }
-    if (frame[0] == 0 && !passes.test(to, requestIn(frame))) {
+    if (frame[0] == 0 && !passes.test(to, envelopeIn(frame).request())) {
       return;
     }
+    var way = detour;
     if (receiver == null) {
       sender.consensus().unreachable(ids.get(to));
+    } else if (frame[0] == 0 && way != null) {
+      var _ =
+          way.apply(to, envelopeIn(frame).request())
+              .thenAccept(request ->
+                  receiver.consensus().receive(ids.get(from), withRequest(frame, request)));
     } else if (frame.length >= 1024 && writeDelay.isPositive()) {
       CompletableFuture.delayedExecutor(writeDelay.toMillis(), TimeUnit.MILLISECONDS)
           .execute(() -> receiver.consensus().receive(ids.get(from), frame));
