@@ -100,6 +100,24 @@ class HeldUpRequestsTest {
     assertTrue(InProcessCluster.text(reply).contains("needs a request_id"));
   }
 
+  /** As from a script that failed to get one. All its drops would pass for copies of the first. */
+  @Test
+  void anEmptyIdIsRefused() throws Exception {
+    load("unset");
+    String drop = "/api/v1/datasets/unset?request_id=";
+    assertEquals(400, nodes.send(0, nodes.operator(), "DELETE", drop, NOTHING).status());
+    Map<String, Object> submission =
+        Map.of(
+            "request_id",
+            "",
+            "dataset",
+            "unset",
+            "program",
+            new ProgramText("q.dl", "?- edge(x)."));
+    assertEquals(
+        400, nodes.send(0, nodes.operator(), "POST", "/api/v1/queries", submission).status());
+  }
+
   @Test
   void issuedIdsHaveADateAndARandomPart() throws Exception {
     String id = nodes.client().issueRequestId();

@@ -24,7 +24,11 @@ public record Origin(
     return new Origin(caller, tokenSerial, Optional.of(given), requestId, ofRequest);
   }
 
+  /** Refuses an empty id, which is what a script sends that failed to get one. */
   public Origin withRequestId(Optional<String> id) {
+    if (id.filter(String::isEmpty).isPresent()) {
+      throw Refusal.badRequest("the request_id is empty");
+    }
     return new Origin(caller, tokenSerial, ticket, id, digest);
   }
 }
