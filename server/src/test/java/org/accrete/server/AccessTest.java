@@ -35,6 +35,7 @@ import org.accrete.client.api.QueryLimits;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.testing.ExpectedFailure;
+import org.accrete.server.security.Credentials;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -77,6 +78,19 @@ class AccessTest {
     nodes.post(0, "/api/v1/tokens/revoke", new AccessToken.Revoke(null, "ada"), Object.class);
     awaitRefusal(other);
     assertEquals(200, status(2, mint("ada")));
+  }
+
+  /** Release 0.1.0 took a serial number from its node's clock, and did not log it. */
+  @Test
+  void anAnalystsRevocationCoversAnOlderReleasesTokenFromAFastClock() throws Exception {
+    long nextYear = 1000 * Instant.now().plus(Duration.ofDays(365)).toEpochMilli();
+    String old =
+        new Credentials(root.resolve("credentials"))
+            .tokens()
+            .mint("fritz", Optional.empty(), nextYear);
+    nodes.post(0, "/api/v1/tokens/revoke", new AccessToken.Revoke(null, "fritz"), Object.class);
+    awaitRefusal(old);
+    assertEquals(200, status(2, mint("fritz")));
   }
 
   @Test

@@ -17,6 +17,9 @@ import org.accrete.server.security.TokenSigner;
 
 /** What the operator decides about analysts: their tokens, and the ceilings on their queries. */
 record PolicyRoutes(ClusterService service, TokenSigner tokens) {
+  /** The tokens of 0.1.0 have their node's bare clock for a serial number, in microseconds. */
+  private static final long ABOVE_SERIALS_OF_0_1_0 = 100_000_000_000_000_000L;
+
   void addTo(RouteTable routeTable) {
     routeTable.add("POST", "/api/v1/tokens", this::mint);
     routeTable.add("POST", "/api/v1/tokens/revoke", this::revoke);
@@ -78,9 +81,9 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
     return await(service.from(request.origin()).changePolicy(request.caller(), change));
   }
 
-  /** Only the clock can stand for tokens that the log never had, or lost in a restore. */
+  /** Only the clock can stand for tokens that the log lost in a restore. */
   private static long serialByTheClock() {
-    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    return ABOVE_SERIALS_OF_0_1_0 + ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
   private static QueryLimits limits(ClusterPolicy policy) {
