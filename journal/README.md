@@ -170,7 +170,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [one analyst's receipts shut everybody out](bug-receipts-shut-everyone-out.md) | fixed |
 | [a revoked token worked at a node that had been away](bug-revoked-token-at-a-stale-node.md) | fixed |
 | [a failed load forgot why](bug-failed-load-forgets-why.md) | fixed |
-| [`revoke --analyst` missed tokens that were made at a node whose clock was ahead](bug-revocation-by-the-clock.md) | fixed |
+| [`revoke --analyst` missed tokens that were made at a node whose clock was ahead](bug-revocation-by-the-clock.md) | fixed, except for tokens that a restore of the coordinators took from the log |
 | [late copies of `limits`, `revoke` and `drain` acted again](bug-late-limits-and-drains.md) | fixed |
 | [a drop acted again after a pause of half an hour](bug-request-outlives-its-receipt.md) | fixed |
 | [a drop that was sent again after half an hour deleted a later load](bug-drop-repeated-much-later.md) | fixed for the command, Python and any client that asks for its ids; no fix is possible for an undated id that has been forgotten |

@@ -17,6 +17,7 @@ and the deletion of its query, ran again and overwrote whatever had been saved s
 Any receipt for that id is younger than its date, and stays for 30 minutes. So the leader obeys a dated id that has no receipt only within 30 minutes of the date.
 Later it answers 503, because a copy may have acted. The date is committed before it is given out, so no later leader's clock is behind it, and no client's clock is involved.
 The cost is one more request and one more commit for each drop or replacement, and one more message in the nodes' protocol. Nothing stored has changed.
+A request that cannot reach a leader within 30 minutes of its date is also refused with a 503 however often it is repeated, and needs a new id.
 A drop that names the tables it saw was weighed too, but an append in between would fail a valid drop, and replacements would need a rule of their own.
 
 On three processes, two replacements were sent again after 31 minutes and a change of leader. Python's got a 503, and one with an id of its own overwrote the newer relation.
@@ -24,5 +25,5 @@ On three processes, two replacements were sent again after 31 minutes and a chan
 The bug is left for a client that draws its own id. A random id has no date, so only a record of every id could tell a late copy from
 a new request, and the coordinators' memory is bounded. Refusing such ids would break the promise that a client may draw its own, for which the API has always named 30 minutes.
 
-**Test.** In `LateCopiesTest`: `aDropThatIsSentAgainHoursLaterDoesNothing`, `norDoOthersDropsPushItsIdOut`, and `aDropWithADatedIdActsOnceThoughItsReceiptHasGone` with the two after it.
-`norDoItsAnalystsOwn` is expected to fail. For the clients: `HedgedCallTest.dropsUnderIdsThatTheClusterIssued`, `QueryOptionsTest`, and Python's `test_what_destroys_data_has_an_id_that_the_cluster_dated`.
+**Test.** In `LateCopiesTest`: `aDropThatIsSentAgainHoursLaterDoesNothing`, `norDoOthersDropsPushItsIdOut`, and `aDropWithADatedIdActsOnceThoughItsReceiptHasGone`, `soDoesAReplacementWhoseQueryHasBeenDeleted` and `anIdsDateIsCommittedBeforeItIsGivenOut`.
+`norDoItsAnalystsOwn` and `andOneWhoseClientDrewItsId` are expected to fail. For the clients: `HedgedCallTest.dropsUnderIdsThatTheClusterIssued`, `QueryOptionsTest`, and Python's `test_what_destroys_data_has_an_id_that_the_cluster_dated`.

@@ -9,7 +9,9 @@ the connection open.
 
 **Fix.** A drop of a data set or a relation, or a submission with `replace`, is refused if it has no id, and the message says where to get one. A drop that would
 fail anyway keeps its 403 or 404. The cost is compatibility: a script that did these over plain HTTP with no id must now send one. The command and Python always did.
-Other changes may still go without an id, since a late copy of them destroys no data. The API's page says what it can do.
+Other changes may still go without an id, since a late copy of them destroys no data. The API's page says what it can do. For those the bug is left.
+
+An empty id, as in `?request_id=$ID` after a failure to get one, at first passed for an id. Every later drop with it would have been answered 200, and dropped nothing. It now gets a 400, in any request.
 
 Nothing gentler works. Take a script that drops, loads and drops again, and one that drops and loads while a proxy holds a copy of its drop. The cluster gets the same bytes at the same times. It must obey the last request in the first case, and must not in the second. Three ways round that were weighed:
 
@@ -21,3 +23,4 @@ An id protects against a proxy for [as long as it is remembered](bug-drop-repeat
 
 **Test.** `HeldUpRequestsTest` has the cases that a node can tell apart. `aDropWithNoIdThatAProxyHeldLeavesALaterLoadAlone` and the one after it have the rest.
 `LateCopiesTest.aCopyWithNoIdDoesNothingOnceItsTextHasBeenAnswered` used to end with a drop that acted without an id. The test after it now checks that with a drop of views.
+`HeldUpRequestsTest.anEmptyIdIsRefused` has the empty id. `LateCopiesTest.norDoesOneWithNoIdThatAProxyHeld` is expected to fail.

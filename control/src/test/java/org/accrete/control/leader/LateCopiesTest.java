@@ -114,26 +114,16 @@ class LateCopiesTest extends QueryScenario {
 
   @Test
   void soDoesAReplacementWhoseQueryHasBeenDeleted() {
-    String id = datedId();
-    QueryRequest replacement =
-        new QueryRequest(
-            id,
-            "p.dl",
-            ".decl edge(x: number) .output edge edge(1).",
-            Optional.empty(),
-            Map.of(),
-            Optional.of("sky"),
-            0,
-            0,
-            true,
-            Map.of());
-    long query = submit(ADA, replacement);
-    finish(query);
-    cluster.ask(new LeaderRequest.Forget(ADA, query), LeaderReply.Done.class);
-    cluster.pass(Duration.ofMinutes(33).toMillis());
+    assertRefused(Refusal.Kind.UNAVAILABLE, replaceAgainMuchLater(datedId()));
+  }
 
-    assertRefused(
-        Refusal.Kind.UNAVAILABLE, ask(new LeaderRequest.Submit(ADA, replacement), origin(ADA, id)));
+  @Test
+  void andOneWhoseClientDrewItsId() {
+    LeaderReply late = replaceAgainMuchLater("drawn");
+    ExpectedFailure.of(
+        "bug-drop-repeated-much-later.md",
+        "Queries",
+        () -> assertRefused(Refusal.Kind.UNAVAILABLE, late));
   }
 
   /**
@@ -195,6 +185,19 @@ class LateCopiesTest extends QueryScenario {
     assertInstanceOf(LeaderReply.Done.class, ask(drain, origin(OPERATOR, "drain")));
     assertEquals(9000, cluster.state().policy().maxTimeMillis());
     assertTrue(cluster.state().all(Member.class).stream().noneMatch(Member::draining));
+  }
+
+  /** A proxy's copy has a fresh ticket. */
+  @Test
+  void norDoesOneWithNoIdThatAProxyHeld() {
+    ask(limit(1000), origin(OPERATOR, "short").withRequestId(Optional.empty()));
+    ask(limit(9000), origin(OPERATOR, "long"));
+
+    ask(limit(1000), origin(OPERATOR, "short").withRequestId(Optional.empty()));
+    ExpectedFailure.of(
+        "bug-request-without-an-id.md",
+        "but was: <1000>",
+        () -> assertEquals(9000, cluster.state().policy().maxTimeMillis()));
   }
 
   @Test
@@ -284,6 +287,26 @@ class LateCopiesTest extends QueryScenario {
 
     assertRefused(Refusal.Kind.FAILED, first.get().orElseThrow());
     assertEquals(first.get().orElseThrow(), cluster.refusal(commit));
+  }
+
+  private LeaderReply replaceAgainMuchLater(String id) {
+    QueryRequest replacement =
+        new QueryRequest(
+            id,
+            "p.dl",
+            ".decl edge(x: number) .output edge edge(1).",
+            Optional.empty(),
+            Map.of(),
+            Optional.of("sky"),
+            0,
+            0,
+            true,
+            Map.of());
+    long query = submit(ADA, replacement);
+    finish(query);
+    cluster.ask(new LeaderRequest.Forget(ADA, query), LeaderReply.Done.class);
+    cluster.pass(Duration.ofMinutes(33).toMillis());
+    return ask(new LeaderRequest.Submit(ADA, replacement), origin(ADA, id));
   }
 
   private String datedId() {
