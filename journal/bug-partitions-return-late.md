@@ -15,6 +15,16 @@ A script that kept looking saw 10 to 68 s, in 80 runs with four kinds of query.
 
 **Fix.** Only for the third. If a handover leaves a node without work, the next is overdue after 30 s. That can cost a rewind that would otherwise have come later, or been shared with other moves.
 
-**Still open.** The first two grow with the data. Fetching one partition first would only raise the size at which the time is passed, and would make new answers wait for their second copies, so it was not built.
+**Still open.** The first two grow with the data. A node cannot own a partition before it has that partition's files, so any order or pace of fetching only raises the size at which the time is passed.
+We tried two changes for the first, in the simulator only. Repair may have 24 chunks on their way, but asks for six parts at a time, so small parts leave three quarters of that unused.
+
+| tried | seconds idle in `RETURN_WITH_MUCH_TO_COPY`, on seeds 1 to 4 |
+| --- | --- |
+| as it is | 113, 154, 111, 155 |
+| small parts fill the 24 chunks | 34, 46, 33, 46 |
+| a node that owns nothing also fetches six parts of one partition | 58, 64, 55, 65 |
+
+The better one was run against the simulator's tests, and one failed: seed 1050 of `RUN_OF_CRASHES_ON_24_NODES` lost 64 s to a crash, where its worst had been 52. We did not find out whether the copying or a new schedule caused that.
+Promise 4 matters more, so neither was kept. With three times the data sets, the node was still idle for over 100 s.
 
 **Test.** `RebalancingTest.aNodeThatJustMissesAHandoverOwnsAPartitionWithinAHundredSeconds` fails without the fix. `DrillsTest` expects `RETURN_WITH_MUCH_TO_COPY` to fail.
