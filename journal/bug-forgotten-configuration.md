@@ -10,6 +10,6 @@ from that index on, so also those that it has just adopted. It takes an uncommit
 **Fix.** After a request that overlaps its log, a follower compares Ratis's configuration with the log's (`ConfigurationGuard`). If they name different coordinators, it opens the log again, which reads the right one.
 It asks for no votes meanwhile.
 
-**Cost.** Such a coordinator is away for a further second, and must prove itself again as after a restart.
+**Cost.** Such a coordinator is away for a further second, and must prove itself again as after a restart. If two of five are down just then, it waits for one of them.
 
 **Test.** `ReconfigurationTest.aDeposedLeaderLearnsOfAReplacementAsItsLastEntryIsOverwritten`. The test that had hung failed in 22 of 40 runs without the fix, and in none of 40 with it.

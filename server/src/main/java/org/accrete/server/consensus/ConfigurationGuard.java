@@ -24,9 +24,15 @@ final class ConfigurationGuard {
   private final RatisServer server;
   private final RaftServer.Division division;
   private final RatisStateMachine reader;
+  private final LogFolder folder;
   private volatile boolean overlapping;
 
-  ConfigurationGuard(RatisServer server, RaftServer.Division division, RatisStateMachine reader) {
+  ConfigurationGuard(
+      RatisServer server,
+      RaftServer.Division division,
+      RatisStateMachine reader,
+      LogFolder folder) {
+    this.folder = folder;
     this.server = server;
     this.division = division;
     this.reader = reader;
@@ -70,8 +76,11 @@ final class ConfigurationGuard {
     if (request.getLeaderTerm() < server.term()
         || snapshot < division.getRaftLog().getLastCommittedIndex()) {
       safe.clearLastRaftConfigurationLogEntryProto();
-    } else if (request.getLastRaftConfigurationLogEntryProto().getIndex() > snapshot) {
-      safe.getLastRaftConfigurationLogEntryProtoBuilder().setIndex(snapshot);
+    } else {
+      LogEntryProto.Builder configuration = safe.getLastRaftConfigurationLogEntryProtoBuilder();
+      configuration.setIndex(Math.min(configuration.getIndex(), snapshot));
+      // Ratis stores it only after the snapshot, and a crash could come between.
+      folder.keepConfiguration(configuration.build());
     }
     return division.getRaftServer().installSnapshot(safe.build());
   }

@@ -88,6 +88,13 @@ record LogFolder(Path root) {
     }
   }
 
+  /** Stores it, unless a later one is there. Ratis ignores a failure to write that file. */
+  synchronized void keepConfiguration(LogEntryProto entry) throws IOException {
+    if (storedConfiguration().filter(stored -> stored.getIndex() >= entry.getIndex()).isEmpty()) {
+      LogFiles.replace(configurationFile(), entry.toByteArray());
+    }
+  }
+
   /** The file has no checksum, but it names each coordinator twice. */
   private static boolean isSoundConfiguration(LogEntryProto entry) {
     RaftConfigurationProto members = entry.getConfigurationEntry();

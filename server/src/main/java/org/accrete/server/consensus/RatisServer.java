@@ -86,7 +86,7 @@ final class RatisServer implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(RatisIds.GROUP);
-      configurationGuard = new ConfigurationGuard(this, division, reader);
+      configurationGuard = new ConfigurationGuard(this, division, reader, folder);
       if (division.getRaftConf().getLogEntryIndex() < expected.configurationIndex()) {
         throw new IOException("cannot read " + folder.configurationFile());
       }

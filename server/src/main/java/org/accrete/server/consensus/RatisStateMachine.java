@@ -123,15 +123,11 @@ final class RatisStateMachine extends BaseStateMachine {
     return last.getIndex();
   }
 
-  /** Its entry may be deleted next, and Ratis ignores a failure to write the file. */
+  /** Its entry may be deleted next. */
   private void keepConfiguration() throws IOException {
     LogEntryProto latest = configuration;
-    if (latest != null
-        && folder
-            .storedConfiguration()
-            .filter(it -> it.getIndex() >= latest.getIndex())
-            .isEmpty()) {
-      LogFiles.replace(folder.configurationFile(), latest.toByteArray());
+    if (latest != null) {
+      folder.keepConfiguration(latest);
     }
     LogFiles.sync(folder.segments());
   }

@@ -167,6 +167,38 @@ class ReconfigurationTest {
     }
   }
 
+  /** Ratis writes the list only after the snapshot. A failure there leaves what a crash would. */
+  @Test
+  void aSnapshotIsNeverKeptWithoutItsCoordinators() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 5)) {
+      int behind = (group.leader() + 1) % 5;
+      group.commit("early");
+      group.confirmed(behind);
+      group.cutOff(behind);
+      replace(group, (behind + 1) % 5, 5);
+      // A new term closes the segment, so that a snapshot of only one chunk can take its place.
+      group.stop(group.leader());
+      group.commit("new term");
+      RaftConsensus leader = group.consensus(group.leader());
+      IntStream.range(0, 3 * RatisSettings.ENTRIES_PER_SNAPSHOT)
+          .mapToObj(_ -> leader.propose("x".repeat(10).getBytes(UTF_8)))
+          .toList()
+          .forEach(CompletableFuture::join);
+      Path list = new LogFolder(group.folder(behind)).configurationFile();
+      Path obstacle = Files.createDirectories(Path.of(list + ".tmp", "obstacle"));
+      group.heal();
+      group.confirmed(behind);
+
+      group.cutOff(behind);
+      group.stop(behind);
+      FileUtils.deleteFully(obstacle.getParent());
+      group.start(behind);
+      RaftConsensus restarted = group.consensus(behind);
+      TestCoordinators.await("its log", () -> !restarted.voters().members().isEmpty());
+      assertTrue(restarted.voters().members().contains(group.id(5)));
+    }
+  }
+
   /** Ratis closes its log a moment before the node notices. */
   @Test
   void aReadOnACoordinatorThatIsBeingDismissedFailsWithoutThrowing() {
