@@ -49,9 +49,14 @@ public final class MemoryMonitor implements AutoCloseable {
     }
   }
 
-  private static long anonymousBytes(long pid) {
+  static long anonymousBytes(long pid) {
+    Path process = Path.of("/proc", Long.toString(pid));
     try {
-      return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")).stream()
+      // Until it runs a program of its own, a child shares this process's memory.
+      if (Files.mismatch(process.resolve("cmdline"), Path.of("/proc/self/cmdline")) < 0) {
+        return 0;
+      }
+      return Files.readAllLines(process.resolve("status")).stream()
           .filter(line -> line.startsWith("RssAnon:"))
           .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
           .sum();
