@@ -364,6 +364,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Suspended queries went ahead of other analysts' queued ones](bug-suspended-queries-jump-the-queue.md) | fixed |
 | [A query's time in the queue was charged to a crash](bug-queue-charged-to-a-crash.md) | fixed |
 | [A node of 0.1.0 was refused, and logged no reason](bug-old-node-refused-silently.md) | fixed |
+| [The fault run charged a starting node with its own memory](bug-monitor-measures-its-parent.md) | fixed |
 | [`FaultRunTest` could fail by chance on a busy machine](bug-fault-run-margin.md) | partly fixed; what is left has no test |
 
 ### Findings with no entry of their own

@@ -166,3 +166,20 @@ A history with seed 10230 was stopped in its first two minutes, unread, because 
 Short trials of the checking scripts ran on `9adc0d6c`, with twelve cores for all. In the first (seeds 10200 to 10207), four runs of `bin/fault-run` had 8 faults and no complaint, and the histories' clusters
 did not start within their minute. In the second (10210 to 10213), four histories had 36 faults and 193 queries. No new query completed for 71 s under seven faults in a row, and a command gave up while no node was listening.
 A third was cut off on purpose.
+
+## The check of `cdca2be3`
+
+All parts ran side by side on 32 otherwise idle cores, three or four each. No run was repeated. [docs/promises.md](../docs/promises.md#results-on-one-machine) describes the complaints and lists the excuses.
+
+| run | seed | minutes | faults | queries | complaints |
+| --- | --- | --- | --- | --- | --- |
+| history: every kind of fault | 10400 | 13.1 | 42 | 357 | Two commands gave up while no node was listening |
+| history: components | 10401 | 12.5 | 61 | 149 | None |
+| history: coordinators, disks and clocks | 10402 | 12.3 | 43 | 228 | Four delays: up to 95 s to a new answer, and 75 s lost |
+| history: clustered loads | 10403 | 12.5 | 50 | 144 | Three delays, of up to 119 s to a new answer. Two commands gave up while no node was listening |
+| `bin/fault-run`, with 300K rows | 10404 | 12.8 | 25 | 238 | None. 37 excuses, of up to 621 s |
+| ...with long, heavy and appending analysts | 10405 | 10.8 | 25 | 205 | [Two wrong measurements of memory](bug-monitor-measures-its-parent.md). 9 excuses, of up to 155 s |
+| ...with hostile, replacing and oversized ones, and TLS | 10406 | 10.5 | 25 | 216 | None. 12 excuses, of up to 176 s |
+| ...with 100K rows | 10407 | 10.5 | 25 | 191 | None. 18 excuses, of up to 192 s |
+
+Of 38 reproductions, 35 passed, and two were not reached in time. One, on unreadable spills, was stopped after the 150 s that each was given, with right answers so far. Run to its end on eight cores, it passed.
