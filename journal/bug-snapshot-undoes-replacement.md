@@ -9,9 +9,12 @@ took former coordinators for its peers. That they then elect it, or that a leade
 - That configuration may lie after the snapshot. Ratis forgets it with the first entries that follow, and falls back on the one that it had before the snapshot, until the entry itself arrives.
 - Ratis stores it only after it has put the snapshot in place, and ignores a failure. A crash between the two left the former list beside a snapshot of one chunk.
 
-**Fix.** `ConfigurationGuard` takes the configuration out of a chunk from an earlier term, or of a snapshot that is older than what the follower knows to be committed. It dates any other
+**Fix.** `ConfigurationGuard` takes the configuration out of a chunk from an earlier term, or of a snapshot that is no newer than what the follower knows to be committed. It dates any other
 no later than the snapshot, as `LogRecovery` does when the log is opened, and stores it before Ratis sees the chunk.
 
 **Cost.** A chunk waits for entries that are being written.
 
-**Test.** In `ReconfigurationTest`, `aSnapshotThatComesLateUndoesNoReplacement`, `theEntriesAfterASnapshotUndoNoReplacement` and `aSnapshotIsNeverKeptWithoutItsCoordinators`.
+**Not played.** By reading, a chunk that is held up for over a second while the log is closed and opened again could still write that file, under the same draft name as the recovery.
+That could cost the coordinator its term file or its log, which it is no longer trusted to have after an opening anyway.
+
+**Test.** In `ReconfigurationTest`, `aSnapshotThatComesLateUndoesNoReplacement`, `norDoesASecondCopyOfTheLatestSnapshot`, `theEntriesAfterASnapshotUndoNoReplacement` and `aSnapshotIsNeverKeptWithoutItsCoordinators`.

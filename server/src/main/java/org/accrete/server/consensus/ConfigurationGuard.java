@@ -74,7 +74,7 @@ final class ConfigurationGuard {
     long snapshot = request.getSnapshotChunk().getTermIndex().getIndex();
     InstallSnapshotRequestProto.Builder safe = request.toBuilder();
     if (request.getLeaderTerm() < server.term()
-        || snapshot < division.getRaftLog().getLastCommittedIndex()) {
+        || snapshot <= division.getRaftLog().getLastCommittedIndex()) {
       safe.clearLastRaftConfigurationLogEntryProto();
     } else {
       LogEntryProto.Builder configuration = safe.getLastRaftConfigurationLogEntryProtoBuilder();

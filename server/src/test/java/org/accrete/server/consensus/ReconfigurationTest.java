@@ -133,6 +133,38 @@ class ReconfigurationTest {
     }
   }
 
+  /** The follower has the entries after the snapshot, but does not know that they are committed. */
+  @Test
+  void norDoesASecondCopyOfTheLatestSnapshot() throws Exception {
+    try (TestCoordinators group = new TestCoordinators(root, 5)) {
+      int behind = (group.leader() + 1) % 5;
+      group.cutOff(behind);
+      group.outrunTheLog("x");
+      Thread.sleep(TEMPTATION); // Until the leader has taken its last snapshot.
+      CompletableFuture<Void> late = new CompletableFuture<>();
+      AtomicBoolean held = new AtomicBoolean();
+      group.detour =
+          (to, request) ->
+              switch (request) {
+                case ConsensusRequest.Install _ when to == behind && !held.getAndSet(true) ->
+                    late.thenApply(_ -> request);
+                case ConsensusRequest.Append append when to == behind -> withoutCommit(append);
+                default -> CompletableFuture.completedFuture(request);
+              };
+      group.heal();
+      TestCoordinators.await("a snapshot", () -> !group.entries(behind).isEmpty());
+      replace(group, (behind + 1) % 5, 5);
+      BooleanSupplier knows =
+          () -> group.consensus(behind).voters().members().contains(group.id(5));
+      TestCoordinators.await("the new coordinators", knows);
+      Thread.sleep(Duration.ofSeconds(1)); // It refuses snapshots just after it has loaded one.
+
+      late.complete(null);
+      Thread.sleep(TEMPTATION);
+      assertTrue(knows.getAsBoolean());
+    }
+  }
+
   /** The leader's latest list of coordinators is in an entry that has yet to arrive. */
   @Test
   void theEntriesAfterASnapshotUndoNoReplacement() {
@@ -422,6 +454,16 @@ class ReconfigurationTest {
       return wanted.test(whole.getEntries(0).getIndex())
           ? CompletableFuture.completedFuture(new ConsensusRequest.Append(part))
           : new CompletableFuture<>();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static CompletableFuture<ConsensusRequest> withoutCommit(ConsensusRequest.Append append) {
+    try {
+      AppendEntriesRequestProto whole = AppendEntriesRequestProto.parseFrom(append.message());
+      return CompletableFuture.completedFuture(
+          new ConsensusRequest.Append(whole.toBuilder().clearLeaderCommit().build().toByteArray()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
