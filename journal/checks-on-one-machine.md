@@ -169,7 +169,7 @@ A third was cut off on purpose.
 
 ## The check of `cdca2be3`
 
-All parts ran side by side on 32 otherwise idle cores, three or four each. No run was repeated. [docs/promises.md](../docs/promises.md#results-on-one-machine) describes the complaints and lists the excuses.
+All parts ran side by side on 32 otherwise idle cores, three or four each. No run was repeated. No answer was wrong or stale, and no data was lost. The most `lost_seconds` was 105.
 
 | run | seed | minutes | faults | queries | complaints |
 | --- | --- | --- | --- | --- | --- |
@@ -183,3 +183,21 @@ All parts ran side by side on 32 otherwise idle cores, three or four each. No ru
 | ...with 100K rows | 10407 | 10.5 | 25 | 191 | None. 18 excuses, of up to 192 s |
 
 Of 38 reproductions, 35 passed, and two were not reached in time. One, on unreadable spills, was stopped after the 150 s that each was given, with right answers so far. Run to its end on eight cores, it passed.
+
+## The check of `c565e7d2`
+
+The same parts ran with new seeds, after the last fix. [docs/promises.md](../docs/promises.md#results-on-one-machine) describes the complaints and lists the excuses.
+
+| run | seed | minutes | faults | queries | complaints |
+| --- | --- | --- | --- | --- | --- |
+| history: every kind of fault | 10500 | 12.5 | 42 | 357 | A command gave up while no node was listening |
+| history: components | 10501 | 12.2 | 57 | 182 | None |
+| history: coordinators, disks and clocks | 10502 | 12.4 | 41 | 346 | A query reported 76 s lost |
+| history: clustered loads | 10503 | 12.3 | 59 | 167 | No new answer for 62 s, and a query reported 90 s lost. A command gave up while no node was listening |
+| `bin/fault-run`, with 300K rows | 10504 | 13.2 | 25 | 421 | **A query of shortest paths took 64 s beside one lost coordinator, with no recovery.** 19 excuses |
+| ...with long, heavy and appending analysts | 10505 | 9.8 | 25 | 196 | None. 7 excuses |
+| ...with hostile, replacing and oversized ones, and TLS | 10506 | 10.4 | 25 | 238 | None. 15 excuses |
+| ...with 100K rows | 10507 | 10.5 | 25 | 211 | None. 9 excuses |
+
+The slow query spent 57 s in its recursion, with six nodes and 14 analysts on four cores. We count it under [starved processors](bug-starved-processors.md), without having traced it.
+Of 38 reproductions, 36 passed. Time ran out for the last two.
