@@ -102,6 +102,8 @@ final class BenchmarkOptions {
   @Option(names = "--partitions", paramLabel = "P", description = "Default: the cluster's choice.")
   int partitions;
 
+  // Times what real clusters pay: up to a fifth on first runs. Off by default, as it is for a local
+  // cluster. Turn it on to judge a change to the transport. See journal/performance-runs.md.
   @Option(names = "--tls", description = "Encrypt all traffic.")
   boolean tls;
 
@@ -163,6 +165,9 @@ final class BenchmarkOptions {
       description = "Also time duckdb, spark or direct (one thread), and compare their answers.")
   List<PeerSystem> peers = List.of();
 
+  // Moves the index build into the load: on 1.2 billion rows, first runs of 82 and 87 s took 24 and
+  // 38. Off by default, as it is for users. Turn it on to time the clustered figures. See
+  // journal/clustering.md.
   @Option(
       names = "--clustered",
       description = "Load the main relation with --cluster-by its first column.")

@@ -26,6 +26,9 @@ public final class NodeSizeOptions {
       description = "The bound on each node, such as 4G. Default: its share of half the machine.")
   private @Nullable Long memoryBytes;
 
+  // Keeps room for other users of the volume; there is no gain in speed to measure. Off by default
+  // because work that passes the limit fails though the disk has room. Set it if the volume is
+  // shared. See journal/disk-space.md and journal/bug-disk-limit.md.
   @Option(
       names = "--disk",
       paramLabel = "SIZE",

@@ -49,6 +49,9 @@ public final class ErrorReporter {
     terminal.result(
         stalled ? new Stall("stalled", report.error(), report.error(), report.exitCode()) : report,
         "");
+    // Shows where an error arose, which gains nothing to measure. Off by default because a message
+    // should be enough for users. Turn it on to report a bug. The command's journal entry,
+    // journal/client.md, has no figure for it.
     if (System.getenv("ACCRETE_DEBUG") != null) {
       StringWriter trace = new StringWriter();
       failure.printStackTrace(new PrintWriter(trace));

@@ -15,7 +15,10 @@ final class PageCachePressure {
   private static final long LOOK_NANOS = 250_000_000;
   private static final int AVAILABLE_TO_DIRTY = 8;
 
-  /** For a container, whose limit the kernel does not show among its figures, and for tests. */
+  // Tells the node of a cache that is smaller than the kernel says, so that partitions take turns
+  // before they thrash. The gain in a container was not measured. Off by default because the
+  // kernel's figure is right elsewhere. Set it in a container whose limit /proc/meminfo does not
+  // show, and in tests. See journal/spilling.md.
   private static final long MOST_CACHED_BYTES = Long.getLong("accrete.page-cache", Long.MAX_VALUE);
 
   /** Even a spinning disk can be kept this busy. */
