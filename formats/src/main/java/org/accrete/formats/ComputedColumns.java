@@ -38,6 +38,7 @@ final class ComputedColumns {
   private static final String JOINED_ROW = "@joined_row";
   private static final Pattern NAME = Pattern.compile("@name(?:\\[(\\d{1,3})])?");
   private static final Pattern DIGITS = Pattern.compile("\\d+");
+  private static final Pattern HDF5_ENDING = Pattern.compile("(?i)\\.(hdf|hd|he|h)5[a-z]*$");
   private static final Pattern CHUNK = Pattern.compile("(.*)\\.(\\d{1,9})(\\.[A-Za-z][^/]*)");
 
   /** Sets one column of the row being built, from a row that was read and its position. */
@@ -250,7 +251,7 @@ final class ComputedColumns {
 
   private static Long numberInName(Path file, int index) {
     return DIGITS
-        .matcher(fileName(file))
+        .matcher(HDF5_ENDING.matcher(fileName(file)).replaceFirst(""))
         .results()
         .skip(index)
         .map(MatchResult::group)

@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -91,22 +93,37 @@ final class Glob {
     }
   }
 
-  /** Each name that braces spell out must lead to a file. */
+  /** Each name that braces spell out, in all of the steps together, must lead to a file. */
   private static void requireEveryChoice(Path steps, List<Path> files) {
+    Map<List<Path>, String> spellings = Map.of(files, steps.isAbsolute() ? "/" : "");
     for (int step = 0; step < steps.getNameCount(); step++) {
       int fromEnd = steps.getNameCount() - step;
       List<String> choices = choices(steps.getName(step).toString());
-      for (String choice : choices.size() > 1 ? choices : List.<String>of()) {
-        PathMatcher matcher = steps.getFileSystem().getPathMatcher("glob:" + choice);
-        if (files.stream()
-            .noneMatch(file -> matcher.matches(file.getName(file.getNameCount() - fromEnd)))) {
-          throw new InputError(
-              FileErrors.excerpt(steps.toString()),
-              "no file matches " + FileErrors.excerpt(choice),
-              "Correct the name, or take it out of the braces.");
+      Map<List<Path>, String> longer = new LinkedHashMap<>();
+      spellings.forEach((candidates, prefix) -> {
+        for (String choice : choices) {
+          List<Path> matching =
+              choices.size() == 1 ? candidates : matching(candidates, fromEnd, choice);
+          if (matching.isEmpty()) {
+            throw new InputError(
+                FileErrors.excerpt(steps.toString()),
+                "no file matches "
+                    + FileErrors.excerpt(choice)
+                    + (prefix.isEmpty() ? "" : " in " + prefix),
+                "Correct the name, or take it out of the braces.");
+          }
+          longer.putIfAbsent(matching, prefix + choice + "/");
         }
-      }
+      });
+      spellings = longer;
     }
+  }
+
+  private static List<Path> matching(List<Path> files, int fromEnd, String step) {
+    PathMatcher matcher = files.getFirst().getFileSystem().getPathMatcher("glob:" + step);
+    return files.stream()
+        .filter(file -> matcher.matches(file.getName(file.getNameCount() - fromEnd)))
+        .toList();
   }
 
   private static List<String> choices(String step) {

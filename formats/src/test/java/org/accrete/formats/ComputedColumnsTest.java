@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ComputedColumnsTest {
   @TempDir Path folder;
@@ -60,6 +62,23 @@ class ComputedColumnsTest {
     read("m:float n", "columns=Halo/Mass:@line").fails("no column @line", "@row");
     read("m:float n", "columns=Halo/Mass:@name[5]").fails("no number for @name[5]");
     read("n", "columns=@row").fails("no column is read from the file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snap_099.hdf5", "snap_099.h5"})
+  void theEndingIsNotANumberInTheName(String name) {
+    write(name, 1);
+    Path file = folder.resolve(name);
+    assertEquals(
+        List.of("1|99"), TestInputs.of(file, "m:float n", "columns=Halo/Mass:@name[0]").rows());
+    TestInputs.of(file, "m:float n", "columns=Halo/Mass:@name[1]").fails("no number for @name[1]");
+  }
+
+  @Test
+  void namesThatDifferInCaseDoNotShareADataset() {
+    write("snap_007.0.hdf5", 1);
+    read("mass:float Mass:float", "group=Halo").fails("both mass and Mass");
+    assertEquals(List.of("1|1"), read("a:float b:float", "columns=Halo/Mass:Halo/Mass").rows());
   }
 
   @Test

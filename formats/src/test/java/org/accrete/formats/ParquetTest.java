@@ -177,4 +177,9 @@ class ParquetTest {
             .toList(),
         TestInputs.of(TestInputs.sample("encodings.parquet"), ENCODINGS).rows());
   }
+
+  @Test
+  void namesThatDifferInCaseDoNotShareAColumn() throws SQLException {
+    TestInputs.of(parquet("SELECT 1 AS Z"), "z Z").fails("both z and Z");
+  }
 }

@@ -269,4 +269,70 @@ class TextInputTest {
   void aNameThatTwoColumnsHaveIsRefused() throws IOException {
     text("a,b,a\n1,2,3\n", "a", "format=csv").fails("several columns");
   }
+
+  @Test
+  void rowsMustFitAHeaderWhoseNamesChooseTheFields() throws IOException {
+    String[] byName = {"delimiter= ", "headers=true", "columns=id:mass"};
+    text("# id mass vmax\n1 10 100\n", "a b", byName).fails(":2:4: expected 4 fields", "#");
+    text("id mass\n7 1 10\n", "a b", byName).fails(":2:3: expected 2 fields", "header");
+    assertEquals(List.of("1|10"), text("# id mass\n7 1 10\n", "a b", byName).rows());
+    assertEquals(List.of("1|10"), text("id mass v \n1 10 100\n", "a b", byName).rows());
+  }
+
+  @Test
+  void aHeaderThatIsOnlySkippedMayBeAnything() throws IOException {
+    for (String header : List.of("a title", "#\ta\tb\tc", "0\t1\t2")) {
+      assertEquals(
+          List.of("3|1"),
+          text(header + "\n1\t2\t3\n", "a b", "headers=true", "columns=2:0").rows());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'# id mass\n1,nan\n2,20\n', a b:float",
+    "'# 1 id\n# 2 name\n1,NGC\n', a b:symbol",
+    "'\n1,10\n', a b",
+    "'# from,to\n# by hand\nx,y\n', a:symbol b:symbol"
+  })
+  void theFirstRowIsNotTakenForAHeader(String content, String columns) throws IOException {
+    text(content, columns, "format=csv", "columns=0:1").fails("header or a row", "headers=false");
+    text(content, columns, "delimiter=,", "headers=true", "comment=#").fails("header or a row");
+  }
+
+  @Test
+  void aHeaderMayFollowComments() throws IOException {
+    String[] options = {"headers=true", "comment=#"};
+    assertEquals(List.of("1|2"), text("# x\ty\nid\t2020\n1\t2\n", "a b", options).rows());
+    assertEquals(List.of("x"), text("# by hand\n#\n\nname\nx\n", "a:symbol", options).rows());
+    assertEquals(List.of("x"), text("# names\na\nx\n", "a:symbol", options).rows());
+  }
+
+  @Test
+  void theHeaderOfARelationWithNoColumnsIsBlank() throws IOException {
+    assertEquals(List.of(""), text("\n()\n", "", "headers=true").rows());
+    assertEquals(List.of(""), text("\n()\n", "", "format=csv").rows());
+    assertEquals(List.of(), text("\n", "", "format=csv").rows());
+  }
+
+  @Test
+  void namesThatDifferInCaseDoNotShareAColumn() throws IOException {
+    text("id,Z\n1,2\n", "z Z", "format=csv").fails("both z and Z");
+    assertEquals(List.of("1|2"), text("Z,z\n2,1\n", "z Z", "format=csv").rows());
+    assertEquals(List.of("2|2"), text("id,Z\n1,2\n", "a b", "format=csv", "columns=z:z").rows());
+  }
+
+  @Test
+  void everyNameThatSeveralBracesSpellOutMustHaveAFile() throws IOException {
+    for (String name : List.of("a/x", "a/y", "b/x")) {
+      Files.createDirectories(folder.resolve(name.substring(0, 1)));
+      Files.writeString(folder.resolve(name), "1\n");
+    }
+    var schema = TestInputs.schema("n");
+    assertEquals(3, new TestInputs(folder, schema, Map.of("filename", "*/{x,y}")).rows().size());
+    TestInputs all = new TestInputs(folder, schema, Map.of("filename", "{a,b}/{x,y}"));
+    all.fails("no file matches y in b/");
+    Files.writeString(folder.resolve("b/y"), "1\n");
+    assertEquals(4, all.rows().size());
+  }
 }

@@ -1,8 +1,10 @@
 package org.accrete.formats.common;
 
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -67,8 +69,28 @@ public record ColumnNames(Path file, List<String> names, List<List<String>> syno
   }
 
   /** As {@link #find}, but a number is taken for a position, counted from 0 as in Soufflé. */
-  public int findOrCount(String wanted) {
-    return isPosition(wanted) ? Integer.parseInt(wanted) : find(wanted);
+  public List<Integer> findOrCount(List<String> wanted) {
+    List<Integer> found =
+        wanted.stream()
+            .map(name -> isPosition(name) ? Integer.parseInt(name) : find(name))
+            .toList();
+    requireDistinct(file, wanted, found);
+    return found;
+  }
+
+  /** Whoever asks for both {@code z} and {@code Z} means two columns, so they must not find one. */
+  public static void requireDistinct(Path file, List<String> wanted, List<?> found) {
+    Map<List<?>, String> spellings = new HashMap<>();
+    for (int column = 0; column < wanted.size(); column++) {
+      String name = wanted.get(column);
+      String other = spellings.put(List.of(plain(name), found.get(column)), name);
+      if (other != null && !other.equals(name)) {
+        throw new InputError(
+            file.toString(),
+            "one column would be read as both " + other + " and " + name,
+            "Leave out the one that the file lacks, or choose with columns=\"a:b\".");
+      }
+    }
   }
 
   public static boolean isPosition(String wanted) {

@@ -36,9 +36,13 @@ record Hdf5Paths(Hdf5Object root, FileDirective directive, TreeFormatPreset pres
 
   List<Hdf5Column> columns() {
     List<String> paths = directive.wantedColumns();
-    return IntStream.range(0, paths.size())
-        .mapToObj(i -> column(ColumnPath.of(paths.get(i)), directive.declared(i)))
-        .toList();
+    List<Hdf5Column> columns =
+        IntStream.range(0, paths.size())
+            .mapToObj(i -> column(ColumnPath.of(paths.get(i)), directive.declared(i)))
+            .toList();
+    ColumnNames.requireDistinct(
+        root.guard().file(), paths, columns.stream().map(Hdf5Column::place).toList());
+    return columns;
   }
 
   /** Whether the file has any of the columns. Codes leave all of them out of an empty chunk. */

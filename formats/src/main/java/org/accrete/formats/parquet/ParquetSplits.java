@@ -161,10 +161,10 @@ public final class ParquetSplits {
             file, stored.stream().map(column -> column.fieldPath().toString()).toList());
     List<String> wanted = directive.wantedColumns();
     ParquetEncoder.requireColumns(directive);
+    List<Integer> found = names.findOrCount(wanted);
     return IntStream.range(0, wanted.size())
-        .mapToObj(i ->
-            ParquetColumn.Choice.of(
-                file, stored.get(names.findOrCount(wanted.get(i))), directive.declared(i)))
+        .mapToObj(
+            i -> ParquetColumn.Choice.of(file, stored.get(found.get(i)), directive.declared(i)))
         .toList();
   }
 }

@@ -2,6 +2,7 @@ package org.accrete.formats.text;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.common.ColumnNames;
@@ -11,9 +12,11 @@ import org.accrete.formats.common.FileDirective;
  * Which field of a file's rows holds each column of a relation.
  *
  * @param width how many fields a row has at least
- * @param exact whether more fields than that are an error
+ * @param mostFields how many it may have, not counting blank ones at its end
+ * @param names the header's, if rows must agree with it
  */
-record FieldMapping(FileDirective directive, List<Integer> fieldOf, int width, boolean exact) {
+record FieldMapping(
+    FileDirective directive, List<Integer> fieldOf, int width, int mostFields, List<String> names) {
   private static final List<List<String>> CONSISTENT_TREES_NAMES =
       List.of(
           List.of("halo", "id"),
@@ -24,31 +27,40 @@ record FieldMapping(FileDirective directive, List<Integer> fieldOf, int width, b
 
   static FieldMapping of(
       Path file, FileDirective directive, TextDialect dialect, List<String> names) {
-    RelationSchema schema = directive.schema();
-    boolean byName =
-        dialect.header() == TextDialect.Header.NAMES
-            || dialect.header() == TextDialect.Header.CONSISTENT_TREES;
-    if (!byName && directive.option("columns").isEmpty()) {
-      List<Integer> inOrder = IntStream.range(0, schema.arity()).boxed().toList();
-      return new FieldMapping(directive, inOrder, schema.arity(), true);
+    Optional<List<Integer>> positions = positions(directive, dialect);
+    if (positions.isEmpty() && dialect.header() == TextDialect.Header.NONE) {
+      throw directive.error(
+          "columns are chosen by name, but no header is expected",
+          "Add headers=true, or give positions counted from 0, as in columns=\"2:0\".");
     }
     List<List<String>> synonyms =
         dialect.header() == TextDialect.Header.CONSISTENT_TREES
             ? CONSISTENT_TREES_NAMES
             : List.of();
-    List<String> wanted = directive.wantedColumns();
-    if (dialect.header() == TextDialect.Header.NONE
-        && !wanted.stream().allMatch(ColumnNames::isPosition)) {
-      throw directive.error(
-          "columns are chosen by name, but no header is expected",
-          "Add headers=true, or give positions counted from 0, as in columns=\"2:0\".");
-    }
     List<Integer> fieldOf =
-        wanted.stream().map(new ColumnNames(file, names, synonyms)::findOrCount).toList();
+        positions.orElseGet(
+            () -> new ColumnNames(file, names, synonyms).findOrCount(directive.wantedColumns()));
     int width = fieldOf.stream().mapToInt(field -> field + 1).max().orElse(0);
+    if (positions.isPresent() && !dialect.alwaysHasNames()) {
+      int most = directive.option("columns").isEmpty() ? width : Integer.MAX_VALUE;
+      return new FieldMapping(directive, fieldOf, width, most, List.of());
+    }
     // A row that disagrees with its header has been cut short, or has its fields out of place.
+    int most = Math.max(width, names.size());
+    boolean endsWithDelimiter = !dialect.alwaysHasNames() && names.getLast().isEmpty();
     return new FieldMapping(
-        directive, fieldOf, byName ? Math.max(width, names.size()) : width, byName);
+        directive, fieldOf, endsWithDelimiter ? Math.max(width, most - 1) : most, most, names);
+  }
+
+  /** Each column's field, unless that depends on the header's names. */
+  static Optional<List<Integer>> positions(FileDirective directive, TextDialect dialect) {
+    if (!dialect.alwaysHasNames() && directive.option("columns").isEmpty()) {
+      return Optional.of(IntStream.range(0, directive.schema().arity()).boxed().toList());
+    }
+    List<String> wanted = directive.wantedColumns();
+    return wanted.stream().allMatch(ColumnNames::isPosition)
+        ? Optional.of(wanted.stream().map(Integer::valueOf).toList())
+        : Optional.empty();
   }
 
   RelationSchema schema() {

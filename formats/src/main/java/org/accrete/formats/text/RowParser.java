@@ -107,11 +107,13 @@ final class RowParser {
       throw new BadFieldException(fields.count(), widthProblem(), shortRowRemedy());
     }
     boolean nullaryRow = width == 0 && fields.count() == 1 && fields.string(0).equals("()");
-    if (mapping.exact() && !fields.blankFrom(width) && !nullaryRow) {
+    if (!fields.blankFrom(mapping.mostFields()) && !nullaryRow) {
       throw new BadFieldException(
           width,
           widthProblem(),
-          "Correct the row or the declaration, or choose fields with columns=\"0:2\".");
+          mapping.names().isEmpty()
+              ? "Correct the row or the declaration, or choose fields with columns=\"0:2\"."
+              : "Correct the row or the header, which must have a name for each field.");
     }
   }
 
@@ -125,6 +127,10 @@ final class RowParser {
   }
 
   private String shortRowRemedy() {
+    if (mapping.names().indexOf("#") == 0) {
+      return "The header's # counts as a name. Remove it, or say headers=false, comment=\"#\" and"
+          + " give positions, as in columns=\"0:2\".";
+    }
     String only = fields.count() == 1 ? fields.string(0) : "";
     if (only.startsWith("#")) {
       return "If this line is a comment, give the .input comment=\"#\", or format=\"csv\".";

@@ -44,6 +44,11 @@ public record TextDialect(String delimiter, String comment, boolean quoted, Head
     return new TextDialect("", "#", false, Header.CONSISTENT_TREES);
   }
 
+  /** Whether the header describes the rows even if the directive names none of its columns. */
+  boolean alwaysHasNames() {
+    return header == Header.NAMES || header == Header.CONSISTENT_TREES;
+  }
+
   byte[] delimiterBytes() {
     return delimiter.getBytes(UTF_8);
   }

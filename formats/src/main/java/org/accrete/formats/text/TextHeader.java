@@ -1,9 +1,16 @@
 package org.accrete.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.accrete.core.columns.Type;
+import org.accrete.formats.common.FileDirective;
 
 /**
  * What precedes a file's rows.
@@ -13,18 +20,83 @@ import java.util.stream.IntStream;
  */
 record TextHeader(List<String> names, long end) {
   static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+  private static final Pattern NUMBER =
+      Pattern.compile("(?i)[-+]?(\\.?\\d[-+.\\da-fpx]*|nan|inf|infinity)");
 
-  static TextHeader read(LineBuffer lines, TextDialect dialect) throws IOException {
+  static TextHeader read(LineBuffer lines, FileDirective directive, TextDialect dialect)
+      throws IOException {
     if (lines.hasNext() && Arrays.equals(lines.text, 0, 3, BYTE_ORDER_MARK, 0, 3)) {
       lines.position = BYTE_ORDER_MARK.length;
     }
     List<String> names =
         switch (dialect.header()) {
           case NONE -> List.of();
-          case SKIPPED, NAMES -> nextRecord(lines, dialect);
+          case SKIPPED, NAMES -> header(lines, directive, dialect);
           case CONSISTENT_TREES -> consistentTrees(lines, dialect);
         };
     return new TextHeader(names, lines.offset());
+  }
+
+  /**
+   * A header may follow comments, or be one of them, as numpy writes it. Unless its names are
+   * looked up, nothing else would notice that the first row was taken for it.
+   */
+  private static List<String> header(LineBuffer lines, FileDirective directive, TextDialect dialect)
+      throws IOException {
+    FieldTokenizer fields = new FieldTokenizer(dialect);
+    long start = lines.offset();
+    BitSet commentWidths = new BitSet();
+    while (lines.hasNext()) {
+      int next = lines.tokenizeInto(fields);
+      if (fields.count() == 0) {
+        commentWidths.set(namesIn(lines, next, dialect));
+      } else if (!fields.blankFrom(0) || directive.schema().arity() == 0) {
+        List<String> names = strings(fields);
+        if (lines.offset() > start && mayBeRow(names, commentWidths, directive, dialect)) {
+          throw new BadFieldException(
+              0,
+              "this may be the header or a row, since it follows a comment or a blank line",
+              "If it is a row, say headers=false. If not, choose the columns by name, or remove"
+                  + " the lines before it.");
+        }
+        lines.position = next;
+        return names;
+      }
+      lines.position = next;
+    }
+    return List.of();
+  }
+
+  /** Any name is a symbol, so symbols alone are in doubt only if a comment could name them. */
+  private static boolean mayBeRow(
+      List<String> names, BitSet commentWidths, FileDirective directive, TextDialect dialect) {
+    List<Integer> fieldOf = FieldMapping.positions(directive, dialect).orElse(List.of());
+    if (fieldOf.isEmpty() || Collections.max(fieldOf) >= names.size()) {
+      return false;
+    }
+    List<String> values = fieldOf.stream().map(names::get).toList();
+    List<String> numeric =
+        IntStream.range(0, values.size())
+            .filter(column -> directive.schema().types().get(column) != Type.SYMBOL)
+            .mapToObj(values::get)
+            .toList();
+    return numeric.isEmpty()
+        ? commentWidths.get(names.size()) && !values.equals(directive.schema().columns())
+        : numeric.stream().allMatch(NUMBER.asMatchPredicate());
+  }
+
+  /** How many columns the comment that ends at {@code end} could name. Prose names none. */
+  private static int namesIn(LineBuffer lines, int end, TextDialect dialect) {
+    String line = new String(lines.text, lines.position, end - lines.position, UTF_8);
+    String text = line.substring(dialect.comment().length()).strip();
+    String delimiter =
+        dialect.delimiter().isEmpty() ? "[ \t]+" : Pattern.quote(dialect.delimiter());
+    int names = text.split(delimiter, -1).length;
+    return text.isEmpty() || (names == 1 && text.contains(" ")) ? 0 : names;
+  }
+
+  private static List<String> strings(FieldTokenizer fields) {
+    return IntStream.range(0, fields.count()).mapToObj(fields::string).toList();
   }
 
   /** Names look like {@code #scale(0) id(1)}. The numbers are optional and can be wrong. */
@@ -58,7 +130,7 @@ record TextHeader(List<String> names, long end) {
     while (lines.hasNext()) {
       lines.position = lines.tokenizeInto(fields);
       if (!fields.blankFrom(0)) {
-        return IntStream.range(0, fields.count()).mapToObj(fields::string).toList();
+        return strings(fields);
       }
     }
     return List.of();

@@ -30,7 +30,7 @@ public final class TextSplits {
   private TextSplits(Path path, FileDirective directive, TextDialect dialect, long inputBytes) {
     this.dialect = dialect;
     file = TextFile.of(path);
-    TextHeader header = file.read(0, lines -> TextHeader.read(lines, dialect));
+    TextHeader header = file.read(0, lines -> TextHeader.read(lines, directive, dialect));
     mapping = FieldMapping.of(path, directive, dialect, header.names());
     firstRow = header.end();
     splitBytes = RowSource.splitSize(inputBytes, FEWEST_BYTES, MOST_BYTES);
