@@ -342,6 +342,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Text pages of the API changed symbols](bug-text-page-symbols.md) | fixed |
 | [Some symbols did not read back from text](bug-text-read-back.md) | fixed |
 | [A misspelt option of an input was ignored](bug-unknown-input-option.md) | fixed |
+| [Stripped files gave stars no mass, and appends left relations with only some snapshots](bug-made-up-stellar-masses.md) | fixed |
 | [Names of columns and files were matched too loosely](bug-loose-names-in-files.md) | fixed |
 | [A header that begins with `#` shifted the columns, or cost the first row](bug-commented-header.md) | fixed |
 | [Files that were missing from an input were left out](bug-missing-input-files.md) | fixed |

@@ -148,11 +148,13 @@ class Cluster:
         """
         first, last = _ends(snapshots)
         existing = self._find(dataset) if append else None
+        stored = existing["relations"] if existing else []
         source = {
             "folder": os.path.abspath(folder),
             "first_snapshot": first,
             "last_snapshot": last,
             "skip_snapshots": self._snapshots_in(existing) if existing else [],
+            "stored_relations": [relation["name"] for relation in stored],
             "types": [] if types is None else _types(types),
         }
         with contextlib.suppress(Forbidden), Bar(progress) as bar:

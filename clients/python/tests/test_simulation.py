@@ -34,6 +34,31 @@ def test_appending_adds_only_the_new_snapshots(cluster, place):
     assert rows(cluster.load_simulation(name, folder, append=True)) == whole
 
 
+def test_stars_are_loaded_for_every_snapshot_or_for_none(cluster, place):
+    folder, name = place
+    write_simulation(folder)
+    for chunk in folder.glob("snapdir_005/*.hdf5"):
+        with h5py.File(chunk, "a") as file:
+            for count in ["NumPart_ThisFile", "NumPart_Total"]:
+                file["Header"].attrs[count] = [*file["Header"].attrs[count], 0, 0, 1]
+            file["Header"].attrs["NumPart_Total"] += [0, 0, 0, 0, 1]
+            file["PartType4/ParticleIDs"] = [10_001 + int(chunk.suffixes[0][1:])]
+    for chunk in folder.glob("groups_005/*.hdf5"):
+        with h5py.File(chunk, "a") as file:
+            for lengths in {"Group/GroupLenType", "Subhalo/SubhaloLenType"}:
+                file[lengths] = [[*row, 0, 0, 0] for row in file.pop(lengths)[:]]
+
+    def load(dataset, first, last):
+        loaded = cluster.load_simulation(dataset, folder, snapshots=(first, last), append=True)
+        return {"star", "stellar"} & set(rows(loaded))
+
+    assert load(name, 3, 4) == {"star", "stellar"}
+    with pytest.raises(accrete.InputError, match="snapshot 5 cannot give star"):
+        load(name, 3, 6)
+    assert load(name + "-stripped", 4, 5) == set()
+    assert load(name + "-stripped", 4, 6) == set()
+
+
 def test_a_bad_chunk_loads_nothing(cluster, place):
     folder, name = place
     write_simulation(folder)

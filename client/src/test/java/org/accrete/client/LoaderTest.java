@@ -88,7 +88,8 @@ class LoaderTest {
         };
     FakeNodes nodes = new FakeNodes().with("one", FakeNodes.healthy(node));
     Loader loader = nodes.client(Duration.ofMinutes(1)).load("sky", true, (_, _) -> {});
-    LoadApi.Simulation run = new LoadApi.Simulation("/run", null, null, List.of(0), null, null);
+    LoadApi.Simulation run =
+        new LoadApi.Simulation("/run", null, null, List.of(0), null, null, null);
     assertEquals(
         "they differ",
         assertThrows(ClusterError.class, () -> loader.readOnNodes(run)).getMessage());

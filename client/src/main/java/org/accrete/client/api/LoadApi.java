@@ -1,6 +1,7 @@
 package org.accrete.client.api;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,8 @@ public record LoadApi(String id) {
    *
    * @param skipSnapshots those that the data set has already. If all are, the source has no
    *     relations.
+   * @param storedRelations the names of that data set's relations, so that none of them comes to
+   *     hold only some of its snapshots
    * @param types the particle types
    */
   public record Simulation(
@@ -74,10 +77,18 @@ public record LoadApi(String id) {
       @Nullable Integer firstSnapshot,
       @Nullable Integer lastSnapshot,
       @Nullable List<Integer> skipSnapshots,
+      @Nullable List<String> storedRelations,
       @Nullable List<Integer> types,
       @Nullable Boolean compareEveryByte) {
     public Simulation comparingEveryByte() {
-      return new Simulation(folder, firstSnapshot, lastSnapshot, skipSnapshots, types, true);
+      return new Simulation(
+          folder, firstSnapshot, lastSnapshot, skipSnapshots, storedRelations, types, true);
+    }
+
+    /** The data set's relations, if they are known and it has snapshots. */
+    public Optional<List<String>> appendedTo() {
+      return Optional.ofNullable(storedRelations)
+          .filter(_ -> skipSnapshots != null && !skipSnapshots.isEmpty());
     }
   }
 

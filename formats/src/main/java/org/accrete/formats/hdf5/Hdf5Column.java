@@ -69,6 +69,12 @@ public final class Hdf5Column {
             guard.file(), place, number == null ? Type.SYMBOL : number.type(), declared);
   }
 
+  /** The length of a dataset's second dimension, or 0 unless it has two. */
+  public static long components(Hdf5Object dataset) {
+    long[] shape = dataset.dataset().shape();
+    return shape.length == 2 ? shape[1] : 0;
+  }
+
   public String place() {
     return conversion.place();
   }

@@ -1,7 +1,10 @@
 package org.accrete.formats.simulation;
 
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.accrete.formats.hdf5.Hdf5File;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,7 @@ final class ChunkSet {
   private final List<Path> paths;
   private final ChunkHeader first;
   private final int snapshotsInLoad;
+  private final Map<String, Boolean> datasets = new HashMap<>();
   private @Nullable List<ChunkHeader> headers;
 
   ChunkSet(ChunkedFile file, int snapshotsInLoad) {
@@ -41,6 +45,17 @@ final class ChunkSet {
       headers = read;
     }
     return headers;
+  }
+
+  synchronized boolean anyHas(String dataset) {
+    return datasets.computeIfAbsent(
+        dataset, _ -> paths.stream().anyMatch(path -> has(path, dataset)));
+  }
+
+  private static boolean has(Path chunk, String dataset) {
+    try (Hdf5File file = Hdf5File.open(chunk)) {
+      return file.root().find(dataset).isPresent();
+    }
   }
 
   /** The particles of one type. */

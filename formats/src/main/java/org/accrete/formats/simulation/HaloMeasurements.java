@@ -1,6 +1,7 @@
 package org.accrete.formats.simulation;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -17,13 +18,21 @@ record HaloMeasurements(
     int snapshot, JoinedTable haloes, Function<OpenColumns, LongUnaryOperator> numbering) {
   /** A halo has no row if the dataset is absent or a value is NaN. */
   SplitRows source(RelationSchema schema, String dataset, int... components) {
+    return sourceIf(() -> true, schema, dataset, components);
+  }
+
+  /**
+   * The same, but with no rows unless a condition holds, which is asked only when rows are read.
+   */
+  SplitRows sourceIf(
+      BooleanSupplier wanted, RelationSchema schema, String dataset, int... components) {
     return new SplitRows(
         schema,
         haloes.splits(
             schema,
             0,
             (from, to, columns, rows) -> {
-              if (haloes.has(dataset)) {
+              if (haloes.hasAnywhere(dataset) && wanted.getAsBoolean()) {
                 List<JoinedColumn> values =
                     IntStream.of(components)
                         .mapToObj(each -> columns.measurements(haloes, dataset, each))

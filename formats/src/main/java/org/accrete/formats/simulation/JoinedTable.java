@@ -79,8 +79,20 @@ record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int i
     return inFirstChunk(dataset, Hdf5Object::path).isPresent();
   }
 
+  /**
+   * Whether any chunk has this dataset. Reading it then fails at one that has rows and lacks it.
+   */
+  boolean hasAnywhere(String dataset) {
+    return rows() > 0 && chunks.anyHas(group + "/" + dataset);
+  }
+
+  /** How many components a dataset has in the first chunk that has rows, or 0 if it is absent. */
+  long components(String dataset) {
+    return inFirstChunk(dataset, Hdf5Column::components).orElse(0L);
+  }
+
   private <T> Optional<T> inFirstChunk(String dataset, Function<Hdf5Object, T> use) {
-    for (ChunkHeader header : headers()) {
+    for (ChunkHeader header : rowsIn(chunks.header()) > 0 ? List.of(chunks.header()) : headers()) {
       if (rowsIn(header) > 0) {
         try (Hdf5File file = Hdf5File.open(header.file())) {
           return file.root().find(group + "/" + dataset).map(use);

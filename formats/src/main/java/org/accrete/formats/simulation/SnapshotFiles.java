@@ -32,23 +32,29 @@ public record SnapshotFiles(
     Optional<ChunkedFile> catalogue,
     List<Integer> types,
     int snapshotsInLoad) {
-  /** Joins the snapshots' relations of each name. Only one header of each file is read now. */
-  public static List<RowSource> open(List<SnapshotFiles> snapshots) {
+  /**
+   * Joins the snapshots' relations of each name. No particles are read now.
+   *
+   * @param stored the names of the data set's relations, if it has other snapshots
+   */
+  public static List<RowSource> open(List<SnapshotFiles> snapshots, Optional<List<String>> stored) {
     List<Path> files = snapshots.stream().flatMap(each -> each.paths().stream()).toList();
-    return open(snapshots, new InputVersions(files, FileOpener.ANY_FILE));
-  }
-
-  /** The same, for files whose versions have been noted. */
-  public static List<RowSource> open(List<SnapshotFiles> snapshots, InputVersions versions) {
+    InputVersions versions = new InputVersions(files, FileOpener.ANY_FILE);
+    List<List<SplitRows>> relations =
+        snapshots.stream().map(snapshot -> versions.call(snapshot::relations)).toList();
     Map<RelationSchema, List<FileSplit>> splits = new LinkedHashMap<>();
-    for (SnapshotFiles snapshot : snapshots) {
-      for (SplitRows relation : versions.call(snapshot::relations)) {
-        splits.computeIfAbsent(relation.schema(), _ -> new ArrayList<>()).addAll(relation.pieces());
-      }
+    for (SplitRows relation : relations.stream().flatMap(List::stream).toList()) {
+      splits.computeIfAbsent(relation.schema(), _ -> new ArrayList<>()).addAll(relation.pieces());
     }
+    splits.keySet().removeAll(PartialRelations.of(snapshots, relations, stored));
     return splits.entrySet().stream()
         .map(relation -> versions.guard(new SplitRows(relation.getKey(), relation.getValue())))
         .toList();
+  }
+
+  /** The relations of this snapshot alone, for files whose versions have been noted. */
+  public List<RowSource> sources(InputVersions versions) {
+    return versions.call(this::relations).stream().map(versions::guard).toList();
   }
 
   /** Every file that reading the snapshot opens. */
@@ -79,7 +85,9 @@ public record SnapshotFiles(
       relations.addAll(
           new SubfindSnapshot(number, chosen, presentTypes(snapshot), required).sources());
     }
-    relations.add(StarParticles.source(number, chosen));
+    if (chosen.stream().noneMatch(StarParticles::lacksMasses)) {
+      relations.add(StarParticles.source(number, chosen));
+    }
     relations.add(
         new SplitRows(
             SimulationRelations.SCALE, List.of(blocks -> readScale(snapshot, groups, blocks))));

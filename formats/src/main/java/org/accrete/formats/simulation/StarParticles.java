@@ -29,12 +29,21 @@ final class StarParticles {
             .toList());
   }
 
+  /** Masses are in a dataset or, if all are equal, in the header. A download may have neither. */
+  static boolean lacksMasses(JoinedTable type) {
+    return type.index() == TYPE
+        && type.rows() > 0
+        && type.chunks().header().particleMass(TYPE) == 0
+        && !type.hasAnywhere("Masses");
+  }
+
   private static void read(
       int snapshot, JoinedTable stars, long from, long to, OpenColumns columns, BlockBuilder rows) {
     JoinedColumn ids = columns.particleIds(stars);
     long commonMass = Double.doubleToRawLongBits(stars.chunks().header().particleMass(TYPE));
-    JoinedColumn masses = stars.has("Masses") ? columns.floats(stars, "Masses") : null;
-    JoinedColumn formed = stars.has(FORMATION_TIME) ? columns.floats(stars, FORMATION_TIME) : null;
+    JoinedColumn masses = stars.hasAnywhere("Masses") ? columns.floats(stars, "Masses") : null;
+    JoinedColumn formed =
+        stars.hasAnywhere(FORMATION_TIME) ? columns.floats(stars, FORMATION_TIME) : null;
     for (long row = from; row < to; row++) {
       if (formed == null || Double.longBitsToDouble(formed.get(row)) > 0) {
         rows.set(0, ids.get(row));

@@ -2,7 +2,7 @@ package org.accrete.formats.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.FileSplit;
@@ -19,6 +19,10 @@ final class SubfindSnapshot {
   private static final int PARTICLES_PER_HALO_WALKED = 4;
 
   private static final int MOST_CATALOGUE_SPLITS = 16;
+  private static final String GROUP_LENGTHS = "GroupLenType";
+
+  /** The largest groups come first, and they are the first to form stars. */
+  private static final int GROUPS_SEARCHED_FOR_STARS = 1 << 16;
 
   private final int snapshot;
   private final List<JoinedTable> particles;
@@ -57,13 +61,29 @@ final class SubfindSnapshot {
                 this::readCatalogue)));
     sources.add(measurements.source(SimulationRelations.POSITION, kind + "Pos", 0, 1, 2));
     sources.add(measurements.source(SimulationRelations.VELOCITY, kind + "Vmax", Hdf5Column.WHOLE));
-    sources.add(
-        Stream.concat(particles.stream(), present.stream())
-                .anyMatch(type -> type.index() == StarParticles.TYPE)
-            ? measurements.source(
-                SimulationRelations.STELLAR, kind + "MassType", StarParticles.TYPE)
-            : new SplitRows(SimulationRelations.STELLAR, List.of()));
+    // An empty relation says that the run has no stars, so unknown masses must give none at all.
+    String masses = kind + "MassType";
+    if (haloes.rows() == 0 || haloes.hasAnywhere(masses) || !hasStars()) {
+      sources.add(
+          measurements.sourceIf(
+              this::hasStars, SimulationRelations.STELLAR, masses, StarParticles.TYPE));
+    }
     return sources;
+  }
+
+  /** A snapshot may be written without the stars that its catalogue counts. */
+  private boolean hasStars() {
+    if (present.stream().anyMatch(type -> type.index() == StarParticles.TYPE)) {
+      return true;
+    }
+    if (groups.components(GROUP_LENGTHS) <= StarParticles.TYPE) {
+      return false;
+    }
+    try (OpenColumns columns = new OpenColumns()) {
+      JoinedColumn stars = columns.integers(groups, GROUP_LENGTHS, StarParticles.TYPE);
+      return LongStream.range(0, Math.min(groups.rows(), GROUPS_SEARCHED_FOR_STARS))
+          .anyMatch(group -> stars.get(group) > 0);
+    }
   }
 
   private SplitRows members(RelationSchema schema) {

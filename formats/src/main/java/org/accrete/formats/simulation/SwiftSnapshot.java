@@ -60,7 +60,8 @@ record SwiftSnapshot(
   private void readMembers(
       JoinedTable type, long from, long to, OpenColumns columns, BlockBuilder rows) {
     // Some types, such as neutrinos, are never in groups. If that is so of all, it is an error.
-    if (!type.has(GROUP_IDS) && particles.stream().anyMatch(other -> other.has(GROUP_IDS))) {
+    if (!type.hasAnywhere(GROUP_IDS)
+        && particles.stream().anyMatch(other -> other.has(GROUP_IDS))) {
       return;
     }
     long noGroup = noGroup(type.chunks().header());

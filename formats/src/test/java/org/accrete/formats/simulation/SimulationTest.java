@@ -2,6 +2,7 @@ package org.accrete.formats.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -50,7 +52,7 @@ class SimulationTest {
   void ranksRunOnFromOneSplitToTheNext() throws IOException {
     ToySimulation toy = new ToySimulation(folder, Code.AREPO, 5, 1).add(99, 5, 30_000);
     SnapshotFiles files = SimulationFolder.find(folder, SnapshotSelection.ALL, _ -> {}).getFirst();
-    assertTrue(SnapshotFiles.open(List.of(files)).getFirst().splits() > 3);
+    assertTrue(SnapshotFiles.open(List.of(files), Optional.empty()).getFirst().splits() > 3);
     assertTrue(toy.expected.equals(read(folder, SnapshotSelection.ALL)));
   }
 
@@ -130,6 +132,57 @@ class SimulationTest {
     assertTrue(
         open(folder, SnapshotSelection.ALL).stream()
             .noneMatch(source -> source.schema().equals(SimulationRelations.STELLAR)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Masses, star", "SubhaloMassType, stellar"})
+  void massesThatASnapshotLacksAreNotMadeUp(String dataset, String relation) throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9).add(1, 9, 9);
+    toy.strip(dataset, 1);
+    assertFalse(relations(SnapshotSelection.ALL).contains(relation));
+    toy.expected.remove(relation);
+    assertEquals(toy.expected, read(folder, SnapshotSelection.ALL));
+  }
+
+  @Test
+  void anAppendLeavesNoRelationWithOnlySomeSnapshots() throws IOException {
+    new ToySimulation(folder, Code.SWIFT, 0, 1).add(1, 9, 9);
+    assertEquals(List.of("member", "scale"), appended("member", "scale", "stellar"));
+    Files.delete(folder.resolve("fof_0001.hdf5"));
+    InputError error = assertThrows(InputError.class, () -> appended("scale", "catalogue"));
+    assertTrue(String.valueOf(error.getMessage()).contains("cannot give catalogue"));
+  }
+
+  private List<String> appended(String... stored) {
+    List<SnapshotFiles> files = SimulationFolder.find(folder, SnapshotSelection.ALL, _ -> {});
+    return SnapshotFiles.open(files, Optional.of(List.of(stored))).stream()
+        .map(source -> source.schema().relation())
+        .toList();
+  }
+
+  @Test
+  void theCatalogueKnowsOfStarsThatTheSnapshotLacks() throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9);
+    toy.writeStarless();
+    assertEquals(toy.expected.get("stellar"), read(folder, SnapshotSelection.ALL).get("stellar"));
+    toy.strip("SubhaloMassType", 1);
+    assertFalse(relations(SnapshotSelection.ALL).contains("stellar"));
+  }
+
+  @Test
+  void aRunWithNoStarsHasAnEmptyStellarWhateverIsAskedForOrStripped() throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).withoutStars().add(0, 9, 9);
+    SnapshotSelection withStars = new SnapshotSelection(0, 0, Set.of(), List.of(1, 4));
+    assertFalse(read(folder, withStars).containsKey("stellar"));
+    toy.strip("SubhaloMassType", 1);
+    assertTrue(relations(withStars).containsAll(List.of("star", "stellar")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Masses", "GFM_StellarFormationTime", "SubhaloMassType", "SubhaloVmax"})
+  void aDatasetThatOnlyTheFirstChunkLacksIsMissed(String dataset) throws IOException {
+    new ToySimulation(folder, Code.AREPO, 2, 1).add(0, 90, 9).strip(dataset, 1);
+    assertFails(SnapshotSelection.ALL, dataset);
   }
 
   @ParameterizedTest
@@ -235,6 +288,10 @@ class SimulationTest {
         .mapToLong(row -> Long.parseLong(row.split("\\|", -1)[column]));
   }
 
+  private List<String> relations(SnapshotSelection selection) {
+    return open(folder, selection).stream().map(source -> source.schema().relation()).toList();
+  }
+
   private void replace(String name, Path source) throws IOException {
     Files.copy(source, folder.resolve(name), StandardCopyOption.REPLACE_EXISTING);
   }
@@ -251,7 +308,7 @@ class SimulationTest {
   }
 
   private static List<RowSource> open(Path run, SnapshotSelection selection) {
-    return SnapshotFiles.open(SimulationFolder.find(run, selection, _ -> {}));
+    return SnapshotFiles.open(SimulationFolder.find(run, selection, _ -> {}), Optional.empty());
   }
 
   /** The relations that have rows. No row may come twice. */

@@ -39,7 +39,6 @@ final class ToySimulation {
 
   private static final int TYPES = 6;
   private static final double BOX = 100;
-  private static final List<Integer> USED_TYPES = List.of(0, 1, 4);
   private static final long NO_GROUP = Integer.MAX_VALUE;
 
   /** By relation, rows with bars between the values. */
@@ -56,6 +55,9 @@ final class ToySimulation {
   private int snapshot;
   private long nextId;
   private String leftOut = "";
+  private List<Integer> usedTypes = List.of(0, 1, 4);
+  private String stripped = "";
+  private int strippedChunks;
   private boolean hasPositions;
   private boolean hasCommit;
 
@@ -102,7 +104,7 @@ final class ToySimulation {
 
   /** Writes the last snapshot's particles again, in reverse order, as before a halo finder ran. */
   void writeUnordered(String stem) throws IOException {
-    USED_TYPES.forEach(type -> table("PartType" + type).values().forEach(Collections::reverse));
+    usedTypes.forEach(type -> table("PartType" + type).values().forEach(Collections::reverse));
     write("snapdir_%03d".formatted(snapshot), stem, true);
   }
 
@@ -110,6 +112,29 @@ final class ToySimulation {
   void writeWithout(int type, String stem) throws IOException {
     leftOut = "PartType" + type;
     write("snapdir_%03d".formatted(snapshot), stem, true);
+  }
+
+  /**
+   * Writes the last snapshot and its AREPO catalogue again without a dataset in the first chunks.
+   */
+  void strip(String dataset, int fromChunks) throws IOException {
+    stripped = dataset;
+    strippedChunks = fromChunks;
+    write("snapdir_%03d".formatted(snapshot), "snap_%03d".formatted(snapshot), true);
+    write("groups_%03d".formatted(snapshot), "fof_subhalo_tab_%03d".formatted(snapshot), false);
+    strippedChunks = 0;
+  }
+
+  /** Writes the last snapshot again as if the code had been told to leave the stars out. */
+  void writeStarless() throws IOException {
+    tables.remove("PartType4");
+    write("snapdir_%03d".formatted(snapshot), "snap_%03d".formatted(snapshot), true);
+  }
+
+  /** No later snapshot has stars. */
+  ToySimulation withoutStars() {
+    usedTypes = List.of(0, 1);
+    return this;
   }
 
   private void addGroup(int size) {
@@ -156,7 +181,7 @@ final class ToySimulation {
         kind + "Vmax",
         vmax);
     put(kind, kind + "MassType", IntStream.of(lengths).mapToDouble(each -> each + 0.75).toArray());
-    for (int type : USED_TYPES) {
+    for (int type : usedTypes) {
       if (lengths[type] > 0) {
         mostBound =
             ((Number)
@@ -181,7 +206,7 @@ final class ToySimulation {
 
   /** Returns how many of each used type there were. Halo -1 is none. */
   private long[] addParticles(int most, long halo, boolean ranked) {
-    return USED_TYPES.stream()
+    return usedTypes.stream()
         .mapToLong(type -> {
           int count = halo < 0 ? 1 + random.nextInt(most) : random.nextInt(most);
           IntStream.rangeClosed(1, count)
@@ -243,8 +268,11 @@ final class ToySimulation {
               && cut.getKey().startsWith("PartType") == particles
               && !cut.getKey().equals(leftOut)) {
             WritableGroup group = file.putGroup(cut.getKey());
-            table(cut.getKey())
-                .forEach((name, rows) -> writeDataset(group, name, rows.subList(from, to)));
+            Map<String, List<Object>> datasets = new LinkedHashMap<>(table(cut.getKey()));
+            if (chunk < strippedChunks) {
+              datasets.remove(stripped);
+            }
+            datasets.forEach((name, rows) -> writeDataset(group, name, rows.subList(from, to)));
           }
         }
         WritableGroup header = file.putGroup("Header");

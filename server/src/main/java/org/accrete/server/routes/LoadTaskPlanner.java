@@ -36,6 +36,7 @@ import org.accrete.formats.InputFiles;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.InputVersions;
 import org.accrete.formats.common.SplitRows;
+import org.accrete.formats.simulation.PartialRelations;
 import org.accrete.formats.simulation.SnapshotFiles;
 import org.accrete.formats.simulation.SnapshotSelection;
 import org.accrete.server.backup.BackupReader;
@@ -205,7 +206,7 @@ final class LoadTaskPlanner {
   }
 
   LoadApi.Source plan(GeneratorSpec spec) {
-    return plan(List.of(new Generator(spec)), Optional.empty());
+    return plan(List.of(new Generator(spec)));
   }
 
   LoadApi.Source plan(LoadApi.Simulation simulation) {
@@ -219,10 +220,16 @@ final class LoadTaskPlanner {
             simulation.types());
     String folder = allowed.check(Path.of(simulation.folder())).toString();
     List<SnapshotFiles> found = SimulationListing.find(folder, selection, allowed);
-    return plan(
+    List<Origin> origins =
         found.stream()
             .<Origin>map(files -> new SimulationOutput(files, everyByte, opening))
-            .toList(),
+            .toList();
+    List<Opened> opened = openAll(origins);
+    return plan(
+        origins,
+        opened,
+        PartialRelations.of(
+            found, opened.stream().map(Opened::sources).toList(), simulation.appendedTo()),
         Optional.of(SimulationListing.of(folder, selection, found, opening, allowed)));
   }
 
@@ -244,7 +251,7 @@ final class LoadTaskPlanner {
                 opening));
       }
     }
-    LoadApi.Source source = plan(origins, Optional.empty());
+    LoadApi.Source source = plan(origins);
     if (source.relations().isEmpty()) {
       throw Refusal.badRequest(files.folder() + " holds none of the program's .input relations");
     }
@@ -255,16 +262,27 @@ final class LoadTaskPlanner {
   }
 
   LoadApi.Source plan(BackupApi.Restore restore) {
-    return plan(
-        List.of(new Backup(restore.folder(), UUID.randomUUID().toString())), Optional.empty());
+    return plan(List.of(new Backup(restore.folder(), UUID.randomUUID().toString())));
   }
 
-  private LoadApi.Source plan(List<Origin> origins, Optional<SimulationListing> simulation) {
-    List<Opened> opened = origins.parallelStream().map(this::open).toList();
+  private List<Opened> openAll(List<Origin> origins) {
+    return origins.parallelStream().map(this::open).toList();
+  }
+
+  private LoadApi.Source plan(List<Origin> origins) {
+    return plan(origins, openAll(origins), Set.of(), Optional.empty());
+  }
+
+  private LoadApi.Source plan(
+      List<Origin> origins,
+      List<Opened> opened,
+      Set<RelationSchema> leftOut,
+      Optional<SimulationListing> simulation) {
     requireWholeRelations(origins, opened);
     Map<RelationSchema, Long> totals = new LinkedHashMap<>();
     opened.stream()
         .flatMap(each -> each.sources().stream())
+        .filter(source -> !leftOut.contains(source.schema()))
         .forEach(source -> totals.merge(source.schema(), (long) source.splits(), Long::sum));
     if (totals.values().stream().anyMatch(total -> total > MAX_SPLITS)) {
       throw Refusal.badRequest("that is too much for one load; append it in pieces");
@@ -282,7 +300,8 @@ final class LoadTaskPlanner {
       for (int relation = 0; relation < found.sources().size(); relation++) {
         RowSource source = found.sources().get(relation);
         int total = totals.getOrDefault(source.schema(), 0L).intValue();
-        for (int index = 0; index < source.splits(); index++) {
+        int splits = leftOut.contains(source.schema()) ? 0 : source.splits();
+        for (int index = 0; index < splits; index++) {
           BlockOrigin place =
               new BlockOrigin(numbered.merge(source.schema(), 1, Integer::sum) - 1, total);
           boolean carries = carriers.nextDouble() * bytesIfInEveryTask <= OMISSIONS_BYTES;
@@ -467,7 +486,7 @@ final class LoadTaskPlanner {
     List<Path> files = snapshot.files().paths();
     InputVersions versions = new InputVersions(files, allowed);
     return new Opened(
-        SnapshotFiles.open(List.of(snapshot.files()), versions),
+        snapshot.files().sources(versions),
         "snapshot " + snapshot.files().number(),
         versions,
         FileFingerprint.of(files, versions, SAMPLES_PER_SNAPSHOT, snapshot.compareEveryByte()));

@@ -184,7 +184,7 @@ class OmittedRowsTest {
 
   private List<LoadApi.Task> planSimulation(List<Integer> skipped) throws IOException {
     return node()
-        .plan(new LoadApi.Simulation(folder.toString(), null, null, skipped, null, null))
+        .plan(new LoadApi.Simulation(folder.toString(), null, null, skipped, null, null, null))
         .tasks();
   }
 

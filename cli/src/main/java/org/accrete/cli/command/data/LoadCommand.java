@@ -114,6 +114,11 @@ public final class LoadCommand extends Subcommand {
     Optional<DatasetInfo> existing =
         client.datasets().stream().filter(each -> append && each.name().equals(dataset)).findAny();
     List<Integer> loaded = existing.map(each -> LoadedSnapshots.of(each, client)).orElse(List.of());
+    List<String> stored =
+        existing.stream()
+            .flatMap(each -> each.relations().stream())
+            .map(each -> each.name())
+            .toList();
     if (!loaded.isEmpty()) {
       terminal()
           .note(
@@ -128,7 +133,7 @@ public final class LoadCommand extends Subcommand {
         existing.isPresent(),
         loader ->
             simulation
-                .load(clustering.apply(loader), loaded, onNodes, terminal())
+                .load(clustering.apply(loader), loaded, stored, onNodes, terminal())
                 .orElseGet(() -> {
                   terminal().note("There are no new snapshots.");
                   return existing.orElseThrow();

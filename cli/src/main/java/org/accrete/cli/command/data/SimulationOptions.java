@@ -55,12 +55,17 @@ final class SimulationOptions {
    * Has the nodes read the simulation, or reads it here if they may not.
    *
    * @param loaded the snapshots to leave out
+   * @param stored the names of the data set's relations
    * @return empty if no others are selected
    */
   Optional<DatasetInfo> load(
-      Loader loader, List<Integer> loaded, boolean onlyOnNodes, Terminal terminal) {
+      Loader loader,
+      List<Integer> loaded,
+      List<String> stored,
+      boolean onlyOnNodes,
+      Terminal terminal) {
     Path path = Objects.requireNonNull(folder).toAbsolutePath().normalize();
-    LoadApi.Simulation request = request(path, loaded);
+    LoadApi.Simulation request = request(path, loaded, stored);
     try {
       return loader.readOnNodes(request);
     } catch (ClusterError error) {
@@ -76,12 +81,12 @@ final class SimulationOptions {
     }
     terminal.note(
         "Reading the files on this machine. Nodes that --allow the folder read it in parallel.");
-    return Optional.of(loader.upload(SnapshotFiles.open(files)));
+    return Optional.of(loader.upload(SnapshotFiles.open(files, request.appendedTo())));
   }
 
-  private LoadApi.Simulation request(Path path, List<Integer> loaded) {
+  private LoadApi.Simulation request(Path path, List<Integer> loaded, List<String> stored) {
     if (snapshots == null) {
-      return new LoadApi.Simulation(path.toString(), null, null, loaded, types, null);
+      return new LoadApi.Simulation(path.toString(), null, null, loaded, stored, types, null);
     }
     Matcher range = RANGE.matcher(snapshots);
     if (!range.matches()) {
@@ -89,6 +94,6 @@ final class SimulationOptions {
     }
     Integer first = Integer.valueOf(range.group(1));
     Integer last = range.group(2) == null ? first : Integer.valueOf(range.group(2));
-    return new LoadApi.Simulation(path.toString(), first, last, loaded, types, null);
+    return new LoadApi.Simulation(path.toString(), first, last, loaded, stored, types, null);
   }
 }
