@@ -170,6 +170,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [one analyst's receipts shut everybody out](bug-receipts-shut-everyone-out.md) | fixed |
 | [a revoked token worked at a node that had been away](bug-revoked-token-at-a-stale-node.md) | fixed |
 | [a failed load forgot why](bug-failed-load-forgets-why.md) | fixed |
+| [a commit that had succeeded was said to have failed](bug-commit-forgotten-early.md) | fixed |
 | [`revoke --analyst` missed tokens that were made at a node whose clock was ahead](bug-revocation-by-the-clock.md) | fixed, except for tokens that a restore of the coordinators took from the log |
 | [late copies of `limits`, `revoke` and `drain` acted again](bug-late-limits-and-drains.md) | fixed |
 | [a drop acted again after a pause of half an hour](bug-request-outlives-its-receipt.md) | fixed |
@@ -319,6 +320,8 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Reading wide HDF5 on a node ended the node](bug-hdf5-heap.md) | fixed |
 | [Bit shuffle with LZ4 gave wrong values](bug-bit-shuffle-last-block.md) | fixed |
 | [HDF5 files with addresses of four bytes were refused](bug-narrow-hdf5-addresses.md) | fixed |
+| [a flipped bit in an HDF5 heap went unnoticed](bug-hdf5-heap-unchecked.md) | fixed |
+| [an HDF5 attribute of unusual precision was misread](bug-hdf5-attribute-precision.md) | fixed |
 | [A valid HDF5 compound of many members was refused](bug-wide-compound-refused.md) | fixed |
 | [An HDF5 compound with an opaque member was called damaged](bug-opaque-member.md) | fixed |
 | [A load took minutes to report that the cluster had failed](bug-load-fails-slowly.md) | fixed |

@@ -93,7 +93,7 @@ class Cluster:
         if "" in (dataset, relation):
             raise InputError("drop needs a name. To drop a whole data set, leave `relation` out.")
         steps = ["datasets", dataset] + ([] if relation is None else ["relations", relation])
-        self._connection.call("DELETE", path(*steps, request_id=self._issued_id()))
+        self._connection.call("DELETE", path(*steps, request_id=self._connection.issued_id()))
 
     def preview(self, dataset, relation, rows=20):
         """A frame with some rows of a stored relation. No query is run."""
@@ -216,7 +216,7 @@ class Cluster:
         """
         submission = {
             **self._submission(program, dataset, facts, **options),
-            "request_id": self._issued_id() if replace else str(uuid.uuid4()),
+            "request_id": self._connection.issued_id() if replace else str(uuid.uuid4()),
             "save_as": save_as,
             "replace": replace,
             "time_limit_seconds": time_limit,
@@ -241,10 +241,6 @@ class Cluster:
     def queries(self):
         """The status of every query on record, newest first."""
         return self._connection.json("GET", "queries")["queries"]
-
-    def _issued_id(self):
-        """An id for a change that destroys data: no copy acts again, however late it comes."""
-        return self._connection.json("POST", "request-ids")["request_id"]
 
     def _find(self, dataset):
         return next((each for each in self.datasets() if each["name"] == dataset), None)

@@ -84,6 +84,10 @@ class Connection:
             body = json.dumps(body).encode()
         return json.loads(self.call(method, target, body, **options))
 
+    def issued_id(self):
+        """An id with which a late copy neither acts again, nor is told that it failed."""
+        return self.json("POST", "request-ids")["request_id"]
+
     def call(self, method, target, body=None, *, turn=0, costly=False):
         if body:
             target += f"{'&' if '?' in target else '?'}crc32={zlib.crc32(body)}"

@@ -93,6 +93,11 @@ def test_what_destroys_data_has_an_id_that_the_cluster_dated(cluster, monkeypatc
     changes = [each for each in sent if "request_id" in each]
     assert len(changes) == 2 and all("dated-" in each for each in changes), changes
 
+    cluster.load("dated", {"n": {"x": [1]}})
+    [commit] = [each for each in sent if "/commit" in each]
+    cluster.drop("dated")
+    assert "dated-" in commit
+
 
 def test_analysts_keep_to_their_own_work(cluster, folder, monkeypatch):
     monkeypatch.setenv("ACCRETE_CLUSTER", cluster.status()["url"])

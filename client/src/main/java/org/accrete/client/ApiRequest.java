@@ -76,14 +76,11 @@ public record ApiRequest(
 
   /** For a change, so that the cluster can tell its copies from a new request. */
   ApiRequest withNewId() {
-    return new ApiRequest(
-        method,
-        target,
-        contentType,
-        body,
-        expected,
-        costly,
-        Optional.of(UUID.randomUUID().toString()));
+    return withId(UUID.randomUUID().toString());
+  }
+
+  ApiRequest withId(String id) {
+    return new ApiRequest(method, target, contentType, body, expected, costly, Optional.of(id));
   }
 
   /** With the request's id, and a checksum of its body, since TCP's own misses too much. */

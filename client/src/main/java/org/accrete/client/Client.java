@@ -12,7 +12,6 @@ import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
-import org.accrete.client.api.IssuedId;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.QueryLimits;
 import org.accrete.client.api.QueryProfile;
@@ -105,7 +104,7 @@ public final class Client {
 
   /** An id for a change that destroys data. It must be used within 30 minutes. */
   public String issueRequestId() {
-    return connection.call(ApiRequest.post("request-ids"), IssuedId.class).requestId();
+    return connection.issueRequestId();
   }
 
   public void drop(String dataset) {

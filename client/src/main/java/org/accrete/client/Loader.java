@@ -182,9 +182,10 @@ public final class Loader {
       }
       throw failure;
     }
-    LoadApi.Commit commit = new LoadApi.Commit(blocks.get());
+    // With an issued id, a repeat that outlives the load's record is not told that it failed.
+    ApiRequest commit = ApiRequest.post(load + "/commit", new LoadApi.Commit(blocks.get()));
     return connection.call(
-        ApiRequest.post(load + "/commit", commit).withNewId().asCostly(), DatasetInfo.class);
+        commit.withId(connection.issueRequestId()).asCostly(), DatasetInfo.class);
   }
 
   /**

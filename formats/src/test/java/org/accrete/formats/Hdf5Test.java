@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class Hdf5Test {
@@ -238,6 +239,30 @@ class Hdf5Test {
             .rows());
     TestInputs.of(file, "gap", "group=many").fails("never written");
     TestInputs.of(file, "unwritten", "group=many").fails("never written");
+  }
+
+  /** The last case is the place of a block in the heap, which nothing else reads. */
+  @ParameterizedTest
+  @CsvSource({"another_name_39, 3", "attribute_39, 3", "FHIB, 9"})
+  void aFlippedBitInAHeapIsNoticed(String text, int offset, @TempDir Path folder) throws Exception {
+    byte[] bytes = Files.readAllBytes(sample("narrow_new.hdf5"));
+    bytes[new String(bytes, ISO_8859_1).indexOf(text) + offset] ^= 1;
+    TestInputs.of(
+            Files.write(folder.resolve("r.hdf5"), bytes),
+            "a b",
+            "columns=many/plain[0]:@many/attribute_9")
+        .fails("hecksum");
+  }
+
+  @Test
+  void attributesOfUnusualPrecisionAreDecodedAsDatasetsAre() throws Exception {
+    assertEquals(
+        List.of("7|1.5|-5|18446744073709551615|0.25"),
+        TestInputs.of(
+                sample("attributes.hdf5"),
+                "id a:float b c:unsigned d:float",
+                "columns=id:@/brain_float:@/shifted:@/largest:@/half")
+            .rows());
   }
 
   @ParameterizedTest

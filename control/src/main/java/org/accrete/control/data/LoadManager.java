@@ -215,11 +215,19 @@ public final class LoadManager {
   }
 
   private void forgetAbandoned() {
-    List.copyOf(touchedAtMillis.entrySet()).stream()
-        .filter(touched -> workingState.millis() - touched.getValue() > ABANDONED_AFTER_MILLIS)
-        .map(touched -> state.get(LoadEntry.class, touched.getKey()))
+    touchedAtMillis.keySet().stream()
+        .filter(id -> idleMillis(id) > ABANDONED_AFTER_MILLIS)
+        .map(id -> state.get(LoadEntry.class, id))
+        // A committed load stands for its commit's receipt.
+        .filter(load ->
+            load.phase() != LoadEntry.Phase.COMMITTED
+                || idleMillis(load.id()) > RequestReceipt.KEPT_MILLIS)
         .toList()
         .forEach(this::discard);
+  }
+
+  private long idleMillis(long load) {
+    return workingState.millis() - touchedAtMillis.getOrDefault(load, workingState.millis());
   }
 
   /** Closes the load if it is open and there is room in the log. */
@@ -367,7 +375,10 @@ public final class LoadManager {
             .find(LoadEntry.class, id)
             .orElseThrow(() ->
                 Refusal.notFound(
-                    "load " + id + " has failed, or was aborted or left idle; start it again"));
+                    "load "
+                        + id
+                        + " has failed, was aborted or left idle, or was committed over 30 minutes"
+                        + " ago; start it again unless the data set has its rows"));
     touchedAtMillis.put(id, workingState.millis());
     return load;
   }

@@ -20,6 +20,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.RequestReceipt;
@@ -287,6 +288,22 @@ class LateCopiesTest extends QueryScenario {
 
     assertRefused(Refusal.Kind.FAILED, first.get().orElseThrow());
     assertEquals(first.get().orElseThrow(), cluster.refusal(commit));
+  }
+
+  @Test
+  void aCommitThatSucceededSaysSoForAsLongAsItsIdIsGood() {
+    long load = cluster.beginLoad("web", false);
+    cluster.putBlock(load, 0, 10);
+    LeaderRequest commit = new LeaderRequest.CommitLoad(ADA, load, 1);
+    String id = datedId();
+    assertInstanceOf(LeaderReply.Datasets.class, ask(commit, origin(ADA, id)));
+
+    cluster.pass(Duration.ofMinutes(29).toMillis());
+    assertInstanceOf(LeaderReply.Datasets.class, ask(commit, origin(ADA, id)));
+    cluster.pass(Duration.ofMinutes(33).toMillis());
+    assertRefused(Refusal.Kind.UNAVAILABLE, ask(commit, origin(ADA, id)));
+    assertTrue(cluster.state().all(LoadEntry.class).isEmpty());
+    assertTrue(cluster.refusal(commit).message().contains("or was committed"));
   }
 
   private LeaderReply replaceAgainMuchLater(String id) {

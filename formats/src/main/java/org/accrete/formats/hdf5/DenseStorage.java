@@ -8,6 +8,8 @@ import io.jhdf.exceptions.HdfException;
 import io.jhdf.storage.HdfBackingStorage;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * The fractal heap in which a newer object keeps its links or attributes if they are many. jHDF's
@@ -20,6 +22,7 @@ import java.nio.ByteOrder;
 final class DenseStorage {
   private static final int MANAGED = 0;
   private static final int HUGE = 1;
+  private static final int DIRECT_BLOCKS_HAVE_CHECKSUMS = 2;
 
   private final HdfBackingStorage file;
   private final int addressBytes;
@@ -30,7 +33,13 @@ final class DenseStorage {
   private final int offsetBytes;
   private final int lengthBytes;
   private final long root;
-  private final boolean rootIsDirect;
+  private final int rootRows;
+  private final boolean directBlocksHaveChecksums;
+
+  /** Each block is verified once, and not kept, so they have an allowance of their own. */
+  private final BoundedStorage blocks;
+
+  private final Set<Long> verified = new HashSet<>();
 
   DenseStorage(HdfBackingStorage file, long address) {
     this.file = file;
@@ -49,7 +58,9 @@ final class DenseStorage {
     offsetBytes = Math.ceilDiv(header.getChar(), Byte.SIZE);
     lengthBytes = Utils.bytesNeededToHoldNumber(Math.min(largestDirectBytes, largestObjectBytes));
     root = number(header.position(header.position() + 2), addressBytes);
-    rootIsDirect = header.getChar() == 0;
+    rootRows = header.getChar();
+    directBlocksHaveChecksums = (header.get(9) & DIRECT_BLOCKS_HAVE_CHECKSUMS) != 0;
+    blocks = new BoundedStorage(file);
   }
 
   ByteBuffer object(ByteBuffer identifier) {
@@ -66,20 +77,50 @@ final class DenseStorage {
   private long locate(long heapOffset) {
     long block = root;
     long offset = heapOffset;
-    boolean direct = rootIsDirect;
-    while (!direct) {
-      requireSignature(block, "FHIB");
-      int row = Long.SIZE - Long.numberOfLeadingZeros(offset / (width * startingBytes));
-      long blockBytes = startingBytes << Math.max(0, row - 1);
+    long blockBytes = startingBytes;
+    int rows = rootRows;
+    while (rows > 0) {
+      verifyIndirect(block, rows);
+      int row = rowOf(offset);
+      blockBytes = startingBytes << Math.max(0, row - 1);
       long inRow = row == 0 ? offset : offset - width * blockBytes;
       long entry = (long) row * width + inRow / blockBytes;
-      long pointer = block + 5 + addressBytes + offsetBytes + entry * addressBytes;
+      long pointer = block + prefixBytes() + entry * addressBytes;
       block = number(file.readBufferFromAddress(pointer, addressBytes), addressBytes);
       offset = inRow % blockBytes;
-      direct = blockBytes <= largestDirectBytes;
+      rows = blockBytes <= largestDirectBytes ? 0 : rowOf(blockBytes - 1) + 1;
     }
-    requireSignature(block, "FHDB");
+    verifyDirect(block, blockBytes);
     return block + offset;
+  }
+
+  private int rowOf(long offset) {
+    return Long.SIZE - Long.numberOfLeadingZeros(offset / (width * startingBytes));
+  }
+
+  /** A block begins with its signature, its version, the heap's address and its own place. */
+  private int prefixBytes() {
+    return 5 + addressBytes + offsetBytes;
+  }
+
+  private void verifyIndirect(long block, int rows) {
+    requireSignature(block, "FHIB");
+    if (verified.add(block)) {
+      ChecksumUtils.validateChecksum(
+          blocks.map(block, prefixBytes() + (long) rows * width * addressBytes + Integer.BYTES));
+    }
+  }
+
+  /** The checksum follows the prefix, and covers the whole block with zeros in its own place. */
+  private void verifyDirect(long block, long blockBytes) {
+    requireSignature(block, "FHDB");
+    if (directBlocksHaveChecksums && verified.add(block)) {
+      ByteBuffer bytes = blocks.map(block, blockBytes);
+      int checksum = bytes.getInt(prefixBytes());
+      if (checksum != ChecksumUtils.checksum(bytes.putInt(prefixBytes(), 0))) {
+        throw new HdfException("its heap has a wrong checksum at " + block);
+      }
+    }
   }
 
   /**

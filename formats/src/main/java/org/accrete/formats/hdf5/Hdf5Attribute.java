@@ -6,8 +6,6 @@ import io.jhdf.dataset.DatasetReader;
 import io.jhdf.exceptions.HdfException;
 import io.jhdf.object.datatype.DataType;
 import io.jhdf.object.datatype.EnumDataType;
-import io.jhdf.object.datatype.FixedPoint;
-import io.jhdf.object.datatype.FloatingPoint;
 import io.jhdf.object.message.DataSpace;
 import io.jhdf.storage.HdfBackingStorage;
 import java.lang.reflect.Array;
@@ -64,18 +62,29 @@ record Hdf5Attribute(
       throw new HdfException("it is cut short");
     } else if (Hdf5String.is(type)) {
       return strings(file, type, count);
-    } else if (!(type instanceof FixedPoint
-        || type instanceof FloatingPoint
-        || type instanceof EnumDataType)) {
-      throw new HdfException("it holds something other than numbers or strings");
     }
-    Object numbers =
+    return type instanceof EnumDataType ? names(file, type, count) : numbers(type, count);
+  }
+
+  private List<Object> numbers(DataType type, int count) {
+    Hdf5Number number =
+        Hdf5Number.of(type)
+            .orElseThrow(
+                () -> new HdfException("it holds something other than numbers or strings"));
+    ByteBuffer bytes = elements.duplicate().order(number.order());
+    return IntStream.range(0, count)
+        .<Object>mapToObj(index -> number.boxed(bytes, index * number.size()))
+        .toList();
+  }
+
+  private List<Object> names(HdfBackingStorage file, DataType type, int count) {
+    Object names =
         DatasetReader.readDataset(
             type,
             Hdf5Header.take(elements.rewind(), count * type.getSize()),
             new int[] {count},
             file);
-    return IntStream.range(0, count).mapToObj(index -> Array.get(numbers, index)).toList();
+    return IntStream.range(0, count).mapToObj(index -> Array.get(names, index)).toList();
   }
 
   private List<Object> strings(HdfBackingStorage file, DataType type, int count) {

@@ -3,6 +3,7 @@ package org.accrete.formats.hdf5;
 import io.jhdf.object.datatype.DataType;
 import io.jhdf.object.datatype.FixedPoint;
 import io.jhdf.object.datatype.FloatingPoint;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Optional;
@@ -49,6 +50,19 @@ record Hdf5Number(Type type, int size, ByteOrder order, LongUnaryOperator decode
           case 4 -> bytes.getInt(at);
           default -> bytes.getLong(at);
         });
+  }
+
+  /** A narrow integer stays an {@link Integer}, since some codes write unsigned counts as such. */
+  Number boxed(ByteBuffer bytes, int at) {
+    long value = read(bytes, at);
+    if (type == Type.FLOAT) {
+      return Double.longBitsToDouble(value);
+    } else if (type == Type.UNSIGNED && size == Long.BYTES) {
+      return new BigInteger(Long.toUnsignedString(value));
+    } else if (type == Type.NUMBER && size < Long.BYTES) {
+      return (int) value;
+    }
+    return value;
   }
 
   private static LongUnaryOperator decoder(FixedPoint integer) {
