@@ -58,7 +58,10 @@ public final class InputOptions {
     folder = folder == null ? Path.of(".") : folder;
   }
 
-  /** A source for each directive whose file is there. Only headers are read yet. */
+  /**
+   * A source for each directive whose file is there, unless facts take the place of its rows. Only
+   * headers are read yet.
+   */
   public List<RowSource> open(ProgramFile file) {
     if (!given()) {
       return List.of();
@@ -75,6 +78,14 @@ public final class InputOptions {
         .forEach(key -> requireInput(program, key.substring(0, key.lastIndexOf('.'))));
     List<RowSource> sources = new ArrayList<>();
     for (Relation relation : program.inputs()) {
+      if (file.options().supplied().contains(relation.name())) {
+        if (patterns.containsKey(relation.name())) {
+          throw CommandFailure.badInput(
+              "both --from and --fact give the rows of %s.\n  Leave one of them out."
+                  .formatted(relation.name()));
+        }
+        continue;
+      }
       List<String> columns = relation.columns().stream().map(Relation.Column::name).toList();
       RelationSchema schema = new RelationSchema(relation.name(), columns, relation.types());
       for (String pattern : patterns.getOrDefault(relation.name(), List.of())) {

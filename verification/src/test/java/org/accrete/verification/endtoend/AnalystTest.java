@@ -88,6 +88,17 @@ class AnalystTest {
   }
 
   @Test
+  void aFactTakesThePlaceOfAFileInQueryAsInRun() throws Exception {
+    shell.write("both/edge.facts", Roads.EDGES);
+    shell.write("both/source.facts", "1\n");
+    for (String command : List.of("query", "run")) {
+      String line = command + " shortest-paths -F both --fact source(2) -D -";
+      assertEquals(Roads.FROM_2, shell.run(line).expect(0).out().lines().sorted().toList(), line);
+      shell.run(line + " --from source=both/source.facts").expect(2, "--from and --fact");
+    }
+  }
+
+  @Test
   void factsAndFilesSupplyARelationForOneQuery() throws Exception {
     shell.json("query shortest-paths --dataset roads --fact source(2) -D by-fact");
     assertEquals(Roads.FROM_2, shell.sortedLines("by-fact/distance.csv"));
