@@ -4,6 +4,10 @@ import posixpath
 import re
 from pathlib import Path
 
+import numpy as np
+
+from .errors import InputError
+
 #: Comments and strings come first, so that an `.include` inside one is passed over.
 _INCLUDE = re.compile(r'//[^\n]*|/\*.*?\*/|"(?:\\.|[^"\\\n])*"|\.include\s*"([^"\n]*)"', re.DOTALL)
 
@@ -30,6 +34,20 @@ def context(dataset=None, params=None, use=None):
     """The fields that say which data sets a program reads, and what its parameters are."""
     return {
         "datasets": [dataset] if isinstance(dataset, str) else list(dataset or []),
-        "parameters": {name: str(value) for name, value in (params or {}).items()},
+        "parameters": {name: _text(name, value) for name, value in (params or {}).items()},
         "use": use,
     }
+
+
+def _text(name, value):
+    """Gives a parameter the value that it would have in a row, which `str` alone does not."""
+    if isinstance(value, np.ndarray):
+        value = value[()]
+    if isinstance(value, np.floating):
+        if np.isfinite(value) and float(value) != value:
+            raise InputError(f"parameter {name} would be rounded. Convert it to float64 yourself.")
+        return repr(float(value))
+    try:
+        return (value if isinstance(value, bytes) else str(value).encode()).decode()
+    except UnicodeError:
+        raise InputError(f"parameter {name} is not UTF-8. Give it as a row in `facts`.") from None

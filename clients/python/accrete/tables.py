@@ -67,7 +67,11 @@ def _split(name, data, arity):
     rows = [row if isinstance(row, (tuple, list)) else (row,) for row in data]
     if len(set(map(len, rows))) > 1:
         raise InputError(f"the rows of {name} are not all equally long")
-    return None, [_array(column) for column in (zip(*rows) if rows else [()] * (arity or 1))]
+    fields = {getattr(row, "_fields", None) for row in rows}
+    if len(fields) > 1:
+        raise InputError(f"the rows of {name} are not all named tuples with the same fields")
+    columns = zip(*rows) if rows else [()] * (arity or 1)
+    return next(iter(fields), None), [_array(column) for column in columns]
 
 
 def _array(values):

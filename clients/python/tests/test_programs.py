@@ -1,5 +1,6 @@
 """Programs that include files, take parameters and use stored relations."""
 
+import numpy as np
 import pytest
 
 import accrete
@@ -10,6 +11,34 @@ HEAVY = """
 .output heavy
 heavy(h) :- halo(id: h, mass: m), m >= $least.
 """
+
+
+def echoing(kind, default):
+    return f".param p: {kind} = {default}\n.decl echo(p: {kind})\n.output echo\necho($p)."
+
+
+@pytest.mark.parametrize("value", [np.float32(0.7), np.float16(0.1), np.array(3e12, "f4")])
+def test_a_narrow_float_is_the_same_as_a_parameter_and_in_a_row(cluster, value):
+    answer = cluster.query(echoing("float", 0), params={"p": value})
+    assert answer["echo"].tolist() == [(float(value),)]
+
+
+@pytest.mark.parametrize("value", ["Ω".encode(), np.bytes_("Ω".encode())])
+def test_bytes_are_a_symbol_as_a_parameter_too(cluster, value):
+    answer = cluster.query(echoing("symbol", '""'), params={"p": value})
+    assert answer["echo"].tolist() == [("Ω",)]
+
+
+@pytest.mark.parametrize("value", [b"\xe9", "\udce9"], ids=["bytes", "surrogate"])
+def test_a_parameter_that_would_be_changed_is_refused(cluster, value):
+    with pytest.raises(accrete.InputError, match="not UTF-8"):
+        cluster.query(echoing("symbol", '""'), params={"p": value})
+
+
+@pytest.mark.skipif(np.finfo(np.longdouble).nmant <= 52, reason="needs a wide long double")
+def test_a_long_double_is_not_rounded_to_a_parameter(cluster):
+    with pytest.raises(accrete.InputError, match="would be rounded"):
+        cluster.query(echoing("float", 0), params={"p": np.longdouble(1) / 3})
 
 
 def test_a_saved_relation_is_joined_replaced_and_dropped(cluster):
