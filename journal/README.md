@@ -343,6 +343,11 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Printing to a full disk exited 0](bug-lost-standard-output.md) | fixed |
 | [A power cut emptied a fetched answer](bug-unsynced-output.md) | fixed |
 | [Text pages of the API changed symbols](bug-text-page-symbols.md) | fixed |
+| [A download of a stored relation lost rows, or mixed two versions](bug-stored-pages.md) | fixed |
+| [The console's downloads changed symbols](bug-download-symbols.md) | fixed |
+| [`run` and `query` disagreed about a relation with both a file and a `--fact`](bug-fact-and-file.md) | fixed |
+| [Python changed the values of parameters](bug-python-parameters.md) | fixed |
+| [Python took named tuples by position](bug-python-named-tuples.md) | fixed |
 | [Some symbols did not read back from text](bug-text-read-back.md) | fixed |
 | [A misspelt option of an input was ignored](bug-unknown-input-option.md) | fixed |
 | [Stripped files gave stars no mass, and appends left relations with only some snapshots](bug-made-up-stellar-masses.md) | fixed |

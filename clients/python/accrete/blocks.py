@@ -42,6 +42,12 @@ def decode(block):
     return rows, columns
 
 
+def parse(kind, texts):
+    """A column, from the strings that a page in JSON has for its values."""
+    convert = {"symbol": str, "float": float}.get(kind, int)
+    return np.array([convert(text) for text in texts], DTYPES[kind])
+
+
 def digest(rows, columns):
     """The wrapping sum of the rows' hashes, as the cluster computes it."""
     hashes = np.full(rows, _SEED, np.uint64)

@@ -99,11 +99,14 @@ class Cluster:
         """A frame with some rows of a stored relation. No query is run."""
         import pandas
 
-        target = path("datasets", dataset, "relations", relation, limit=rows, format="block")
-        _, values = blocks.decode(self._connection.call("GET", target, costly=True))
-        stored = self._connection.json("GET", path("datasets", dataset))["relations"]
-        columns = next(each["columns"] for each in stored if each["name"] == relation)
-        return pandas.DataFrame({each["name"]: column for each, column in zip(columns, values)})
+        target = path("datasets", dataset, "relations", relation, limit=rows)
+        page = self._connection.json("GET", target, costly=True)
+        return pandas.DataFrame(
+            {
+                column["name"]: blocks.parse(column["type"], [row[at] for row in page["rows"]])
+                for at, column in enumerate(page["columns"])
+            }
+        )
 
     def load(self, dataset, relations, *, schema=None, append=False, progress=None):
         """Loads frames, arrays or lists, by relation, all or nothing. Returns the data set.

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 from browser import Browser
-from support import ENDLESS, copying, eventually
+from support import ENDLESS, copying, counting, eventually
 
 import accrete
 
@@ -89,7 +89,7 @@ def test_neither_damage_nor_a_forged_refusal_changes_what_is_read(browser, plain
     for name, value in zip(names, (2000, 3000)):
         plain.load(name, {"n": [(value,)]})
     page = tampered(browser, plain, f"datasets/{names[0]}/relations/n?from=0", None, *change)
-    assert page == {"complete": True, "rows": [["2000"]]}
+    assert (page["complete"], page["rows"]) == (True, [["2000"]])
 
 
 def test_a_damaged_program_is_not_run(browser, plain):
@@ -226,6 +226,49 @@ def test_an_answer_is_paged_through_and_downloaded(browser, cluster, tmp_path):
     header, *rows = csv.reader((tmp_path / "halo.csv").read_text().splitlines())
     assert header == ["n", "id", "descendant", "host", "name"]
     assert sorted(rows) == sorted([str(value) for value in row] for row in answer["halo"])
+
+
+def open_dataset(browser, cluster, name, downloads):
+    browser.sign_in(cluster)
+    browser.download_to(downloads)
+    browser.go(f"/datasets/{name}")
+    browser.sees(".output span.quiet", "rows")
+
+
+def test_rows_that_were_loaded_twice_hide_no_others(browser, cluster, tmp_path):
+    cluster.load("overlapping", {"n": range(30)})
+    cluster.load("overlapping", {"n": range(15, 45)}, append=True)
+    open_dataset(browser, cluster, "overlapping", tmp_path)
+    browser.click("Download")
+    eventually((tmp_path / "n.csv").exists)
+    _, *lines = (tmp_path / "n.csv").read_text().splitlines()
+    assert sorted(map(int, lines)) == sorted([*range(30), *range(15, 45)])
+    browser.sees(".output", "1–20 of 60")
+
+
+def test_a_relation_that_has_been_replaced_is_not_downloaded_in_part(browser, cluster, tmp_path):
+    cluster.query(counting(5), save_as="relinked")
+    open_dataset(browser, cluster, "relinked", tmp_path)
+    cluster.query(counting(9), save_as="relinked", replace=True)
+    browser.click("Download")
+    eventually(lambda: browser.texts(".output .bad") or (tmp_path / "n.csv").exists())
+    assert not (tmp_path / "n.csv").exists()
+    browser.sees(".output .bad", "has changed")
+
+
+@pytest.mark.parametrize(
+    "symbols",
+    [["#1", "", ' "a",\n'], ["M\udce4ller", "M\udcfcller", "\udcf0\udc9f\U0001f480\ufffdΩ"]],
+    ids=["comment", "bytes"],
+)
+def test_a_download_reads_back(browser, cluster, tmp_path, symbols):
+    program, name = copying("s: symbol"), tmp_path.name
+    cluster.load(name, {"given": symbols}, schema=program)
+    open_dataset(browser, cluster, name, tmp_path)
+    browser.click("Download")
+    eventually((tmp_path / "given.csv").exists)
+    cluster.load_files(name + "-back", program, {"given": tmp_path / "given.csv"}, format="csv")
+    assert sorted(cluster.query(program, name + "-back")["copy"]["s"]) == sorted(symbols)
 
 
 @pytest.mark.parametrize("width", [390, 1280])

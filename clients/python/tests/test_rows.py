@@ -4,6 +4,7 @@ import gzip
 import random
 import os
 import re
+from collections import namedtuple
 from fractions import Fraction
 
 import numpy as np
@@ -29,6 +30,9 @@ def test_extreme_values_survive_a_round_trip(cluster):
     pytest.importorskip("pandas")
     assert list(answer.frame().dtypes)[:3] == [np.int64, np.uint64, np.float64]
     assert set(answer.frame().itertuples(index=False, name=None)) == rows
+    preview = cluster.preview("extremes", "given")
+    assert list(preview.dtypes) == list(answer.frame().dtypes)
+    assert set(preview.itertuples(index=False, name=None)) == rows
 
 
 def test_many_blocks_and_pages(cluster):
@@ -76,6 +80,15 @@ def test_nothing_is_rounded_wrapped_or_guessed(cluster, columns, rows, message):
     with pytest.raises(accrete.InputError, match=message):
         cluster.load("refused", {"given": rows}, schema=copying(columns))
     assert "refused" not in [dataset["name"] for dataset in cluster.datasets()]
+
+
+def test_named_tuples_are_taken_by_name(cluster):
+    program = copying("halo: number, descendant: number")
+    link = namedtuple("Link", "descendant halo")(20, 10)
+    assert cluster.query(program, facts={"given": [link]})["copy"].tolist() == [(10, 20)]
+    for other in ((1, 2), namedtuple("Link", "halo descendant")(1, 2)):
+        with pytest.raises(accrete.InputError, match="same fields"):
+            cluster.query(program, facts={"given": [link, other]})
 
 
 def test_hdf5_files_by_glob(cluster, tmp_path):
@@ -213,6 +226,40 @@ def test_a_page_of_text_has_the_bytes_of_its_symbols(cluster):
         cluster._connection.call("GET", f"queries/{answer.id}/outputs/copy?format=text")
         == b"\xe9\n"
     )
+
+
+def test_pages_of_a_stored_relation_are_of_one_version(cluster):
+    def page(query):
+        return cluster._connection.json("GET", f"datasets/paged/relations/n?{query}")
+
+    cluster.load("paged", {"n": [7, 7, 8]})
+    first = page("limit=1")
+    rest = f"from=1&version={first['version']}"
+    cluster.load("paged", {"other": [1]})
+    assert first["loaded_rows"] == 3
+    assert sorted(first["rows"] + page(rest)["rows"]) == [["7"], ["7"], ["8"]]
+    cluster.load("paged", {"n": [9]}, append=True)
+    for format in ("json", "text", "block"):
+        with pytest.raises(accrete.NotFound, match="has changed"):
+            page(f"{rest}&format={format}")
+
+
+def test_a_preview_has_the_columns_of_its_own_rows(cluster, monkeypatch):
+    pytest.importorskip("pandas")
+    cluster.load("swapped", {"link": {"halo": [1], "descendant": [2]}})
+    call, replacements = cluster._connection.call, [{"link": {"descendant": [2], "halo": [1]}}]
+
+    def replacing(*arguments, **options):
+        answer = call(*arguments, **options)
+        if replacements:
+            relations = replacements.pop()
+            cluster.drop("swapped")
+            cluster.load("swapped", relations)
+        return answer
+
+    monkeypatch.setattr(cluster._connection, "call", replacing)
+    assert cluster.preview("swapped", "link").to_dict("list") == {"halo": [1], "descendant": [2]}
+    assert not replacements
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,6 @@
 // One data set: each relation's columns and rows.
 
-import { get } from "./api.js";
+import { get, getRows } from "./api.js";
 import { button, h } from "./dom.js";
 import { draft } from "./editor/page.js";
 import { rowBrowser } from "./rows.js";
@@ -22,11 +22,24 @@ export function datasetPage(name) {
 
   function relationCard(relation) {
     const path = `${address}/relations/${encodeURIComponent(relation.name)}?`;
-    return h(
-      "section.card",
-      rowBrowser({ ...relation, path }),
-      h("p.quiet", h("code", `.decl ${declaration(relation)}`), ` · ${bytes(relation.bytes)}`),
+    const card = h("section.card");
+    getRows(`${path}limit=0`).then(
+      ({ version, columns, loaded_rows: rows }) => {
+        const stored = { name: relation.name, columns, rows, path: `${path}version=${version}&` };
+        const mayRepeat = !relation.exact || relation.rows !== rows;
+        card.append(
+          rowBrowser(stored),
+          h(
+            "p.quiet",
+            h("code", `.decl ${declaration(stored)}`),
+            ` · ${bytes(relation.bytes)}`,
+            mayRepeat ? " · A row that was loaded twice is shown and downloaded twice." : "",
+          ),
+        );
+      },
+      (error) => card.append(h("pre.notice.bad", `${relation.name}: ${error.message}`)),
     );
+    return card;
   }
 
   async function refresh() {

@@ -112,8 +112,22 @@ paths:
         - {name: from, in: query, schema: {type: integer, default: 0}}
         - {name: limit, in: query, schema: {type: integer, default: 65536, maximum: 65536}}
         - {name: format, in: query, schema: {enum: [json, text, block], default: json}}
+        - {name: version, in: query, description: "From the first page. The answer is 404 if the relation has changed since", schema: *string}
       responses:
-        "200": {description: "The rows, as for a query's output", content: {application/json: {}, text/tab-separated-values: {}, application/octet-stream: {}}}
+        "200":
+          description: The rows, as for a query's output. All the pages of one version hold `loaded_rows` of them
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  complete: {type: boolean}
+                  version: *string
+                  loaded_rows: {type: integer}
+                  columns: {type: array, items: {type: object, properties: {name: *string, type: *string}}}
+                  rows: {type: array, items: {type: array, items: *string}}
+            text/tab-separated-values: {}
+            application/octet-stream: {}
         default: *problem
     delete:
       summary: Drop one relation (the data set's owner or the operator). A data set goes with its last one
@@ -439,7 +453,7 @@ paths:
         - {name: snapshot, in: query, description: A snapshot's sequence, schema: *integer}
       responses:
         "200":
-          description: The rows; fewer than the limit only at the end
+          description: The rows. A page of wide rows may have fewer than the limit, but is empty only at the end
           content:
             application/json: {schema: {type: object, properties: {complete: *boolean, rows: {type: array, items: {type: array, items: *string}}}}}
             text/tab-separated-values: {}

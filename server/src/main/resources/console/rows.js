@@ -10,8 +10,8 @@ const PAGE_ROWS = 20;
 const MOST_DOWNLOADED_CHARACTERS = 500_000_000;
 
 /**
- * `path` is the API's address of the relation's pages, ending in ? or &. If the rows are `partial`,
- * the count and the downloaded file's name say so.
+ * `path` is the API's address of the relation's pages, ending in ? or &. It must name rows that
+ * cannot change, `rows` of them. If they are `partial`, the count and the file's name say so.
  */
 export function rowBrowser({ name, columns, rows: total, path, partial = false }) {
   const [position, content, errors] = [h("span.quiet"), h("div"), h("div")];
@@ -42,11 +42,12 @@ export function rowBrowser({ name, columns, rows: total, path, partial = false }
   }
 
   async function download() {
-    const pieces = [csvLine(columns.map((each) => each.name))];
+    const pieces = [columns.map((each) => each.name).join(",") + "\n"];
     let characters = 0;
     for await (const rows of read(0, total)) {
-      pieces.push(rows.map(csvLine).join(""));
-      characters += pieces.at(-1).length;
+      const text = rows.map((row) => csvLine(row, columns)).join("");
+      pieces.push(withEveryByte(text));
+      characters += text.length;
       if (characters > MOST_DOWNLOADED_CHARACTERS) {
         throw new Error(`${name} is too large for a browser; use the accrete command or Python.`);
       }
@@ -72,7 +73,22 @@ export function rowBrowser({ name, columns, rows: total, path, partial = false }
   );
 }
 
-function csvLine(values) {
-  const quoted = (value) => (/[",\r\n]/.test(value) ? `"${value.replaceAll('"', '""')}"` : value);
-  return values.map(quoted).join(",") + "\n";
+/** Every symbol is quoted, so that no row is taken for a comment or a blank line. */
+function csvLine(values, columns) {
+  const field = (value, at) =>
+    columns[at].type === "symbol" ? `"${value.replaceAll('"', '""')}"` : value;
+  return values.map(field).join(",") + "\n";
+}
+
+/** In a page, a lone surrogate stands for a byte that is not UTF-8. */
+function withEveryByte(text) {
+  const pieces = text.split(/([\udc80-\udcff])/u);
+  const encoder = new TextEncoder();
+  const bytes = new Uint8Array(3 * text.length);
+  let length = 0;
+  pieces.forEach((piece, at) => {
+    if (at % 2) bytes[length++] = piece.charCodeAt(0) & 0xff;
+    else length += encoder.encodeInto(piece, bytes.subarray(length)).written;
+  });
+  return bytes.slice(0, length);
 }

@@ -130,13 +130,14 @@ public final class Client {
   }
 
   /** Some rows of a stored relation, as text. No query is run. */
-  public List<List<String>> firstRows(String dataset, String relation, int limit) {
-    return page(path(dataset, relation), limit);
+  public DatasetInfo.Page firstRows(String dataset, String relation, int limit) {
+    return page(path(dataset, relation), limit, DatasetInfo.Page.class);
   }
 
   /** Some rows of a complete query's output, as text. */
   public List<List<String>> firstRows(QueryStatus complete, String relation, int limit) {
-    return page(path(complete.id()) + "/outputs/" + escape(relation), limit);
+    return page(path(complete.id()) + "/outputs/" + escape(relation), limit, OutputInfo.Page.class)
+        .rows();
   }
 
   /** The submission needs a request id of its own, or a repeated request would run it twice. */
@@ -238,10 +239,8 @@ public final class Client {
     return "datasets/" + escape(dataset) + "/relations/" + escape(relation);
   }
 
-  private List<List<String>> page(String path, int limit) {
-    return connection
-        .call(ApiRequest.get(path + "?limit=" + limit).asCostly(), OutputInfo.Page.class)
-        .rows();
+  private <T> T page(String path, int limit, Class<T> shape) {
+    return connection.call(ApiRequest.get(path + "?limit=" + limit).asCostly(), shape);
   }
 
   private void deleteOnce(String path, String requestId) {

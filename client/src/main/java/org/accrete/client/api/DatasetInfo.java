@@ -26,6 +26,20 @@ public record DatasetInfo(
       long loadedRows,
       long bytes) {}
 
+  /**
+   * {@code GET /api/v1/datasets/NAME/relations/RELATION}: some rows, and the relation as it was
+   * when they were read.
+   *
+   * @param version a request that names it is refused once the relation has changed
+   * @param loadedRows how many rows all the pages hold, with a repeated row counted each time
+   */
+  public record Page(
+      boolean complete,
+      String version,
+      long loadedRows,
+      List<Schema.Column> columns,
+      List<List<String>> rows) {}
+
   /** {@code GET /api/v1/datasets}. */
   public record Listing(List<DatasetInfo> datasets) {}
 }

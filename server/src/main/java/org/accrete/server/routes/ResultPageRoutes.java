@@ -2,16 +2,23 @@ package org.accrete.server.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
 import java.util.AbstractList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.OutputInfo;
+import org.accrete.client.api.Schema;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.ByteSink;
+import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
@@ -48,10 +55,30 @@ final class ResultPageRoutes {
   }
 
   private HttpReply storedPage(RouteRequest request) {
+    String dataset = request.text("dataset");
+    String name = request.text("relation");
+    QueryResult.Relation relation = Futures.await(service.storedRelation(dataset, name));
+    String version = version(relation);
+    if (!request.optional("version").orElse(version).equals(version)) {
+      throw Refusal.notFound(
+          "%s of data set %s has changed since its first page was read; open it again"
+              .formatted(name, dataset));
+    }
+    List<Schema.Column> columns = Schema.of(relation.schema()).columns();
     return page(
         request,
-        Futures.await(service.storedRelation(request.text("dataset"), request.text("relation"))),
-        true);
+        relation,
+        rows -> new DatasetInfo.Page(true, version, relation.rows(), columns, rows));
+  }
+
+  /** Parts never change, so the same parts in the same order give each row the same number. */
+  private static String version(QueryResult.Relation relation) {
+    long version = 0;
+    for (Part part : relation.parts()) {
+      version =
+          Digest.ofRow(version, part.table(), part.partition(), part.ordinal(), part.checksum());
+    }
+    return Digest.format(version);
   }
 
   private HttpReply outputPage(RouteRequest request) {
@@ -60,10 +87,16 @@ final class ResultPageRoutes {
         request.optional("snapshot").isPresent()
             ? results.snapshot(request, query, request.id("snapshot"))
             : results.result(request, query);
-    return page(request, found.relation(request.text("relation")), found.answer().complete());
+    return page(
+        request,
+        found.relation(request.text("relation")),
+        rows -> new OutputInfo.Page(found.answer().complete(), rows));
   }
 
-  private HttpReply page(RouteRequest request, QueryResult.Relation relation, boolean complete) {
+  private HttpReply page(
+      RouteRequest request,
+      QueryResult.Relation relation,
+      Function<List<List<String>>, Object> inJson) {
     String format = request.optional("format").orElse("json");
     int mostValues = format.equals("block") ? MOST_BINARY_VALUES : MOST_PRINTED_VALUES;
     long limit =
@@ -82,7 +115,7 @@ final class ResultPageRoutes {
     return switch (format) {
       case "block" -> new HttpReply(200, "application/octet-stream", rows.encode());
       case "text" -> new HttpReply(200, "text/tab-separated-values; charset=utf-8", text(rows));
-      case "json" -> HttpReply.json(new OutputInfo.Page(complete, printed(rows)));
+      case "json" -> HttpReply.json(inJson.apply(printed(rows)));
       default -> throw Refusal.badRequest("format must be block, text or json");
     };
   }
@@ -175,7 +208,21 @@ final class ResultPageRoutes {
 
   private static List<String> printed(RowBlock rows, int row) {
     return IntStream.range(0, rows.types().size())
-        .mapToObj(i -> Values.print(rows.types().get(i), rows.columns()[i][row], rows.symbols()))
+        .mapToObj(i ->
+            rows.types().get(i) == Type.SYMBOL
+                ? withEveryByte(rows.symbols().bytes(rows.columns()[i][row]))
+                : Values.print(rows.types().get(i), rows.columns()[i][row], rows.symbols()))
         .toList();
+  }
+
+  /** A byte that is not UTF-8 becomes a lone surrogate, as in Python, so symbols stay distinct. */
+  private static String withEveryByte(byte[] symbol) {
+    ByteBuffer bytes = ByteBuffer.wrap(symbol);
+    CharBuffer text = CharBuffer.allocate(symbol.length);
+    CharsetDecoder decoder = UTF_8.newDecoder();
+    while (decoder.decode(bytes, text, true).isError()) {
+      text.put((char) (Character.MIN_LOW_SURROGATE + Byte.toUnsignedInt(bytes.get())));
+    }
+    return text.flip().toString();
   }
 }

@@ -13,7 +13,7 @@ import org.accrete.client.api.Schema;
 /**
  * Some of a relation's rows, in no particular order.
  *
- * @param totalRows how many the relation has
+ * @param totalRows how many the relation has, counting each time a row that was loaded again
  */
 public record RowPreview(
     String relation, List<Schema.Column> columns, long totalRows, List<List<String>> rows) {
@@ -36,12 +36,8 @@ public record RowPreview(
     return client.dataset(dataset).relations().stream()
         .filter(stored -> stored.name().equals(relation))
         .findFirst()
-        .map(stored ->
-            new RowPreview(
-                relation,
-                stored.columns(),
-                stored.rows(),
-                client.firstRows(dataset, relation, limit)));
+        .map(_ -> client.firstRows(dataset, relation, limit))
+        .map(page -> new RowPreview(relation, page.columns(), page.loadedRows(), page.rows()));
   }
 
   public String text() {
