@@ -97,6 +97,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a leader that was cut off answered from the past](bug-cut-off-leader-reads.md) | fixed |
 | [a coordinator caught up, and still believed in the former coordinators](bug-forgotten-configuration.md) | fixed |
 | [a snapshot made a coordinator forget a replacement](bug-snapshot-undoes-replacement.md) | fixed |
+| [a snapshot's chunk could change the folder of a log that had been opened again](bug-chunk-outlives-its-log.md) | fixed |
 | [A replacement of a coordinator never ended, and blocked every later one](bug-replacement-never-ends.md) | fixed |
 | [a log that could not be read once was deleted](bug-unreadable-log-is-deleted.md) | fixed |
 | [a few failed opens destroyed the log](bug-failed-opens-destroy-the-log.md) | fixed |

@@ -14,7 +14,6 @@ no later than the snapshot, as `LogRecovery` does when the log is opened, and st
 
 **Cost.** A chunk waits for entries that are being written.
 
-**Not played.** By reading, a chunk that is held up for over a second while the log is closed and opened again could still write that file, under the same draft name as the recovery.
-That could cost the coordinator its term file or its log, which it is no longer trusted to have after an opening anyway.
+**Later.** A chunk that was held up while the log was closed and opened again could still write that file. [That is fixed too](bug-chunk-outlives-its-log.md).
 
 **Test.** In `ReconfigurationTest`, `aSnapshotThatComesLateUndoesNoReplacement`, `norDoesASecondCopyOfTheLatestSnapshot`, `theEntriesAfterASnapshotUndoNoReplacement` and `aSnapshotIsNeverKeptWithoutItsCoordinators`.

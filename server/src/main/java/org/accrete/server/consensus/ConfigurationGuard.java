@@ -12,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.FileUtils;
 
 /**
  * Keeps a follower from acting on an older configuration than its log holds.
@@ -25,6 +26,11 @@ final class ConfigurationGuard {
   private final RaftServer.Division division;
   private final RatisStateMachine reader;
   private final LogFolder folder;
+
+  /** Held while a chunk changes the folder. Unlike entries, it never waits for the log's writer. */
+  private final Object storingChunk = new Object();
+
+  private boolean closed;
   private volatile boolean overlapping;
 
   ConfigurationGuard(
@@ -64,13 +70,33 @@ final class ConfigurationGuard {
     }
   }
 
+  /** Refuses once the server is closed, since the folder may then be the next server's. */
+  synchronized InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+      throws IOException {
+    synchronized (storingChunk) {
+      if (closed) {
+        throw new IOException("the log is closed");
+      }
+      if (request.getSnapshotChunk().getRequestIndex() == 0) {
+        FileUtils.deleteFully(folder.incoming());
+      }
+      return store(request);
+    }
+  }
+
+  /** Waits for a chunk that is being stored, which Ratis does not. */
+  void close() {
+    synchronized (storingChunk) {
+      closed = true;
+    }
+  }
+
   /**
    * Ratis adopts the configuration that comes with a chunk even if it refuses the chunk, so that of
    * a late one is taken out. Any other is dated no later than the snapshot, or Ratis would forget
    * it with the next entry.
    */
-  synchronized InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
-      throws IOException {
+  private InstallSnapshotReplyProto store(InstallSnapshotRequestProto request) throws IOException {
     long snapshot = request.getSnapshotChunk().getTermIndex().getIndex();
     InstallSnapshotRequestProto.Builder safe = request.toBuilder();
     if (request.getLeaderTerm() < server.term()

@@ -28,7 +28,6 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 
 /** A coordinator's Ratis server, from opening its log until it stops or fails. */
@@ -325,9 +324,6 @@ final class RatisServer implements AutoCloseable {
       // Ratis would take it, forget to load it, and wait for ever for the entries that it covers.
       throw new IOException("still loading the last snapshot");
     }
-    if (request.getSnapshotChunk().getRequestIndex() == 0) {
-      FileUtils.deleteFully(folder.incoming());
-    }
     byte[] reply = configurationGuard.install(request).toByteArray();
     if (request.getSnapshotChunk().getDone()) {
       syncInstalledNames();
@@ -360,6 +356,7 @@ final class RatisServer implements AutoCloseable {
         && System.nanoTime() - deadline < 0) {
       LockSupport.parkNanos(1_000_000);
     }
+    configurationGuard.close();
   }
 
   /** Once proven, Ratis's own term is high enough, and it tells stale leaders to step down. */
