@@ -18,4 +18,5 @@ leader stepped down about once a minute, and each copy began from nothing. It no
 that really is stuck is given up four times later.
 
 **Test.** `InterruptedReplacementTest.aCopyWhoseSenderFailsIsGivenUpWhileCommitsGoOn`, which gave up after 90 s without the fix.
-`aCopyWhoseChunksAllArriveInTimeIsNotGivenUp` checks only the allowance, since the slow copy itself needs delays too close to a timeout.
+`aCopyWhoseChunksAllArriveInTimeIsNotGivenUp` sends a real snapshot of some 20 MiB. Real delays would be too close to a timeout, so the leader's deadline runs on a clock
+that each chunk moves by 4.5 s. With the first allowance, the successor had no vote after 90 s of attempts.

@@ -83,13 +83,25 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
       FolderIdentity identity,
       Network network,
       HeartbeatSettings timings) {
+    this(folder, self, host, seeds, identity, network, timings, Replacement.Timer.REAL);
+  }
+
+  RaftConsensus(
+      Path folder,
+      NodeId self,
+      String host,
+      List<NodeId> seeds,
+      FolderIdentity identity,
+      Network network,
+      HeartbeatSettings timings,
+      Replacement.Timer timer) {
     this.folder = new LogFolder(folder);
     this.seeds = seeds;
     RpcChannel rpc = new RpcChannel(network, Traffic.CONSENSUS, serving, this::serve);
     peers =
         new CoordinatorPeers(
             self, host, rpc, identity, timings, new HistoryCheck(self, applied::join));
-    replacement = new Replacement(peers, serving);
+    replacement = new Replacement(peers, serving, timer);
     termCheck = new TermCheck(peers);
     founding = identity.mayFound() && seeds.contains(self);
     resting = !this.folder.hasLog() && !founding;

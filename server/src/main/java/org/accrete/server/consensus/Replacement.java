@@ -24,6 +24,15 @@ import org.jspecify.annotations.Nullable;
  * token back.
  */
 final class Replacement {
+  /** The clock by which a copy is given up. */
+  interface Timer {
+    Timer REAL =
+        (delay, executor) ->
+            CompletableFuture.delayedExecutor(delay.toMillis(), MILLISECONDS, executor);
+
+    Executor after(Duration delay, Executor executor);
+  }
+
   private static final Logger LOG = Logger.getLogger(Replacement.class.getName());
 
   /** A successor opens its log when it is first asked, and has so many failure timeouts for it. */
@@ -38,12 +47,14 @@ final class Replacement {
 
   private final CoordinatorPeers peers;
   private final Executor executor;
+  private final Timer timer;
   private volatile CompletableFuture<?> running = CompletableFuture.completedFuture(null);
   private volatile @Nullable NodeId successor;
 
-  Replacement(CoordinatorPeers peers, Executor executor) {
+  Replacement(CoordinatorPeers peers, Executor executor, Timer timer) {
     this.peers = peers;
     this.executor = executor;
+    this.timer = timer;
   }
 
   boolean isUnderWay() {
@@ -120,8 +131,8 @@ final class Replacement {
       RatisServer server, VoterConfiguration before, VoterConfiguration after) {
     CompletableFuture<Void> change = server.client().replace(before.current(), after.current());
     long bytes = server.snapshotFile().map(file -> file.toFile().length()).orElse(0L);
-    CompletableFuture.delayedExecutor(
-            timeToCopy(bytes, peers.timings()).toMillis(), MILLISECONDS, executor)
+    timer
+        .after(timeToCopy(bytes), executor)
         .execute(() -> {
           if (!change.isDone() && before.equals(server.configuration())) {
             LOG.warning("the log has not reached " + successor + ": stepping down, to try again");
@@ -132,9 +143,10 @@ final class Replacement {
   }
 
   /** A copy that is only slow must end in this time, since the next would begin from nothing. */
-  static Duration timeToCopy(long snapshotBytes, HeartbeatSettings timings) {
+  private Duration timeToCopy(long snapshotBytes) {
     long chunks = snapshotBytes / RatisSettings.SNAPSHOT_CHUNK_BYTES;
-    long timeoutNanos = Math.max(timings.silenceNanos(), HeartbeatSettings.DEFAULT.silenceNanos());
+    long timeoutNanos =
+        Math.max(peers.timings().silenceNanos(), HeartbeatSettings.DEFAULT.silenceNanos());
     return Duration.ofNanos(timeoutNanos)
         .multipliedBy(TIMEOUTS_TO_COPY + chunks * TIMEOUTS_PER_CHUNK);
   }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToIntFunction;
@@ -56,6 +57,30 @@ class InterruptedReplacementTest {
     STAYING,
     LEAVING,
     SUCCESSOR
+  }
+
+  /** Its time passes only when it is told to. */
+  private static final class ManualTimer implements Replacement.Timer {
+    private record Alarm(Duration at, Runnable task) {}
+
+    private final List<Alarm> alarms = new ArrayList<>();
+    private Duration now = Duration.ZERO;
+
+    @Override
+    public Executor after(Duration delay, Executor executor) {
+      return task -> set(delay, () -> executor.execute(task));
+    }
+
+    synchronized void advance(Duration time) {
+      now = now.plus(time);
+      List<Alarm> due = alarms.stream().filter(alarm -> alarm.at().compareTo(now) <= 0).toList();
+      due.forEach(alarm -> alarm.task().run());
+      alarms.removeAll(due);
+    }
+
+    private synchronized void set(Duration delay, Runnable task) {
+      alarms.add(new Alarm(now.plus(delay), task));
+    }
   }
 
   @TempDir Path root;
@@ -132,13 +157,29 @@ class InterruptedReplacementTest {
     }
   }
 
+  /**
+   * By the leader's clock, each of some 20 chunks takes all the time that a follower has for it.
+   */
   @Test
   void aCopyWhoseChunksAllArriveInTimeIsNotGivenUp() {
-    long chunks = 100;
-    HeartbeatSettings timings = HeartbeatSettings.DEFAULT;
-    long slowestNanos = chunks * LinkRpc.TIMEOUTS_TO_WRITE * timings.silenceNanos();
-    Duration allowed = Replacement.timeToCopy(chunks * RatisSettings.SNAPSHOT_CHUNK_BYTES, timings);
-    assertTrue(allowed.toNanos() > slowestNanos, allowed::toString);
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      List<String> entries = group.outrunTheLog("xx");
+      ManualTimer timer = new ManualTimer();
+      group.timer = timer;
+      Duration timeout = Duration.ofNanos(HeartbeatSettings.DEFAULT.silenceNanos());
+      group.passes =
+          (to, request) -> {
+            if (to == SUCCESSOR && request instanceof ConsensusRequest.Install) {
+              timer.advance(timeout.multipliedBy(LinkRpc.TIMEOUTS_TO_WRITE));
+            }
+            return true;
+          };
+      int leaving = (group.leader() + 1) % 3;
+      group.stop(leaving);
+      group.start(SUCCESSOR);
+      group.replace(leaving, SUCCESSOR);
+      assertTrue(entries.equals(group.confirmed(SUCCESSOR)), "its entries differ");
+    }
   }
 
   @Test

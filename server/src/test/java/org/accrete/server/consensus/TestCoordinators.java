@@ -112,6 +112,8 @@ final class TestCoordinators implements AutoCloseable {
   /** How late frames of a kilobyte or more arrive, as if the disks were slow to write them. */
   volatile Duration writeDelay = Duration.ZERO;
 
+  volatile Replacement.Timer timer = Replacement.Timer.REAL;
+
   /** Whether a request is delivered to the member that it is for. */
   volatile BiPredicate<Integer, ConsensusRequest> passes = (_, _) -> true;
 
@@ -177,7 +179,8 @@ final class TestCoordinators implements AutoCloseable {
             ids.subList(0, size),
             identity(member),
             network,
-            HeartbeatSettings.DEFAULT);
+            HeartbeatSettings.DEFAULT,
+            (delay, executor) -> timer.after(delay, executor));
     lives.add(consensus);
     running.put(member, new Member(consensus, entries));
     consensus.start(entries);
