@@ -125,6 +125,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [in a cluster on two hosts, a decision could be on one host only](bug-decision-on-one-host.md) | fixed; no fix is possible for the wait that follows |
 | **Parts, disks and the cluster's history** | |
 | [A passing read error deleted the last copy of a part](bug-passing-read-error.md) | fixed |
+| [a node warned that a part was unusable when it had just deleted it](bug-deleted-part-found-again.md) | fixed |
 | [One bad bit in each copy deleted both](bug-both-copies-damaged.md) | fixed |
 | [A file whose fsync had failed counted as a copy](bug-failed-fsync.md) | fixed |
 | [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | partly fixed |
@@ -405,7 +406,6 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [one very slow machine sets everyone's pace](overload.md) | only slow |
 | [keys that are chosen to collide can fill one partition](bug-colliding-keys.md) | only slow |
 | [snapshots of components show little until the last stage](components.md) | by design |
-| a node can warn that a part is unusable when it has just deleted that spare copy itself | only a false warning: the listing overlapped the deletion, and the file never counts as a copy |
 | [the clients of a refused node of 0.1.0 are given no reason](bug-old-node-refused-silently.md) | no fix is possible |
 | **Promise 4** | |
 | [an upgrade starts unfinished queries again](cluster-identity.md), and [a query that yields memory or disk repeats its work](disk-space.md) | by design |

@@ -143,7 +143,7 @@ Each of the two new bugs was then shown by a script of its own, on three nodes:
 - **[`revoke --analyst` depended on the nodes' clocks](bug-revocation-by-the-clock.md).** A difference of 90 s let an earlier token live, and a clock that had been ahead ended later ones.
 
 In the first history, healthy nodes warned 17 times that a file was missing, and so unusable. That was within 4 s of a move of partitions. By reading, a listing of the folder that overlaps a deletion
-takes the file for found. Such a file never counts as a copy, so only the warning is wrong.
+takes the file for found. Such a file never counts as a copy, so only the warning was wrong. [It has since been fixed](bug-deleted-part-found-again.md).
 
 Of the 127 reproductions of mended bugs, 112 were run, with three cores each, and 109 passed. The 13 that time recoveries and the two that take half an hour were not run. The other three:
 

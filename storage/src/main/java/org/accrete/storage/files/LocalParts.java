@@ -75,6 +75,10 @@ public final class LocalParts {
   private final Set<Part> claimed = new HashSet<>();
 
   private final Set<Part> deleting = new HashSet<>();
+
+  /** The files that the latest listing may name though they are gone. */
+  private final Set<Part> deletedSinceListing = new HashSet<>();
+
   private final Map<Part, Mapping> mappings = new ConcurrentHashMap<>();
   private final Set<Part> mappingOrder = new LinkedHashSet<>();
   private final List<Part> changes = new ArrayList<>();
@@ -86,9 +90,16 @@ public final class LocalParts {
     this.files = files;
   }
 
-  /** Notes a file that is on the disk, if it is news. */
+  /** Returns the files that the listing should find. */
+  List<Part> beginListing() {
+    deletedSinceListing.clear();
+    deletedSinceListing.addAll(deleting);
+    return olderThan(0);
+  }
+
+  /** Notes a file that was listed, if it is news. */
   void found(Part part) {
-    if (!deleting.contains(part)) {
+    if (!deletedSinceListing.contains(part)) {
       copies.putIfAbsent(part, new Copy(State.FOUND, io.nanos()));
     }
   }
@@ -212,6 +223,7 @@ public final class LocalParts {
     if (copies.containsKey(part) && !isChecking(part) && !claimed.contains(part)) {
       forget(part);
       deleting.add(part);
+      deletedSinceListing.add(part);
       delete(part, () -> files.delete(part), deleting);
     }
   }

@@ -67,7 +67,7 @@ public final class Scrubber {
     long now = io.nanos();
     if (!listing && now - nextListingNanos >= 0) {
       listing = true;
-      List<Part> believed = local.olderThan(0);
+      List<Part> believed = local.beginListing();
       nextListingNanos = now + LISTING_NANOS + believed.size() * LISTING_NANOS_PER_FILE;
       boolean first = !listed;
       io.callBlocking(() -> list(first), seen -> compare(believed, seen), _ -> listing = false);
