@@ -403,6 +403,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [a deep recursion whose index exceeds the page cache all but stops](deep-graph.md#still-open) | only slow, by a factor of 40 |
 | [some spellings of a closure, a band join or a maximum](optimiser.md), and [one-way labels on a long path](sharing-runs.md), may not end in any useful time | only slow |
 | [a plan can drop a cut of a join, and derive it again](bug-cuts-taken-for-a-restart.md) | only slow |
+| [on a node with a fifth of a core, a request waited over 20 s behind another analyst's 680 new connections](checks-on-one-machine.md#the-reproductions-of-outages-and-recoveries-at-333c0b1c) | only slow; not fixed, no test |
 | [one very slow machine sets everyone's pace](overload.md) | only slow |
 | [keys that are chosen to collide can fill one partition](bug-colliding-keys.md) | only slow |
 | [snapshots of components show little until the last stage](components.md) | by design |
@@ -419,12 +420,12 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [one seed of a run of crashes on 24 nodes cost 66 s](bug-another-even-placement.md) | the seed passes now; its cause was not traced |
 | **Never explained** | |
 | [`FaultRunTest` broke off with an exception after 58 s](bug-fault-run-margin.md#one-failure-that-was-never-explained) | seen once, never reproduced |
-| [a leader exited without a word under 99,000 facts](limits.md) | seen once, never reproduced |
-| [two nodes exited after an eviction, and a leader committed nothing for 13 s](outside-checks.md) | each seen once, never reproduced |
+| [a leader exited without a word under 99,000 facts](limits.md) | seen once; [112 more such queries](checks-on-one-machine.md#three-events-that-were-never-explained-tried-again) did not show it |
+| [two nodes exited after an eviction, and a leader committed nothing for 13 s](outside-checks.md) | each seen once; [14 more evictions](checks-on-one-machine.md#three-events-that-were-never-explained-tried-again) ended no node |
 | with one coordinator emptied and another restarted, the third called no election for 37 s | seen once, before the fixes of the log; [288 more tries](coordinators.md#two-stalls-that-were-seen-once) did not show it |
 | no node answered after one restart from a power cut, on a very busy machine | seen once; [26 more power cuts](coordinators.md#two-stalls-that-were-seen-once) did not show it |
 | [an index was built again after two nodes restarted at once](checks-on-one-machine.md) | seen once; [a possible cause](bug-sealed-table-not-awaited.md) is fixed |
-| [a whole host's nodes were evicted at once, and links broke between them as they returned](scale.md) | not traced, no test |
+| [a whole host's nodes were evicted at once, and links broke between them as they returned](scale.md) | not traced, no test; [a trial on 21 nodes](checks-on-one-machine.md#three-events-that-were-never-explained-tried-again) evicted several at once only after 12 s without a packet |
 | [the outside check's throughput fell by a third](outside-checks.md); [second runs on 1,000 nodes were three times as slow](../docs/scale.md#1000-nodes) | only slow |
 | [a first run of components sent twice the bytes, and a leader had 1,205 files open](scale-runs.md); [one search for a giant in ten takes twice its time](scale.md) | only slow |
 | **Gaps in the checks** | |

@@ -201,3 +201,29 @@ The same parts ran with new seeds, after the last fix. [docs/promises.md](../doc
 
 The slow query spent 57 s in its recursion, with six nodes and 14 analysts on four cores. We count it under [starved processors](bug-starved-processors.md), without having traced it.
 Of 38 reproductions, 36 passed. Time ran out for the last two.
+
+## The reproductions of outages and recoveries, at `333c0b1c`
+
+All 38 of outages and all 13 of recoveries were run, two at a time on five cores that builds and tests were also using. 49 passed. The other two:
+
+- That of an unreadable spill was stopped by our own limit of 150 s, after two right answers of three. Given more time, it passed in 165 s.
+- That of [long polls](bug-long-polls-fill-the-leader.md) failed as it had before: the first of five requests got no answer in 20 s. No node exited. In a copy that timed them, the first took 17 s, and the others 1 to 3.
+  Five seconds into that wait, the node had threads for only 651 of the 680 connections that had come earlier, and none was serving the request. Each of the 16 nodes had a fifth of a core.
+  So the request most likely waits its turn among connections that have not been read, whose owners the node cannot yet know, and not for a place at the leader. Nothing was changed.
+
+## Three events that were never explained, tried again
+
+All with real processes, at `333c0b1c`, on the same five cores. No node exited, and every answer was right.
+
+- **[A leader that exited under 99,000 facts](limits.md).** Three analysts sent 99,000 facts as text, numbers and symbols in turn, to three nodes of 448M for 200 s. All 112 queries completed, and no node logged a warning.
+- **[Two nodes that exited after an eviction](outside-checks.md).** Three nodes of 1G loaded files and ran shortest paths for 300 s, while one or two were paused 30 times, for 3 to 9 s. The logs have 14 evictions and 20 changes of leader. All 19 loads and queries completed.
+- **[A host's nodes evicted at once](scale.md#1000-nodes-again).** 18 nodes of one host were behind one link, with three coordinators on the other side, and a recursion ran again and again. Each fault was tried once:
+
+| packets from that host that were dropped | evicted | links broken |
+| --- | --- | --- |
+| those that open a connection, for 20 s | 0 | 0 |
+| half, for 20 s | 1, back after 0.9 s | 6 |
+| all, for 12 s | 7 in one epoch, just as the link returned; back in seven more epochs, within 0.9 s | 1 |
+
+No link broke between two nodes of that host. The seven had been silent for longer than any failure timeout. By reading, they were kept only while [most members were suspected](failure-detection.md#a-leader-that-hears-nobody), and went
+as soon as enough of the others had answered. That costs epochs, and was left as it is. It does not explain the original, in which the host had 25 nodes of 1,000. Nor does this trial have relays, which need over 33 nodes.
