@@ -352,6 +352,8 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Python took named tuples by position](bug-python-named-tuples.md) | fixed |
 | [Some symbols did not read back from text](bug-text-read-back.md) | fixed |
 | [A misspelt option of an input was ignored](bug-unknown-input-option.md) | fixed |
+| [A misspelt option of an output was ignored](bug-unknown-output-option.md) | fixed |
+| [An HDF5 file was loaded while it was half written](bug-unfinished-hdf5.md) | fixed |
 | [Stripped files gave stars no mass, and appends left relations with only some snapshots](bug-made-up-stellar-masses.md) | fixed |
 | [Names of columns and files were matched too loosely](bug-loose-names-in-files.md) | fixed |
 | [A header that begins with `#` shifted the columns, or cost the first row](bug-commented-header.md) | fixed |

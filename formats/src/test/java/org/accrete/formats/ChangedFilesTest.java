@@ -2,11 +2,17 @@ package org.accrete.formats;
 
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.jhdf.checksum.ChecksumUtils;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -45,6 +51,37 @@ class ChangedFilesTest {
   void soIsAnHdf5File() throws Exception {
     Path file = Files.copy(TestInputs.sample("tree.0.hdf5"), folder.resolve("tree.0.hdf5"));
     replaceAndRead(file, TestInputs.of(file, "halo mass:float", "format=sublink").source());
+  }
+
+  @Test
+  void anHdf5FileThatSaysThatItIsOpenForWritingIsRefused() throws Exception {
+    byte[] bytes = Files.readAllBytes(TestInputs.sample("version_2.hdf5"));
+    assertEquals(3, bytes[8]);
+    bytes[11] = 1;
+    ByteBuffer.wrap(bytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(44, ChecksumUtils.checksum(ByteBuffer.wrap(bytes, 0, 44)));
+    TestInputs.of(Files.write(folder.resolve("r.hdf5"), bytes), "x").fails("open for writing");
+  }
+
+  /** Old libraries left the flag set in files that they had closed. */
+  @Test
+  void inTheOldFormatItMustAlsoBeLocked() throws Exception {
+    assumeTrue(Files.exists(Path.of("/proc/locks")), "only Linux lists its locks");
+    byte[] bytes = Files.readAllBytes(TestInputs.sample("tree.0.hdf5"));
+    assertEquals(0, bytes[8]);
+    bytes[20] = 1;
+    Path file = Files.write(folder.resolve("tree.0.hdf5"), bytes);
+    TestInputs input = TestInputs.of(file, "halo", "format=sublink");
+    assertFalse(input.rows().isEmpty());
+    Process writer = new ProcessBuilder("flock", file.toString(), "sh", "-c", "echo; cat").start();
+    try {
+      assertEquals('\n', writer.getInputStream().read());
+      input.fails("open for writing");
+    } finally {
+      writer.getOutputStream().close();
+      writer.waitFor();
+    }
   }
 
   @Test

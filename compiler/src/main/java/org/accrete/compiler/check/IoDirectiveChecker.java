@@ -13,6 +13,10 @@ import org.accrete.core.rows.IoDirective;
 
 /** Checks the parameters that every format shares, and fills in the file's name. */
 final class IoDirectiveChecker {
+  /** Checked here, since a writer would refuse the others only once the query had run. */
+  private static final List<String> OUTPUT_OPTIONS =
+      List.of("IO", "filename", "format", "delimiter", "headers", "comment", "rfc4180", "compress");
+
   private IoDirectiveChecker() {}
 
   static List<IoDirective> of(
@@ -70,6 +74,13 @@ final class IoDirectiveChecker {
     for (Statement.IoOption option : statement.options()) {
       Token key = option.key();
       Token value = option.value();
+      if (statement.direction() == Statement.Direction.OUTPUT
+          && !OUTPUT_OPTIONS.contains(key.text())) {
+        throw key.span()
+            .error(
+                "an output has no option " + key.span().quoted(),
+                "choose from " + String.join(", ", OUTPUT_OPTIONS));
+      }
       check(statement.direction(), key.text(), value);
       if (parameters.put(key.text(), value.text()) != null) {
         throw key.span().error(key.span().quoted() + " is given twice", "remove one of them");

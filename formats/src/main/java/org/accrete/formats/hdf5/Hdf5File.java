@@ -48,6 +48,7 @@ public final class Hdf5File implements AutoCloseable {
     FileChannel channel = InputVersions.open(path);
     try {
       Superblock superblock = superblock(channel);
+      UnfinishedFiles.refuse(path, channel, superblock.getBaseAddressByte());
       long promised = superblock.getEndOfFileAddress();
       if (channel.size() < promised) {
         throw new InputError(

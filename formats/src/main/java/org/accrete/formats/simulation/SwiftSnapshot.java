@@ -67,8 +67,17 @@ record SwiftSnapshot(
     long noGroup = noGroup(type.chunks().header());
     JoinedColumn groups = columns.integers(type, GROUP_IDS);
     JoinedColumn ids = columns.particleIds(type);
+    int blank = 0;
     for (long row = from; row < to; row++) {
       long group = groups.get(row);
+      // SWIFT's ranks fill a file in turn, and it is closed between them. No two ids are equal.
+      if (group == 0 && ids.get(row) == 0 && ++blank > 1) {
+        throw type.chunks()
+            .header()
+            .error(
+                "some particles of " + type.group() + " have not been written: their ids are 0",
+                "Load it once SWIFT has finished it, or leave it out with --snapshots.");
+      }
       if (group != noGroup) {
         rows.set(0, ids.get(row));
         rows.set(1, snapshot);

@@ -241,6 +241,12 @@ class SimulationTest {
   }
 
   @Test
+  void particlesThatAreNotYetWrittenAreNotLoaded() throws IOException {
+    new ToySimulation(folder, Code.SWIFT, 0, 1).add(0, 9, 9).writeUnfinished();
+    assertFails(SnapshotSelection.ALL, "have not been written");
+  }
+
+  @Test
   void aBrokenLinkToASnapshotIsNamed() throws IOException {
     new ToySimulation(folder, Code.SWIFT, 2, 1).add(0, 9, 9);
     Files.createSymbolicLink(folder.resolve("snapdir_0001"), Path.of("unmounted"));

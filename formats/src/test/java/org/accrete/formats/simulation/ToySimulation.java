@@ -131,6 +131,14 @@ final class ToySimulation {
     write("snapdir_%03d".formatted(snapshot), "snap_%03d".formatted(snapshot), true);
   }
 
+  /** Writes SWIFT's last snapshot again, as it was before its last rank wrote its dark matter. */
+  void writeUnfinished() throws IOException {
+    for (List<Object> rows : table("PartType1").values()) {
+      Collections.fill(rows.subList(rows.size() / 2, rows.size()), 0L);
+    }
+    write("snapdir_%04d".formatted(snapshot), "snap_%04d".formatted(snapshot), true);
+  }
+
   /** No later snapshot has stars. */
   ToySimulation withoutStars() {
     usedTypes = List.of(0, 1);
