@@ -9,7 +9,7 @@ appended before their catalogues existed never got them, while later ones did. F
 
 **Fix.** Unknown masses give no relation, so a program that needs them fails and the others still run. The catalogue's `GroupLenType` also
 shows that a run has stars; its first 65,536 groups are searched. `PartialRelations` leaves out a relation that some snapshot or the data set
-lacks, and refuses an append that cannot give one that the data set has.
+lacks, and refuses an append that cannot give one that the data set has, or that brings its first catalogue.
 
 **Cost.** `POST /sources/simulation` has a new field, `stored_relations`; an append over HTTP without it is not checked. Planning opens each
 snapshot's chunks up to the first with masses, and a dataset that is absent is looked for in every chunk.

@@ -24,7 +24,8 @@ public final class PartialRelations {
   private PartialRelations() {}
 
   /**
-   * The relations that a load must leave out. Fails if the data set has one of them already.
+   * The relations that a load must leave out. Fails if the data set has one of them already, or if
+   * catalogues have come that its snapshots went without.
    *
    * @param sources those of each snapshot
    * @param stored the names of the data set's relations, if it has other snapshots
@@ -43,6 +44,15 @@ public final class PartialRelations {
             requireUsersOwn(relation, snapshots.get(index));
           }
         }
+      }
+      if (given.contains(SimulationRelations.CATALOGUE)
+          && stored
+              .filter(names -> !names.contains(SimulationRelations.CATALOGUE.relation()))
+              .isPresent()) {
+        throw new InputError(
+            snapshots.get(index).paths().getLast().toString(),
+            "the data set has no catalogue for its other snapshots",
+            "Drop the data set, and load all of its snapshots again with their catalogues.");
       }
       stored.ifPresent(names ->
           given.stream().filter(each -> !names.contains(each.relation())).forEach(partial::add));

@@ -147,7 +147,9 @@ class SimulationTest {
   @Test
   void anAppendLeavesNoRelationWithOnlySomeSnapshots() throws IOException {
     new ToySimulation(folder, Code.SWIFT, 0, 1).add(1, 9, 9);
-    assertEquals(List.of("member", "scale"), appended("member", "scale", "stellar"));
+    assertEquals(List.of("catalogue", "scale"), appended("catalogue", "scale", "stellar"));
+    InputError late = assertThrows(InputError.class, () -> appended("member", "scale"));
+    assertTrue(String.valueOf(late.getMessage()).contains("has no catalogue"));
     Files.delete(folder.resolve("fof_0001.hdf5"));
     InputError error = assertThrows(InputError.class, () -> appended("scale", "catalogue"));
     assertTrue(String.valueOf(error.getMessage()).contains("cannot give catalogue"));
