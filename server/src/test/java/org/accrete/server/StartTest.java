@@ -86,13 +86,16 @@ class StartTest {
   }
 
   @Test
-  void theStatusSaysThatOneHostHasTheOnlyCoordinator() throws Exception {
+  @Timeout(180)
+  void aSecondHostGetsACoordinatorAndTheStatusSaysWhatItsLossWouldCost() throws Exception {
     try (InProcessCluster nodes = new InProcessCluster(root, 2, Encryption.OFF_LOOPBACK)) {
+      while (nodes.get(1, "/api/v1/cluster", ClusterStatus.class).degraded()) {
+        Thread.sleep(20);
+      }
       String status =
           InProcessCluster.text(
               nodes.send(1, nodes.operator(), "GET", "/api/v1/cluster", new byte[0]));
-      assertSays("\"redundancy_warning\":\"Every coordinator is on " + nodes.address(0), status);
-      assertSays("\"degraded\":true", status);
+      assertSays("\"redundancy_warning\":\"The data survives the loss of a host, but", status);
     }
   }
 

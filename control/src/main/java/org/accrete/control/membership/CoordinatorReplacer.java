@@ -1,6 +1,7 @@
 package org.accrete.control.membership;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,8 +21,9 @@ import org.accrete.core.env.NodeId;
 
 /**
  * Keeps the number of voting coordinators up, by having a worker take the place of one that stays
- * away, or is being drained. Consensus makes the change safely whatever is asked of it; this class
- * only chooses.
+ * away, or is being drained. In a cluster that has grown, it also adds coordinators until there are
+ * three, and moves them to hosts of their own. Consensus makes the change safely whatever is asked
+ * of it; this class only chooses.
  *
  * <p>A replacement costs one copy of the log, and the old coordinator can return as a worker. So
  * there is no need to be sure that it is gone for good.
@@ -61,13 +63,11 @@ final class CoordinatorReplacer {
     lookAtMillis = now + context.timings().heartbeatNanos() / 1_000_000;
     List<NodeId> longAbsent = longAbsent(voters, now);
     referOneOf(longAbsent);
-    if (mayReplace && now >= replaceAtMillis) {
-      for (NodeId leaving : toReplace(voters, longAbsent)) {
-        if (replace(leaving, voters)) {
-          replaceAtMillis = now + context.timings().silenceNanos() / 1_000_000;
-          return;
-        }
-      }
+    if (mayReplace
+        && now >= replaceAtMillis
+        && (toReplace(voters, longAbsent).stream().anyMatch(leaving -> replace(leaving, voters))
+            || spread(voters))) {
+      replaceAtMillis = now + context.timings().silenceNanos() / 1_000_000;
     }
   }
 
@@ -179,14 +179,41 @@ final class CoordinatorReplacer {
     return state.find(Member.class, node.address()).filter(Member::draining).isPresent();
   }
 
-  private boolean replace(NodeId lost, Consensus.Voters voters) {
-    Optional<NodeId> successor = successor(lost, voters);
-    if (successor.isPresent() && context.consensus().replace(lost, successor.get())) {
-      attempts.merge(successor.get(), 1, Integer::sum);
-      workingState.logAfterCommit("replacing coordinator " + lost + " by " + successor.get());
-      return true;
+  /** Gives a coordinator to a host that has none, while the log has too few hosts. */
+  private boolean spread(Consensus.Voters voters) {
+    List<NodeId> members = voters.members();
+    List<String> hosts = members.stream().map(this::hostOf).toList();
+    Optional<NodeId> successor =
+        state.view().live().stream()
+            .filter(node -> !node.draining() && !hosts.contains(node.host()))
+            .map(Member::id)
+            .min(Comparator.comparing(node -> attempts.getOrDefault(node, 0)));
+    if (members.isEmpty() || successor.isEmpty() || !absent(voters).isEmpty()) {
+      return false;
+    } else if (members.size() < FEWEST_TO_REPLACE) {
+      return context.consensus().add(successor.get())
+          && begun(successor.get(), "adding the coordinator ");
     }
-    return false;
+    return members.stream()
+        .filter(node -> 2 * Collections.frequency(hosts, hostOf(node)) >= members.size())
+        .min(Comparator.comparing(context.self().id()::equals))
+        .filter(leaving -> replace(leaving, successor.get()))
+        .isPresent();
+  }
+
+  private boolean replace(NodeId lost, Consensus.Voters voters) {
+    return successor(lost, voters).filter(successor -> replace(lost, successor)).isPresent();
+  }
+
+  private boolean replace(NodeId leaving, NodeId successor) {
+    return context.consensus().replace(leaving, successor)
+        && begun(successor, "replacing coordinator " + leaving + " by ");
+  }
+
+  private boolean begun(NodeId successor, String change) {
+    attempts.merge(successor, 1, Integer::sum);
+    workingState.logAfterCommit(change + successor);
+    return true;
   }
 
   private Optional<NodeId> successor(NodeId lost, Consensus.Voters voters) {

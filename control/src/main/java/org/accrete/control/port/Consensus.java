@@ -82,6 +82,15 @@ public interface Consensus {
    */
   boolean replace(NodeId leaving, NodeId successor);
 
+  /**
+   * Like {@link #replace}, but nobody leaves.
+   *
+   * @return false if nothing was begun, as in a log whose members are fixed
+   */
+  default boolean add(NodeId successor) {
+    return false;
+  }
+
   /** Whether a change that is under way may yet make the node a coordinator. */
   default boolean isSuccessor(NodeId node) {
     return false;

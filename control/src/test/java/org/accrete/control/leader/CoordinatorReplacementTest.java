@@ -32,6 +32,25 @@ class CoordinatorReplacementTest {
     cluster.pass(1_000);
     assertEquals(0, status().underReplicated());
     assertTrue(status().degraded());
+    assertTrue(status().redundancyWarning().orElseThrow().startsWith("Every coordinator is on"));
+  }
+
+  @Test
+  void aClusterThatHasGrownGainsCoordinatorsUntilItHasThree() {
+    cluster.coordinators = Members.ids(0);
+    cluster.mayGrow = true;
+    cluster.pass(30_000);
+    assertEquals(Members.ids(0, 1, 2), cluster.state().view().coordinators());
+    assertFalse(status().degraded());
+  }
+
+  @Test
+  void coordinatorsThatShareAHostMoveToHostsOfTheirOwn() {
+    cluster.start(worker(4, "host0"));
+    cluster.start(worker(5, "host0"));
+    cluster.coordinators = Members.ids(0, 4, 5);
+    cluster.pass(30_000);
+    assertEquals(Members.ids(0, 1, 2), cluster.state().view().coordinators());
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
@@ -121,6 +122,7 @@ final class LeaderFixture implements Consensus {
   int partitions = 4;
 
   List<NodeId> coordinators = Members.ids(0, 1, 2);
+  boolean mayGrow;
 
   /** What the leader's own record of its position answers when it is synced. */
   CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
@@ -408,6 +410,14 @@ final class LeaderFixture implements Consensus {
   public boolean replace(NodeId lost, NodeId successor) {
     coordinators = coordinators.stream().map(node -> node.equals(lost) ? successor : node).toList();
     return true;
+  }
+
+  @Override
+  public boolean add(NodeId successor) {
+    if (mayGrow) {
+      coordinators = Stream.concat(coordinators.stream(), Stream.of(successor)).toList();
+    }
+    return mayGrow;
   }
 
   @Override

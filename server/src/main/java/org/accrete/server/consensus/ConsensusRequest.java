@@ -40,7 +40,11 @@ sealed interface ConsensusRequest {
       long cluster,
       HistoryPosition applied,
       VoterConfiguration configuration,
-      ConsensusRequest request) {}
+      ConsensusRequest request) {
+    boolean isFromALeader() {
+      return request instanceof Append || request instanceof Install;
+    }
+  }
 
   /** An answer as it travels. */
   record Answer(HistoryPosition applied, byte[] body) {}

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.logging.Logger;
@@ -15,7 +16,7 @@ import org.accrete.core.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's side of replacing a coordinator, one at a time.
+ * The leader's side of replacing or adding a coordinator, one at a time.
  *
  * <p>A successor may have a log from an earlier time as a coordinator, even from a history that was
  * given up for a backup, so it is first told to drop it. That is safe only if it is no coordinator
@@ -65,8 +66,8 @@ final class Replacement {
     return isUnderWay() && node.equals(successor);
   }
 
-  /** See {@link Consensus#replace}. */
-  boolean begin(ElectionMonitor monitor, NodeId leaving, NodeId successor) {
+  /** See {@link Consensus#replace} and {@link Consensus#add}. */
+  boolean begin(ElectionMonitor monitor, Optional<NodeId> leaving, NodeId successor) {
     if (isUnderWay()) {
       return false;
     }
@@ -76,28 +77,36 @@ final class Replacement {
             .thenComposeAsync(_ -> run(monitor, leaving, successor), executor)
             .exceptionally(failure -> {
               LOG.warning(
-                  successor + " could not replace " + leaving + ": " + Failures.cause(failure));
+                  successor
+                      + " could not "
+                      + leaving.map(node -> "replace " + node).orElse("be added")
+                      + ": "
+                      + Failures.cause(failure));
               return null;
             });
     return true;
   }
 
-  private CompletableFuture<Void> run(ElectionMonitor monitor, NodeId leaving, NodeId successor) {
+  private CompletableFuture<Void> run(
+      ElectionMonitor monitor, Optional<NodeId> leaving, NodeId successor) {
     RatisServer server = monitor.server();
     List<NodeId> staying =
-        monitor.voters().voting().stream().filter(node -> !node.equals(leaving)).sorted().toList();
+        monitor.voters().voting().stream()
+            .filter(node -> !leaving.equals(Optional.of(node)))
+            .sorted()
+            .toList();
     if (!server.configuration().isMajority(staying)) {
       // The successor may follow nobody until it has heard from them.
       return CompletableFuture.failedFuture(new IOException("too few of the others can vote"));
     }
     // Ratis would not let a leader that is leaving stand again, though it had the longest log.
-    return leaving.equals(peers.self())
+    return leaving.equals(Optional.of(peers.self()))
         ? server.client().handOver(staying.getFirst())
         : swap(server, staying, leaving, successor);
   }
 
   private CompletableFuture<Void> swap(
-      RatisServer server, List<NodeId> staying, NodeId leaving, NodeId successor) {
+      RatisServer server, List<NodeId> staying, Optional<NodeId> leaving, NodeId successor) {
     VoterConfiguration before = server.configuration();
     if (before.contains(successor) || before.isJoint()) {
       return CompletableFuture.completedFuture(null);

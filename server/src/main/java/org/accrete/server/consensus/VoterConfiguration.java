@@ -2,6 +2,7 @@ package org.accrete.server.consensus;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 
@@ -32,9 +33,10 @@ record VoterConfiguration(long index, List<NodeId> current, List<NodeId> previou
     return current.contains(node) || previous.contains(node);
   }
 
-  VoterConfiguration replacing(NodeId leaving, NodeId successor) {
+  VoterConfiguration replacing(Optional<NodeId> leaving, NodeId successor) {
+    Stream<NodeId> staying = current.stream().filter(node -> !leaving.equals(Optional.of(node)));
     return new VoterConfiguration(
-        index, current.stream().map(n -> n.equals(leaving) ? successor : n).toList(), List.of());
+        index, Stream.concat(staying, Stream.of(successor)).toList(), List.of());
   }
 
   boolean isJoint() {

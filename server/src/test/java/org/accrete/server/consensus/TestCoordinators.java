@@ -260,6 +260,18 @@ final class TestCoordinators implements AutoCloseable {
         });
   }
 
+  /** Starts a spare, and asks until it votes beside the others. */
+  void add(int successor) {
+    start(successor);
+    await(
+        "another coordinator",
+        () -> {
+          RaftConsensus leader = consensus(leader());
+          leader.add(id(successor));
+          return leader.voters().voting().contains(id(successor));
+        });
+  }
+
   void awaitCaughtUp() {
     await("catching up", () -> running.values().stream().allMatch(m -> m.consensus().caughtUp()));
   }
