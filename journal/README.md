@@ -174,6 +174,8 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a revoked token worked at a node that had been away](bug-revoked-token-at-a-stale-node.md) | fixed |
 | [a failed load forgot why](bug-failed-load-forgets-why.md) | fixed |
 | [a commit that had succeeded was said to have failed](bug-commit-forgotten-early.md) | fixed |
+| [copies of requests that had acted were told that they had failed](bug-copies-told-they-failed.md) | fixed |
+| [an upgrade deleted answers](bug-upgrade-deletes-answers.md) | fixed |
 | [`revoke --analyst` missed tokens that were made at a node whose clock was ahead](bug-revocation-by-the-clock.md) | fixed, except for tokens that a restore of the coordinators took from the log |
 | [late copies of `limits`, `revoke` and `drain` acted again](bug-late-limits-and-drains.md) | fixed |
 | [a drop acted again after a pause of half an hour](bug-request-outlives-its-receipt.md) | fixed |

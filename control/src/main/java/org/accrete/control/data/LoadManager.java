@@ -187,7 +187,10 @@ public final class LoadManager {
   public void abort(Caller caller, long id) {
     Optional<LoadEntry> load = state.find(LoadEntry.class, id);
     load.ifPresent(found -> caller.mustOwn(found.caller().analyst(), "load " + id));
-    load.filter(found -> found.phase() != LoadEntry.Phase.COMMITTED).ifPresent(this::discard);
+    if (load.filter(found -> found.phase() == LoadEntry.Phase.COMMITTED).isPresent()) {
+      throw Refusal.badRequest("load " + id + " is committed, so it is too late to abort it");
+    }
+    load.ifPresent(this::discard);
   }
 
   /** Must be called after whatever may raise the report version, and before that is committed. */
@@ -331,6 +334,9 @@ public final class LoadManager {
     }
     if (closedPart(table, block).isPresent()) {
       return true;
+    } else if (!state.hasTable(table)) {
+      throw Refusal.unavailable(
+          "load " + load.id() + " has ended, and no longer knows whether it had this block");
     }
     throw Refusal.failed("load " + load.id() + " is being committed, and takes no more blocks");
   }

@@ -186,7 +186,7 @@ public final class Leader {
   /** The reply to a copy of a request that has a receipt, with this number. */
   private LeaderReply repeat(LeaderRequest request, long id) {
     return switch (request) {
-      case LeaderRequest.Submit _, LeaderRequest.RefuseSubmission _ -> queries.status(id);
+      case LeaderRequest.Submit _, LeaderRequest.RefuseSubmission _ -> queries.submittedBefore(id);
       case LeaderRequest.BeginLoad _ -> new LeaderReply.Begun(id);
       case LeaderRequest.ChangePolicy _ -> new LeaderReply.Policy(workingState.state().policy());
       default -> new LeaderReply.Done();

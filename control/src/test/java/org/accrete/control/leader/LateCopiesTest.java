@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.Origin;
@@ -304,6 +305,43 @@ class LateCopiesTest extends QueryScenario {
     assertRefused(Refusal.Kind.UNAVAILABLE, ask(commit, origin(ADA, id)));
     assertTrue(cluster.state().all(LoadEntry.class).isEmpty());
     assertTrue(cluster.refusal(commit).message().contains("or was committed"));
+  }
+
+  /** A clustered load's first table goes in the same way. */
+  @Test
+  void aBlockWhoseTableHasGoneIsNotSaidToHaveFailed() {
+    long load = cluster.beginLoad("web", false);
+    cluster.putBlock(load, 0, 10);
+    cluster.ask(new LeaderRequest.CommitLoad(ADA, load, 1), LeaderReply.Datasets.class);
+    ask(DROP_WEB, origin(ADA, "one-drop"));
+    cluster.pass(70_000);
+
+    LeaderRequest copy =
+        new LeaderRequest.PlaceBlock(
+            ADA, load, "edge", 0, BlockOrigin.UNKNOWN, LeaderFixture.EDGE.types(), 1);
+    assertEquals(Refusal.Kind.UNAVAILABLE, cluster.refusal(copy).kind());
+  }
+
+  @Test
+  void norIsASubmissionWhoseQueryHasJustBeenDeleted() {
+    QueryRequest request = request(REACH);
+    long query = submit(ADA, request);
+    finish(query);
+    cluster.ask(new LeaderRequest.Forget(ADA, query), LeaderReply.Done.class);
+
+    assertEquals(
+        Refusal.Kind.UNAVAILABLE, cluster.refusal(new LeaderRequest.Submit(ADA, request)).kind());
+  }
+
+  @Test
+  void aCommittedLoadIsNotSaidToHaveBeenAborted() {
+    long load = cluster.beginLoad("web", false);
+    cluster.putBlock(load, 0, 10);
+    cluster.ask(new LeaderRequest.CommitLoad(ADA, load, 1), LeaderReply.Datasets.class);
+
+    assertTrue(
+        cluster.refusal(new LeaderRequest.AbortLoad(ADA, load)).message().contains("commit"));
+    assertTrue(has("web"));
   }
 
   private LeaderReply replaceAgainMuchLater(String id) {
