@@ -42,6 +42,9 @@ final class SubmissionBudget {
   private final Map<String, Long> endedByAnalyst = new TreeMap<>();
   private final Map<Long, Long> bytesByQuery = new HashMap<>();
 
+  /** The least that ended queries have taken in this term. */
+  private long inheritedBytes = Long.MAX_VALUE;
+
   SubmissionBudget(WorkingState workingState) {
 
     this.state = workingState.state();
@@ -97,10 +100,14 @@ final class SubmissionBudget {
   }
 
   /**
-   * Has those whose ended queries take most free what all of them take beyond half the capacity.
+   * Has those whose ended queries take most free what all of them take beyond half the capacity. An
+   * earlier build charged less for the same queries, so what a leader finds may be an eighth of the
+   * capacity more, until it is deleted in the usual ways.
    */
   void reclaim(ObjLongConsumer<String> free) {
-    long level = FairShare.level(endedByAnalyst.values(), capacityBytes() / 2);
+    inheritedBytes = Math.min(inheritedBytes, sum(endedByAnalyst));
+    long room = Math.clamp(inheritedBytes, capacityBytes() / 2, capacityBytes() * 5 / 8);
+    long level = FairShare.level(endedByAnalyst.values(), room);
     endedByAnalyst.forEach((analyst, bytes) -> {
       if (bytes > level) {
         free.accept(analyst, bytes - level);

@@ -186,6 +186,25 @@ class StateSizeTest extends QueryScenario {
     assertTrue(cluster.state().view().isLive(small.id()));
   }
 
+  /** As after an upgrade to a build that charges more for the same entries. */
+  @Test
+  void aLeaderKeepsTheAnswersThatItFindsALittleOverTheirBudget() {
+    long bytes = 0;
+    int queries = 0;
+    for (; bytes < cluster.state().view().catalogueBytes() * 9 / 16; queries++) {
+      long query = submit(ADA, request(ONE + "//" + "x".repeat(900_000)));
+      finish(query);
+      bytes += cluster.state().queryBytes(query);
+    }
+    cluster.replaceLeader();
+    cluster.pass(70_000);
+    assertEquals(queries, cluster.state().count(QueryOutcome.class));
+
+    finish(submit(ADA, request(ONE + "//" + "x".repeat(900_000))));
+    cluster.pass(70_000);
+    assertTrue(cluster.state().count(QueryOutcome.class) <= queries);
+  }
+
   private void sealAllButTheRecursion(long query) {
     while (cluster
         .state()
