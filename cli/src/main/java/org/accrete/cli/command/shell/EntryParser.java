@@ -22,7 +22,7 @@ final class EntryParser extends DefaultParser {
 
   /** Text that cannot be mended by going on is complete too, so that its error is shown. */
   static boolean isComplete(String entry) {
-    if (entry.strip().startsWith("\\") || entry.endsWith("\n\n")) {
+    if (entry.strip().startsWith("\\")) {
       return true;
     }
     List<Token> tokens;
@@ -30,6 +30,9 @@ final class EntryParser extends DefaultParser {
       tokens = Lexer.tokens(new SourceText("", entry));
     } catch (ProgramError error) {
       return !error.diagnostics().getFirst().message().contains("comment never ends");
+    }
+    if (entry.endsWith("\n\n")) {
+      return true;
     }
     int open = 0;
     boolean inClause = false;

@@ -39,7 +39,8 @@ final class LineEditingTest {
         ".decl a(x: number,",
         ".comp A { a(1).",
         ".error \"no\"",
-        "/* more"
+        "/* more",
+        "/* more\n"
       })
   void enterContinuesThese(String entry) {
     assertFalse(EntryParser.isComplete(entry + "\n"));
