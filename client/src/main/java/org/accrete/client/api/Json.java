@@ -3,13 +3,18 @@ package org.accrete.client.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +29,26 @@ public final class Json {
   /** A class of its own, so that clients never make it. */
   private static final class Requests {
     static final ObjectMapper MAPPER =
-        mapper(StreamReadConstraints.builder().maxTokenCount(MOST_REQUEST_TOKENS).build());
+        mapper(StreamReadConstraints.builder().maxTokenCount(MOST_REQUEST_TOKENS).build())
+            .addHandler(new StrictSubmissions());
+  }
+
+  /** To ignore a misspelt field would be to answer another question than the one that was meant. */
+  private static final class StrictSubmissions extends DeserializationProblemHandler {
+    @Override
+    public boolean handleUnknownProperty(
+        DeserializationContext context,
+        JsonParser parser,
+        JsonDeserializer<?> deserializer,
+        Object owner,
+        String name)
+        throws JsonMappingException {
+      if (deserializer.handledType() == QuerySubmission.class) {
+        throw JsonMappingException.from(
+            parser, "a submission has no field '" + name + "'; see /openapi.yaml for its fields");
+      }
+      return false;
+    }
   }
 
   private Json() {}
