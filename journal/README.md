@@ -353,6 +353,9 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [`run` and `query` disagreed about a relation with both a file and a `--fact`](bug-fact-and-file.md) | fixed |
 | [Python changed the values of parameters](bug-python-parameters.md) | fixed |
 | [Python took named tuples by position](bug-python-named-tuples.md) | fixed |
+| [Python's `load_files` read files by the wrong schema](bug-python-schema-includes.md) | fixed |
+| [The API ignored a misspelt field of a submission](bug-unknown-submission-field.md) | fixed |
+| [The shell kept rules that were commented out](bug-shell-blank-line-in-comment.md) | fixed |
 | [Some symbols did not read back from text](bug-text-read-back.md) | fixed |
 | [A misspelt option of an input was ignored](bug-unknown-input-option.md) | fixed |
 | [A misspelt option of an output was ignored](bug-unknown-output-option.md) | fixed |

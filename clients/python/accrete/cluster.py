@@ -130,9 +130,13 @@ class Cluster:
         options = command.options(fact_dir=folder, append=append, read=read, **{"from": sources})
         if _is_file(schema):
             return self._command("load", dataset, "--schema", os.fspath(schema), *options)
-        with tempfile.NamedTemporaryFile("w", suffix=".dl", encoding="utf-8") as file:
-            print(self.source(schema), file=file, flush=True)
-            return self._command("load", dataset, "--schema", file.name, *options)
+        if not _is_in_library(schema):
+            return self._command("load", dataset, "-e", schema, *options)
+        # In a folder of its own, it includes only the library's programs, as on the cluster.
+        with tempfile.TemporaryDirectory() as empty:
+            file = Path(empty, "schema.dl")
+            file.write_text(self.source(schema), encoding="utf-8")
+            return self._command("load", dataset, "--schema", file, *options)
 
     def load_on_nodes(self, dataset, schema, folder, *, append=False, progress=None):
         """Has the nodes read the inputs of `schema` from a folder that they all see and allow."""
@@ -267,7 +271,7 @@ class Cluster:
     def _program(self, program):
         if _is_file(program):
             return programs.with_includes(str(program), Path(program).read_text(encoding="utf-8"))
-        if re.fullmatch(r"[\w-]+", program):
+        if _is_in_library(program):
             return self._connection.json("GET", path("rules", program))
         return programs.with_includes("program", program)
 
@@ -295,6 +299,10 @@ class Cluster:
 
 def _is_file(program):
     return isinstance(program, os.PathLike) or re.fullmatch(r"[^\n()]+\.dl", program)
+
+
+def _is_in_library(program):
+    return re.fullmatch(r"[\w-]+", program)
 
 
 def _ends(snapshots):

@@ -67,6 +67,19 @@ def test_included_files_travel_with_the_program(cluster, tmp_path):
     assert dict(cluster.query(tmp_path / "main.dl")["distance"].tolist()) == {1: 0, 2: 5}
 
 
+def test_a_schema_given_as_text_includes_the_files_here(cluster, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    edited = '.decl edge(from: number, to: number, weight: number) .input edge(columns="2:1:0")'
+    (tmp_path / "components.dl").write_text(edited)
+    (tmp_path / "edge.facts").write_text("7\t2\t1\n")
+    for name, schema, row in [
+        ("edited", '// Ω\n\n.include "components.dl"\n', (1, 2, 7)),
+        ("unedited", "components", (7, 2, 1)),
+    ]:
+        cluster.load_files(name, schema, folder=".")
+        assert cluster.query("?- edge(x, y, w).", name)["answer"].tolist() == [row]
+
+
 def test_mistakes_and_empty_answers_are_warned_of(cluster):
     with pytest.warns(accrete.ProgramWarning) as caught:
         cluster.query(".decl a, b(x: number) .output b a(1). b(x) :- a(x), a(y), x > 1.")
