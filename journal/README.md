@@ -242,6 +242,9 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a pattern hid its repeats in what looked like a class](bug-repeats-hidden-in-a-class.md) | fixed |
 | [whether a `match` passed its bound depended on the plan](bug-costly-match-depends-on-the-plan.md) | fixed |
 | [checking a program ignored its time limit](bug-checking-ignores-its-limit.md) | fixed |
+| [included programs merged their relations of one name](bug-included-programs-merge.md) | fixed |
+| [`.only` dropped checks of the data that was read](bug-only-drops-checks.md) | fixed |
+| [`--only` added to a program's `.only`](bug-only-option-adds.md) | fixed |
 | **Stores, spills and memory** | |
 | [One crash split components that have self-loops](bug-self-loops-split-components.md) | fixed |
 | [A sum of over 2^31 values wrapped round](bug-sum-of-billions-wraps.md) | fixed |

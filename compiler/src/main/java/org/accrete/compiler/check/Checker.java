@@ -107,16 +107,18 @@ public final class Checker {
             List.copyOf(parameters),
             disabledPasses(statements),
             List.of());
-    return new Program(
-        statements.stream().anyMatch(Statement.Only.class::isInstance)
-            ? UnneededInputs.remove(relations, strata)
-            : relations,
-        checked.rules(),
-        checked.facts(),
-        strata,
-        checked.parameters(),
-        checked.disabledPasses(),
-        Warnings.of(statements, clauses, checked, declarations, sourceMap));
+    Program whole =
+        new Program(
+            relations,
+            checked.rules(),
+            checked.facts(),
+            strata,
+            checked.parameters(),
+            checked.disabledPasses(),
+            Warnings.of(statements, clauses, checked, declarations, sourceMap));
+    return statements.stream().anyMatch(Statement.Only.class::isInstance)
+        ? UnneededInputs.remove(whole)
+        : whole;
   }
 
   private void add(Statement.Parameter parameter) {

@@ -1,62 +1,121 @@
 package org.accrete.compiler.check;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Literal;
+import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
+import org.accrete.compiler.program.Rule;
 import org.accrete.compiler.program.Stratum;
 
 /**
  * For a program with {@code .only}, takes away the inputs that the chosen relations do not depend
- * on, and the assertions about those. So one part of a library program can be run without the data
- * that its other parts need.
+ * on. So one part of a library program can be run without the data that its other parts need.
+ *
+ * <p>A rule stays if every row that it derives would also be derived with those inputs. So an
+ * assertion still checks the data that is read, and fails only where the whole program would.
  */
 final class UnneededInputs {
-  private UnneededInputs() {}
+  /** The relations that may lack rows. */
+  private final Set<String> incomplete = new HashSet<>();
 
-  /**
-   * The relations, in the same order.
-   *
-   * @param strata each after those that it reads
-   */
-  static List<Relation> remove(List<Relation> relations, List<Stratum> strata) {
-    Set<String> needed = new HashSet<>();
-    relations.stream().filter(Relation::isOutput).forEach(output -> needed.add(output.name()));
-    for (Stratum stratum : strata.reversed()) {
-      if (stratum.relations().stream().anyMatch(needed::contains)) {
-        reads(stratum).forEach(needed::add);
-      }
-    }
-    Set<String> incomplete = new HashSet<>();
-    relations.stream()
-        .filter(each -> each.isInput() && !needed.contains(each.name()))
-        .forEach(input -> incomplete.add(input.name()));
-    for (Stratum stratum : strata) {
-      if (reads(stratum).anyMatch(incomplete::contains)) {
-        incomplete.addAll(stratum.relations());
-      }
-    }
-    return relations.stream()
-        .map(each ->
-            incomplete.contains(each.name())
-                ? new Relation(
-                    each.name(),
-                    each.columns(),
-                    each.mark(),
-                    List.of(),
-                    List.of(),
-                    false,
-                    Optional.empty())
-                : each)
-        .toList();
+  /** Those of them that are empty, or whose merged values may not be the final ones. */
+  private final Set<String> unreadable = new HashSet<>();
+
+  private final Set<Integer> keptRules = new HashSet<>();
+  private final Set<String> withFacts;
+  private final Set<String> improving;
+
+  private UnneededInputs(Program program) {
+    withFacts = program.facts().stream().map(Fact::relation).collect(Collectors.toSet());
+    improving =
+        program.relations().stream()
+            .filter(relation -> relation.mark().improves())
+            .map(Relation::name)
+            .collect(Collectors.toSet());
+    Set<String> needed = needed(program);
+    program.inputs().stream()
+        .map(Relation::name)
+        .filter(input -> !needed.contains(input))
+        .forEach(incomplete::add);
+    program.strata().forEach(this::chooseRules);
   }
 
-  private static Stream<String> reads(Stratum stratum) {
-    return stratum.rules().stream()
-        .flatMap(rule -> rule.body().stream())
-        .flatMap(Literal::relations);
+  static Program remove(Program program) {
+    UnneededInputs unneeded = new UnneededInputs(program);
+    List<Relation> relations = program.relations().stream().map(unneeded::reduced).toList();
+    List<Rule> rules = new ArrayList<>();
+    for (Rule rule : program.rules()) {
+      if (unneeded.keptRules.contains(rule.number())) {
+        rules.add(new Rule(rules.size(), rule.position(), rule.text(), rule.head(), rule.body()));
+      }
+    }
+    return new Program(
+        relations,
+        List.copyOf(rules),
+        program.facts(),
+        new DependencyGraph(relations, rules).strata(),
+        program.parameters(),
+        program.disabledPasses(),
+        program.warnings());
+  }
+
+  private static Set<String> needed(Program program) {
+    Set<String> needed = new HashSet<>();
+    program.outputs().forEach(output -> needed.add(output.name()));
+    for (Stratum stratum : program.strata().reversed()) {
+      if (stratum.relations().stream().anyMatch(needed::contains)) {
+        stratum.rules().stream().flatMap(UnneededInputs::reads).forEach(needed::add);
+      }
+    }
+    return needed;
+  }
+
+  /** The strata that this one reads have been seen. */
+  private void chooseRules(Stratum stratum) {
+    Set<String> own = new HashSet<>(stratum.relations());
+    List<Rule> rules = stratum.rules();
+    if (Stream.concat(own.stream(), rules.stream().flatMap(UnneededInputs::reads))
+        .anyMatch(incomplete::contains)) {
+      incomplete.addAll(own);
+      own.stream().filter(improving::contains).forEach(unreadable::add);
+      rules = rules.stream().filter(rule -> rule.body().stream().allMatch(this::isSafe)).toList();
+      if (own.stream().noneMatch(withFacts::contains)
+          && rules.stream().allMatch(rule -> reads(rule).anyMatch(own::contains))) {
+        unreadable.addAll(own);
+        return;
+      }
+    }
+    rules.forEach(rule -> keptRules.add(rule.number()));
+  }
+
+  /** A negation or an aggregate needs every row. */
+  private boolean isSafe(Literal literal) {
+    return literal instanceof Literal.Atom atom
+        ? !unreadable.contains(atom.relation())
+        : literal.relations().noneMatch(incomplete::contains);
+  }
+
+  private Relation reduced(Relation relation) {
+    return incomplete.contains(relation.name())
+        ? new Relation(
+            relation.name(),
+            relation.columns(),
+            relation.mark(),
+            List.of(),
+            List.of(),
+            false,
+            unreadable.contains(relation.name()) ? Optional.empty() : relation.assertion())
+        : relation;
+  }
+
+  private static Stream<String> reads(Rule rule) {
+    return rule.body().stream().flatMap(Literal::relations);
   }
 }

@@ -7,9 +7,14 @@ import org.accrete.compiler.syntax.Statement;
 public final class Expander {
   private Expander() {}
 
+  /** The statements with a copy of its component in place of each instance. */
+  public static List<Statement> instantiate(List<Statement> statements) {
+    return ComponentExpansion.expand(statements);
+  }
+
   /** The statements with each relation declared at the top level, under its full name. */
   public static List<Statement> flatten(List<Statement> statements) {
-    return SharedDeclarations.merge(ComponentExpansion.expand(statements));
+    return SharedDeclarations.merge(instantiate(statements));
   }
 
   /** As {@link #flatten}, with constants for parameters and all arguments by position. */

@@ -21,7 +21,7 @@ import org.accrete.core.query.Cancellation;
  * harmless.
  */
 final class IncludeExpansion {
-  private static final String LIBRARY = "<library>/";
+  static final String LIBRARY = "<library>/";
 
   private final IncludedFiles files;
   private final StringBuilder expanded = new StringBuilder();

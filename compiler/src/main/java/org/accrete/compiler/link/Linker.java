@@ -1,15 +1,18 @@
 package org.accrete.compiler.link;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.accrete.compiler.expand.Expander;
+import org.accrete.compiler.syntax.Lexer;
 import org.accrete.compiler.syntax.Parser;
 import org.accrete.compiler.syntax.SourceSpan;
 import org.accrete.compiler.syntax.SourceText;
 import org.accrete.compiler.syntax.Statement;
+import org.accrete.compiler.syntax.Token;
 import org.accrete.core.rows.RelationSchema;
 
 /** Writes what a program depends on into its text. The result needs no more linking. */
@@ -37,7 +40,8 @@ public final class Linker {
    * The text with its included files in place, and the options as statements after it.
    *
    * @param catalogue gives a data set's relations; it is asked only if they matter
-   * @throws ProgramError if the text cannot be parsed, or the options do not fit it
+   * @throws ProgramError if the text cannot be parsed, its files clash, or the options do not fit
+   *     it
    */
   public static String link(
       String name,
@@ -46,10 +50,16 @@ public final class Linker {
       LinkOptions options,
       Function<String, List<RelationSchema>> catalogue) {
     String whole = include(name, text, files);
+    SourceText source = new SourceText(name, whole);
+    List<Statement> written = Expander.instantiate(Parser.program(source));
+    List<Statement> statements = new ArrayList<>(Expander.flatten(written));
+    ClashingDefinitions.check(written);
     if (options.equals(LinkOptions.NONE)) {
       return whole;
     }
-    List<Statement> statements = Expander.flatten(Parser.program(new SourceText(name, whole)));
+    if (!options.only().isEmpty() && statements.removeIf(Statement.Only.class::isInstance)) {
+      whole = withoutOnly(source, written);
+    }
     List<String> parameters = new ArrayList<>();
     new TreeMap<>(options.parameters())
         .forEach((key, value) ->
@@ -63,6 +73,21 @@ public final class Linker {
             options.only().stream().map(relation -> ".only " + name("outputs", relation)).toList())
         + section(
             "<stored relations>", new StoredRelations(statements, options, catalogue).statements());
+  }
+
+  /** The text with spaces for each name in an {@code .only}, and for the word or comma before. */
+  private static String withoutOnly(SourceText source, List<Statement> statements) {
+    TreeMap<Integer, SourceSpan> tokens = new TreeMap<>();
+    Lexer.tokens(source).forEach(token -> tokens.put(token.span().start(), token.span()));
+    char[] text = source.text().toCharArray();
+    for (Statement statement : statements) {
+      if (statement instanceof Statement.Only(Token name)) {
+        SourceSpan before = tokens.headMap(name.span().start(), false).lastEntry().getValue();
+        Arrays.fill(text, before.start(), before.end(), ' ');
+        Arrays.fill(text, name.span().start(), name.span().end(), ' ');
+      }
+    }
+    return new String(text);
   }
 
   static String quoted(String text) {

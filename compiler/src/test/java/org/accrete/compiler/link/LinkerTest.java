@@ -1,5 +1,6 @@
 package org.accrete.compiler.link;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.ProgramError;
@@ -56,6 +58,40 @@ final class LinkerTest {
         List.of("edge"),
         names(
             compile(".include \"lib/reach.dl\" .include \"more.dl\"", LinkOptions.NONE).inputs()));
+  }
+
+  @Test
+  void twoFilesMayNotEachDefineARelation() {
+    for (String text :
+        List.of(
+            ".include \"lib/reach.dl\" .decl reach(b: Id) reach(7). ?- reach(b).",
+            ".include \"breadth-first\" .decl depth(vertex: number, min hops: number)"
+                + " depth(1, 7). .output depth",
+            ".decl visited(halo: number) visited(1). ?- visited(h). .include \"forests\"",
+            ".include \"descendants\" .include \"overlap-trees\"",
+            ".include \"gadget4-trees\" .include \"overlap-trees\"",
+            ".include \"gadget4-trees\" .include \"sublink-trees\"",
+            ".include \"from-galacticus\" .include \"sublink-trees\" .include \"mergers\"")) {
+      assertTrue(refusal(text, LinkOptions.NONE).contains("by other rules"), text);
+    }
+  }
+
+  @Test
+  void rulesMayBeAddedToAnotherFilesRelation() {
+    String distance = ".include \"shortest-paths\" ";
+    String declared = distance + ".decl distance(vertex: number, min length: number) ";
+    String backwards = "distance(x, d + w) :- distance(y, d), edge(x, y, w). ";
+    for (String text :
+        List.of(
+            distance + backwards + "?- distance(1, d).",
+            declared + backwards,
+            declared + ".input distance distance(1, 0). ?- distance(1, d).",
+            distance + ".include \"shortest-routes\"",
+            ".include \"lib/edges.dl\" .decl edge(a: Id, b: Id) edge(3, 4). ?- edge(a, b).",
+            ".include \"sublink-trees\" descendant(1, 2). ?- descendant(a, b).",
+            ".include \"mergers\" .decl galaxy(halo: number) galaxy(1). ?- galaxy(g).")) {
+      assertDoesNotThrow(() -> compile(text, LinkOptions.NONE), text);
+    }
   }
 
   @Test
@@ -116,12 +152,57 @@ final class LinkerTest {
         .error "kept" :- a(0).
         .error "dropped" :- b(x), !a(x).
         """;
-    Program program =
-        compile(text, new LinkOptions(Map.of(), List.of("small"), Set.of(), List.of(), Map.of()));
+    Program program = compile(text, only("small"));
     assertEquals(List.of("a"), names(program.inputs()));
     assertEquals(
         List.of("small", "error#1"),
         names(program.relations().stream().filter(Relation::isRequired).toList()));
+  }
+
+  @Test
+  void choosingOutputsKeepsThePartOfACheckThatNeedsNoOtherInput() {
+    String text =
+        """
+        .decl a, b, seen, grown, unmatched(x: number) .input a, b
+        .decl least(min x: number)
+        seen(x), least(x) :- a(x); b(x).
+        grown(x) :- b(x); grown(y), a(x), x > y.
+        unmatched(x) :- a(x), !b(x).
+        .error "through a shared relation" :- seen(0).
+        .error "one alternative" :- a(1); a(2), !b(2).
+        .error "negated" :- a(x), !seen(x + 1).
+        .error "counted" :- a(x), x = count : seen(_).
+        .error "merged" :- least(3).
+        .error "negated earlier" :- unmatched(_).
+        .error "never started" :- grown(4).
+        """;
+    Program program = compile(text, only("a"));
+    assertEquals(List.of("a"), names(program.inputs()));
+    assertEquals(
+        List.of("a", "error#1", "error#2"),
+        names(program.relations().stream().filter(Relation::isRequired).toList()));
+    assertEquals(
+        List.of(1L, 0L),
+        Stream.of("error#2", "unmatched")
+            .map(head ->
+                program.rules().stream()
+                    .filter(rule -> rule.head().relation().equals(head))
+                    .count())
+            .toList());
+    program.rules().forEach(rule -> assertEquals(rule, program.rules().get(rule.number())));
+  }
+
+  @Test
+  void chosenOutputsTakeThePlaceOfThoseThatTheProgramChose() {
+    String text =
+        """
+        .comp C { .decl r, only(x: number) .only r } .init c = C
+        .decl a, b(x: number) .only a, // and
+          c.only a(1). b(2). c.only(3).
+        """;
+    assertEquals(List.of("b"), names(compile(text, only("b")).outputs()));
+    assertEquals(1, compile(text, only("a")).factsOf("a").size());
+    assertEquals(3, compile(text, parameters(Map.of())).outputs().size());
   }
 
   @Test
@@ -181,6 +262,10 @@ final class LinkerTest {
 
   private static LinkOptions parameters(Map<String, String> values) {
     return new LinkOptions(values, List.of(), Set.of(), List.of(), Map.of());
+  }
+
+  private static LinkOptions only(String relation) {
+    return new LinkOptions(Map.of(), List.of(relation), Set.of(), List.of(), Map.of());
   }
 
   private static LinkOptions datasets(Map<String, String> use, String... names) {

@@ -1,12 +1,23 @@
 package org.accrete.verification.library;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.accrete.compiler.Compiler;
+import org.accrete.compiler.link.IncludedFiles;
+import org.accrete.compiler.link.LinkOptions;
+import org.accrete.compiler.link.Linker;
+import org.accrete.compiler.program.Assertion;
 import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
 import org.accrete.verification.reference.Outcome;
 import org.accrete.verification.reference.ReferenceEvaluator;
 import org.accrete.verification.reference.StepBudget;
@@ -50,5 +61,88 @@ final class LibraryByReferenceTest extends LibraryAnswers {
       RelationRows alone = answer(Library.text(name), given);
       alone.relations().keySet().forEach(output -> alone.assertSame(output, together));
     }
+  }
+
+  @Test
+  void anyTwoProgramsCanBeIncludedTogetherUnlessBothLinkHaloes() throws IOException {
+    String links = "descendants|from-galacticus|.*-trees";
+    for (String one : Library.names()) {
+      for (String other : Library.names()) {
+        if (!one.matches(links) || !other.matches(links)) {
+          String text = ".include \"%s\" .include \"%s\"".formatted(one, other);
+          assertDoesNotThrow(
+              () ->
+                  Linker.link(
+                      "both.dl", text, IncludedFiles.NONE, LinkOptions.NONE, _ -> List.of()),
+              text);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRouteIsTheSameBesideABreadthFirstSearch() throws IOException {
+    assertUnchanged(
+        "shortest-routes",
+        "breadth-first",
+        "edge(1, 2, 1) edge(2, 3, 1) edge(3, 4, 1) edge(1, 3, 10) source(1) target(4)");
+  }
+
+  @Test
+  void theHostsTreesAreNotAmongTheGalaxiesMainProgenitors() throws IOException {
+    assertUnchanged(
+        "main-branch", "infall", worked("haloes.given").replace("galaxy(1)  galaxy(3)", ""));
+  }
+
+  @Test
+  void aSecondDescendantFailsTheQuery() {
+    String text =
+        """
+        .include "parts/linked-catalogue"
+        catalogue(1, 0, 1, 1, 1). catalogue(2, 1, 1, 1, 2). catalogue(3, 1, 1, 1, 3).
+        descendant(1, 2). descendant(1, 3).
+        """;
+    assertInstanceOf(
+        Outcome.EvaluationFails.class,
+        ReferenceEvaluator.evaluate(
+            Compiler.compile("two.dl", text),
+            Map.of("catalogue", List.of(), "scale", List.of()),
+            new StepBudget(Long.MAX_VALUE)));
+  }
+
+  /** Alone, or beside a program that has other inputs and adds to what is checked. */
+  @Test
+  void choosingAnOutputKeepsItsProgramsChecks() throws IOException {
+    for (String name : Library.names()) {
+      String text = ".include \"%s\"\n".formatted(name);
+      Program whole = Compiler.compile("whole.dl", text);
+      String beside = whole.find("halo").isPresent() ? ".include \"ex-situ\"\n" : "";
+      for (Relation output : whole.outputs()) {
+        // SubLink's descendants are those of `descendants`, which rest on no catalogue.
+        if (!output.name().equals("descendant")) {
+          for (String other : List.of("", beside)) {
+            Set<String> lost = new HashSet<>(checks(whole));
+            lost.removeAll(
+                checks(Compiler.compile("part.dl", text + other + ".only " + output.name())));
+            assertEquals(Set.of(), lost, text + other + output.name());
+          }
+        }
+      }
+    }
+  }
+
+  private static List<String> checks(Program program) {
+    return program.relations().stream()
+        .flatMap(relation -> relation.assertion().stream())
+        .map(Assertion::message)
+        .toList();
+  }
+
+  private void assertUnchanged(String name, String other, String facts) throws IOException {
+    String text = ".include \"%s\" .include \"%s\"".formatted(name, other);
+    RelationRows given = RelationRows.parse(Compiler.compile("both.dl", text), facts);
+    RelationRows alone = answer(Library.text(name), given);
+    RelationRows together = answer(text, given);
+    alone.relations().keySet().forEach(output -> alone.assertSame(output, together));
   }
 }

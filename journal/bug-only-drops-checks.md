@@ -1,0 +1,18 @@
+# `.only` dropped checks of the data that was read
+
+Found by the tester of the engine's answers. The missing snapshot was found by reading the code, by a developer.
+
+**How it showed.** `main-branch` beside `ex-situ`, with `.only main_branch`, completed over a repeated id, with a stranger on the
+main branch. A `-trees` program with `.only halo` lost its check for a missing snapshot.
+
+**Cause.** If one rule of a relation read an input that was not needed, every check above that relation was dropped. `ex-situ` adds
+such a rule to `visited`. The check for snapshots reads `scale`, on which `halo` did not depend.
+
+**Fix.** `UnneededInputs` drops rules, and a check only when none of its rules is left. A rule goes if it negates or aggregates a relation
+that may lack rows, reads a merged column of one, or reads one that is now empty. What remains derives only rows that the whole
+program would, so no check fails falsely. `halo` now depends on `scale`, and `tree_main_progenitor` on `halo`.
+
+**Cost.** A query with `.only` runs more checks. With a `-trees` program it needs `scale`.
+
+**Test.** `LinkerTest.choosingOutputsKeepsThePartOfACheckThatNeedsNoOtherInput` and
+`LibraryByReferenceTest.choosingAnOutputKeepsItsProgramsChecks`, which tries the outputs of every library program.
