@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,13 +26,16 @@ import org.accrete.client.api.HttpReply;
  * <p>Invariant: no node can hold a call up for much longer than others have lately taken. A silent
  * node cannot be told from a slow one, so an attempt is never timed out; another is started beside
  * it, and the first answer wins. That is safe because a request takes effect once however often it
- * is sent.
+ * is sent. A probe shows that a node is alive, but not that the connection with the request is, so
+ * even such a node is sent the request again, at intervals that double.
  */
 final class HedgedCall {
   private static final int MOST_ATTEMPTS_AT_ONCE = 4;
   private static final int MOST_ERRORS_SHOWN = 5;
   private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(100);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
+
+  private static final Duration FIRST_REPEAT = Duration.ofSeconds(60);
 
   /** Needs the leader, but unlike the cluster's status does not grow with the number of nodes. */
   private static final ApiRequest PROBE = ApiRequest.get("datasets");
@@ -50,12 +55,14 @@ final class HedgedCall {
   private final KnownNodes knownNodes;
   private final ApiRequest request;
   private final int turn;
+  private final Duration firstRepeat;
 
-  /** Holds at most one event for each attempt and probe under way. */
+  /** Holds at most one event for each attempt, probe and repeat under way. */
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
 
   private final Map<String, RequestAttempt> attempts = new LinkedHashMap<>();
   private final Map<String, RequestAttempt> probes = new LinkedHashMap<>();
+  private final List<RequestAttempt> repeats = new ArrayList<>();
   private final Map<String, String> errorsByNode = new LinkedHashMap<>();
   private final Set<String> triedThisRound = new HashSet<>();
   private final Set<String> absent = new HashSet<>();
@@ -66,8 +73,19 @@ final class HedgedCall {
   private volatile boolean stalled;
   private long nextHedgeNanos = System.nanoTime();
   private long lastHeardNanos = System.nanoTime();
+  private long lastSentNanos = System.nanoTime();
 
   HedgedCall(ClientTransport transport, KnownNodes knownNodes, ApiRequest request, int turn) {
+    this(transport, knownNodes, request, turn, FIRST_REPEAT);
+  }
+
+  HedgedCall(
+      ClientTransport transport,
+      KnownNodes knownNodes,
+      ApiRequest request,
+      int turn,
+      Duration firstRepeat) {
+    this.firstRepeat = firstRepeat;
     this.transport = transport;
     this.knownNodes = knownNodes;
     this.request = request;
@@ -115,6 +133,7 @@ final class HedgedCall {
             probes.remove(node);
             if (attempts.containsKey(node)) {
               lastHeardNanos = System.nanoTime();
+              repeatIfOverdue(node);
               hedgeAfter(PROBE_TIMEOUT.plus(knownNodes.slack().dividedBy(2)));
             }
           }
@@ -125,6 +144,7 @@ final class HedgedCall {
     } finally {
       attempts.values().forEach(RequestAttempt::abandon);
       probes.values().forEach(RequestAttempt::abandon);
+      repeats.forEach(RequestAttempt::abandon);
     }
   }
 
@@ -170,10 +190,24 @@ final class HedgedCall {
       String newest = attempts.keySet().stream().reduce((_, later) -> later).orElseThrow();
       Objects.requireNonNull(attempts.remove(newest)).abandon();
     }
+    lastSentNanos = System.nanoTime();
     triedThisRound.add(node);
     absent.remove(node);
     errorsByNode.putIfAbsent(node, "no answer");
     attempts.put(node, RequestAttempt.start(self -> report(exchange(node, request, self), self)));
+  }
+
+  /** Only an answer counts: the node may refuse the repeat because it is busy with the original. */
+  private void repeatIfOverdue(String node) {
+    if (System.nanoTime() - lastSentNanos >= firstRepeat.toNanos() << repeats.size()) {
+      lastSentNanos = System.nanoTime();
+      repeats.add(
+          RequestAttempt.start(self -> {
+            if (exchange(node, request, self) instanceof Answered answer) {
+              report(answer, self);
+            }
+          }));
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.accrete.client.FakeNodes.CUT_OFF;
 import static org.accrete.client.FakeNodes.DEAD;
 import static org.accrete.client.FakeNodes.SILENT;
 import static org.accrete.client.FakeNodes.healthy;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -131,6 +132,26 @@ class HedgedCallTest {
   void movesCostlyWorkFromASilentNode() {
     FakeNodes nodes = new FakeNodes().with("silent", SILENT).with("good", _ -> SNAPSHOT);
     assertEquals(7, nodes.client(AMPLE).snapshot("1").sequence());
+  }
+
+  @Test
+  void repeatsCostlyWorkWhoseConnectionDiedWhileItsNodeLives() {
+    AtomicInteger copies = new AtomicInteger();
+    FakeNodes.Behaviour losingTheFirst =
+        request ->
+            switch (copies.incrementAndGet()) {
+              case 1 -> SILENT.answer(request);
+              case 2 -> CUT_OFF.answer(request);
+              default -> SNAPSHOT;
+            };
+    HedgedCall call =
+        new HedgedCall(
+            new FakeNodes().with("only", healthy(losingTheFirst)),
+            new KnownNodes(List.of("only")),
+            ApiRequest.post("queries/1/snapshots").asCostly(),
+            0,
+            Duration.ofMillis(100));
+    assertArrayEquals(SNAPSHOT.body(), call.run(AMPLE, AMPLE));
   }
 
   private static FakeNodes.Behaviour issuingIds(FakeNodes.Behaviour rest) {
