@@ -90,7 +90,7 @@ public final class Hdf5Object {
             Optional.ofNullable(attributes().get(name)).map(found -> found.values(file, header())));
   }
 
-  List<String> attributeNames() {
+  public List<String> attributeNames() {
     return guard.call("the attributes of " + path(), () -> List.copyOf(attributes().keySet()));
   }
 

@@ -49,10 +49,14 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
   private static final String BOX_SIZE = "BoxSize";
   private static final String COMMIT = "Git_commit";
 
+  /** Of the three codes only AREPO writes these, in a snapshot and in a catalogue. */
+  private static final List<String> OF_AREPO =
+      List.of("Composition_vector_length", "Nsubgroups_Total");
+
   static ChunkHeader read(Path path) {
     List<String> names =
         new ArrayList<>(List.of(HIGH_WORDS, MASSES, CODE, VIRTUAL, BOX_SIZE, COMMIT));
-    Stream.of(CHUNKS, SCALE_FACTOR).forEach(names::addAll);
+    Stream.of(CHUNKS, SCALE_FACTOR, OF_AREPO).forEach(names::addAll);
     Stream.of(Count.values())
         .flatMap(count -> Stream.of(count.here, count.total))
         .forEach(names::addAll);
@@ -72,6 +76,10 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
     return attributes.getOrDefault(CODE, List.of()).stream()
         .map(ChunkHeader::text)
         .anyMatch("SWIFT"::equals);
+  }
+
+  boolean isArepo() {
+    return OF_AREPO.stream().anyMatch(attributes::containsKey);
   }
 
   /** Whether this is the file in which SWIFT joins the chunks, and which holds no rows itself. */

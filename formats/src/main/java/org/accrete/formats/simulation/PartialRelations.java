@@ -25,7 +25,8 @@ public final class PartialRelations {
 
   /**
    * The relations that a load must leave out. Fails if the data set has one of them already, or if
-   * catalogues have come that its snapshots went without.
+   * catalogues have come that its snapshots went without, or if it has other particle types or
+   * another kind of halo.
    *
    * @param sources those of each snapshot
    * @param stored the names of the data set's relations, if it has other snapshots
@@ -54,10 +55,46 @@ public final class PartialRelations {
             "the data set has no catalogue for its other snapshots",
             "Drop the data set, and load all of its snapshots again with their catalogues.");
       }
-      stored.ifPresent(names ->
-          given.stream().filter(each -> !names.contains(each.relation())).forEach(partial::add));
+      if (stored.isPresent()) {
+        List<String> names = stored.get();
+        requireSameTypes(snapshots.get(index), names);
+        requireSameHaloes(snapshots.get(index), given, names);
+        given.stream().filter(each -> !names.contains(each.relation())).forEach(partial::add);
+      }
     }
     return partial;
+  }
+
+  private static void requireSameTypes(SnapshotFiles snapshot, List<String> stored) {
+    Optional<String> earlier =
+        stored.stream().filter(name -> name.startsWith(SimulationRelations.ONLY_TYPES)).findFirst();
+    if (!earlier.equals(
+        SimulationRelations.onlyTypes(snapshot.types()).map(RelationSchema::relation))) {
+      String option =
+          earlier
+              .map(name -> name.substring(SimulationRelations.ONLY_TYPES.length()))
+              .map(types -> "with --types " + types.replace('_', ','))
+              .orElse("without --types");
+      throw new InputError(
+          "snapshot " + snapshot.number(),
+          "the data set's other snapshots are recorded as loaded " + option,
+          "Append in the same way, or drop the data set and load all of its snapshots again.");
+    }
+  }
+
+  /** Only subhaloes give {@code ranked}. */
+  private static void requireSameHaloes(
+      SnapshotFiles snapshot, List<RelationSchema> given, List<String> stored) {
+    boolean subhaloes = given.contains(SimulationRelations.RANKED);
+    if (subhaloes != stored.contains(SimulationRelations.RANKED.relation())) {
+      throw new InputError(
+          snapshot.paths().getLast().toString(),
+          subhaloes
+              ? "its haloes are subhaloes, and a data set without ranked may hold whole groups"
+              : "its haloes are friends-of-friends groups, and the data set's are subhaloes",
+          "Give the same kind of catalogue, or drop the data set and load all of its snapshots"
+              + " again.");
+    }
   }
 
   /** SWIFT writes no stellar masses, so its users load their own. */

@@ -85,13 +85,23 @@ public record SnapshotFiles(
       relations.addAll(
           new SubfindSnapshot(number, chosen, presentTypes(snapshot), required).sources());
     }
-    if (chosen.stream().noneMatch(StarParticles::lacksMasses)) {
+    if (StarParticles.areKnown(chosen, groups)) {
       relations.add(StarParticles.source(number, chosen));
     }
     relations.add(
         new SplitRows(
             SimulationRelations.SCALE, List.of(blocks -> readScale(snapshot, groups, blocks))));
+    SimulationRelations.onlyTypes(types)
+        .map(schema -> new SplitRows(schema, List.of(blocks -> readNumber(schema, blocks))))
+        .ifPresent(relations::add);
     return relations;
+  }
+
+  private void readNumber(RelationSchema schema, Consumer<RowBlock> blocks) {
+    BlockBuilder rows = new BlockBuilder(schema.types(), blocks);
+    rows.set(0, number);
+    rows.endRow();
+    rows.flush();
   }
 
   private static List<JoinedTable> presentTypes(ChunkSet snapshot) {

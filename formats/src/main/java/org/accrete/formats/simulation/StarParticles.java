@@ -1,8 +1,10 @@
 package org.accrete.formats.simulation;
 
 import java.util.List;
+import java.util.Optional;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.SplitRows;
+import org.accrete.formats.hdf5.Hdf5File;
 
 /** Every star of a snapshot, in a halo or not, so that rules can tell where each was born. */
 final class StarParticles {
@@ -29,12 +31,33 @@ final class StarParticles {
             .toList());
   }
 
-  /** Masses are in a dataset or, if all are equal, in the header. A download may have neither. */
-  static boolean lacksMasses(JoinedTable type) {
-    return type.index() == TYPE
-        && type.rows() > 0
-        && type.chunks().header().particleMass(TYPE) == 0
-        && !type.hasAnywhere("Masses");
+  /** Whether the files, which may have been stripped, say which are stars and what they weigh. */
+  static boolean areKnown(List<JoinedTable> particles, Optional<ChunkSet> catalogue) {
+    return particles.stream()
+        .filter(type -> type.index() == TYPE && type.rows() > 0)
+        .allMatch(stars -> hasMasses(stars) && !mayHideWind(stars, catalogue));
+  }
+
+  /** Masses are in a dataset or, if all are equal, in the header. */
+  private static boolean hasMasses(JoinedTable stars) {
+    return stars.chunks().header().particleMass(TYPE) != 0 || stars.hasAnywhere("Masses");
+  }
+
+  /** AREPO has wind cells only with its galaxy formation model, whose options begin with GFM. */
+  private static boolean mayHideWind(JoinedTable stars, Optional<ChunkSet> catalogue) {
+    ChunkHeader header = stars.chunks().header();
+    boolean isArepo =
+        header.isArepo() || catalogue.filter(each -> each.header().isArepo()).isPresent();
+    if (!isArepo || stars.hasAnywhere(FORMATION_TIME)) {
+      return false;
+    }
+    try (Hdf5File file = Hdf5File.open(header.file())) {
+      return file.root()
+          .find("Config")
+          .map(
+              options -> options.attributeNames().stream().anyMatch(name -> name.startsWith("GFM")))
+          .orElse(true);
+    }
   }
 
   private static void read(

@@ -25,6 +25,7 @@ import org.accrete.core.rows.RowSource;
 import org.accrete.formats.TestInputs;
 import org.accrete.formats.simulation.ToySimulation.Code;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,7 +67,7 @@ class SimulationTest {
     Map<String, Set<String>> darkMatter =
         read(folder, new SnapshotSelection(1, 2, Set.of(1), List.of(1)));
     assertEquals(
-        Set.of("catalogue", "member", "ranked", "scale", "stellar", "velocity"),
+        Set.of("catalogue", "member", "only_types_1", "ranked", "scale", "stellar", "velocity"),
         darkMatter.keySet());
     assertEquals(Set.of("2|0.0234375"), darkMatter.get("scale"));
     assertEquals(Map.of(), read(folder, new SnapshotSelection(1, 1, Set.of(1), List.of())));
@@ -135,7 +136,7 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Masses, star", "SubhaloMassType, stellar"})
+  @CsvSource({"Masses, star", "GFM_StellarFormationTime, star", "SubhaloMassType, stellar"})
   void massesThatASnapshotLacksAreNotMadeUp(String dataset, String relation) throws IOException {
     ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9).add(1, 9, 9);
     toy.strip(dataset, 1);
@@ -155,8 +156,45 @@ class SimulationTest {
     assertTrue(String.valueOf(error.getMessage()).contains("cannot give catalogue"));
   }
 
+  @Test
+  void anAppendMustChooseTheSameParticleTypes() throws IOException {
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(1, 9, 9);
+    String[] some = relations(ofTypes(4, 1)).toArray(String[]::new);
+    assertEquals(List.of(some), appended(ofTypes(1, 4, 4), some));
+    assertRefused("--types 1,4", () -> appended(some));
+    assertRefused("--types 1,4", () -> appended(ofTypes(1), some));
+    String[] all = relations(ofTypes()).toArray(String[]::new);
+    assertRefused("without --types", () -> appended(ofTypes(1), all));
+  }
+
+  @Test
+  void anAppendDoesNotMixGroupsWithSubhaloes() throws IOException {
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(1, 9, 9);
+    Path subhaloes = folder.resolve("fof_subhalo_tab_001.hdf5");
+    String[] ofSubhaloes = relations(ofTypes()).toArray(String[]::new);
+    Path groups = Files.move(subhaloes, folder.resolve("fof_tab_001.hdf5"));
+    String[] ofGroups = relations(ofTypes()).toArray(String[]::new);
+    assertEquals(List.of(ofGroups), appended(ofGroups));
+    assertRefused("its haloes are friends-of-friends groups", () -> appended(ofSubhaloes));
+    Files.move(groups, subhaloes);
+    assertRefused("its haloes are subhaloes", () -> appended(ofGroups));
+  }
+
+  private static SnapshotSelection ofTypes(Integer... types) {
+    return SnapshotSelection.of(null, null, null, List.of(types));
+  }
+
+  private static void assertRefused(String words, Executable load) {
+    String message = String.valueOf(assertThrows(InputError.class, load).getMessage());
+    assertTrue(message.contains(words), message);
+  }
+
   private List<String> appended(String... stored) {
-    List<SnapshotFiles> files = SimulationFolder.find(folder, SnapshotSelection.ALL, _ -> {});
+    return appended(SnapshotSelection.ALL, stored);
+  }
+
+  private List<String> appended(SnapshotSelection selection, String... stored) {
+    List<SnapshotFiles> files = SimulationFolder.find(folder, selection, _ -> {});
     return SnapshotFiles.open(files, Optional.of(List.of(stored))).stream()
         .map(source -> source.schema().relation())
         .toList();
