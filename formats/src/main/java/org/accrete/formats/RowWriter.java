@@ -7,6 +7,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Collection;
+import java.util.List;
 import java.util.UUID;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.formats.common.RowEncoder;
@@ -45,15 +47,26 @@ public final class RowWriter implements Closeable {
 
   /** Finishes the file and gives it its name, durably, replacing any file that had it. */
   public void commit() throws IOException {
-    finish();
-    force(temporaryFile);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    force(file.resolveSibling(".").toAbsolutePath());
+    commitAll(List.of(this));
+  }
+
+  /** Replaces no file until all are on the disk, which may fill as the last of them is finished. */
+  public static void commitAll(Collection<RowWriter> writers) throws IOException {
+    for (RowWriter writer : writers) {
+      writer.finish();
+    }
+    for (RowWriter writer : writers) {
+      Files.move(writer.temporaryFile, writer.file, StandardCopyOption.ATOMIC_MOVE);
+    }
+    for (RowWriter writer : writers) {
+      force(writer.file.resolveSibling(".").toAbsolutePath());
+    }
   }
 
   private void finish() throws IOException {
     encoder.finish();
     out.close();
+    force(temporaryFile);
   }
 
   private static void force(Path path) throws IOException {

@@ -18,6 +18,7 @@ import jdk.jfr.consumer.RecordingFile;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.formats.common.RowEncoder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,26 @@ class OutputTest {
       writer.commit();
     }
     return file;
+  }
+
+  @Test
+  void noFileIsReplacedIfTheDiskFillsAsAnotherIsFinished() throws IOException {
+    RowEncoder filling =
+        new RowEncoder() {
+          @Override
+          public void write(RowBlock block) {}
+
+          @Override
+          public void finish() throws IOException {
+            throw new IOException("No space left on device");
+          }
+        };
+    Path old = Files.writeString(folder.resolve("a.csv"), "old\n");
+    try (RowWriter first = OutputFiles.create(old, TestInputs.schema(COLUMNS), Map.of());
+        RowWriter second = new RowWriter(folder.resolve("b.parquet"), _ -> filling)) {
+      assertThrows(IOException.class, () -> RowWriter.commitAll(List.of(first, second)));
+    }
+    assertEquals("old\n", Files.readString(old));
   }
 
   @ParameterizedTest

@@ -140,10 +140,7 @@ public final class OutputOptions {
               block -> write(draft::write, block), terminal.progressListener("Writing " + file));
         }
       }
-      for (RowWriter draft : drafts.values()) {
-        draft.commit();
-      }
-
+      RowWriter.commitAll(drafts.values());
     } finally {
       for (RowWriter draft : drafts.values()) {
         draft.close();

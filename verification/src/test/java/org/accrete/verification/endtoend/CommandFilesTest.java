@@ -34,6 +34,14 @@ class CommandFilesTest {
   }
 
   @Test
+  void aQuietLoadStillSaysWhatItLeavesOut() throws Exception {
+    shell.write("a.facts", "1\n");
+    shell.write("p.dl", ".decl a(x: number) .input a .decl b(x: number) .input b");
+    // It says so before it looks for the cluster, of which there is none.
+    shell.script("accrete load sky -q --schema p.dl -F . || true").expect(0, "Leaving out b");
+  }
+
+  @Test
   void argumentsKeepTheirLettersWithNoLocale() throws Exception {
     shell.write("p.dl", ".decl s(x: symbol) .input s .output s");
     String run = "unset LANG ${!LC_*}; " + RUN + "p.dl -D - --fact ";

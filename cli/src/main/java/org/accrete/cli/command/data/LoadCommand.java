@@ -153,7 +153,7 @@ public final class LoadCommand extends Subcommand {
         loader.readOnNodes(
             new LoadApi.ServerFiles(file.source(), folder.toAbsolutePath().toString()),
             relation ->
-                terminal().note("Leaving out " + relation + ": the nodes have no file for it"));
+                terminal().warn("Leaving out " + relation + ": the nodes have no file for it"));
   }
 
   private Function<Loader, DatasetInfo> fromHere(ProgramFile file) {
@@ -171,7 +171,7 @@ public final class LoadCommand extends Subcommand {
               + ".\n  Give the files' folder with -F, or name them with --from.");
     }
     missing.forEach(each ->
-        terminal().note("Leaving out " + each.name() + ": there is no " + input.expected(each)));
+        terminal().warn("Leaving out " + each.name() + ": there is no " + input.expected(each)));
     return loader -> loader.upload(sources);
   }
 }
