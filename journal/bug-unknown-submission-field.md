@@ -6,8 +6,8 @@ Found by the tester of the clients.
 
 **Cause.** Requests were read as leniently as replies are.
 
-**Fix.** A request to `/queries` or `/explain` with an unknown field gets a 400 that names the field.
+**Fix.** A request with an unknown field gets a 400 that names the field.
 
-**Not changed.** The bodies of other requests still ignore unknown fields, and so does a submission's `program`, which may be a whole entry of the library.
+Nested objects may still have more fields, since clients pass on whole entries of earlier replies, such as a program of the library. So may a check of a program, the start of a load and the commit of a backup, where no misspelt field can change rows.
 
-**Test.** `JsonTest.aMisspeltFieldOfASubmissionIsRefused`.
+**Test.** `JsonTest.aMisspeltFieldOfASubmissionIsRefused` and `soIsOneOfAnyOtherRequest`.

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
@@ -29,12 +30,20 @@ public final class Json {
   /** A class of its own, so that clients never make it. */
   private static final class Requests {
     static final ObjectMapper MAPPER =
-        mapper(StreamReadConstraints.builder().maxTokenCount(MOST_REQUEST_TOKENS).build())
-            .addHandler(new StrictSubmissions());
+        mapper(StreamReadConstraints.builder().maxTokenCount(MOST_REQUEST_TOKENS).build());
   }
 
-  /** To ignore a misspelt field would be to answer another question than the one that was meant. */
-  private static final class StrictSubmissions extends DeserializationProblemHandler {
+  /**
+   * To ignore a misspelt field would be to do something else than was meant. Nested objects may
+   * have more, since clients pass on whole entries of earlier replies.
+   */
+  private static final class NoUnknownFields extends DeserializationProblemHandler {
+    private final Class<?> request;
+
+    NoUnknownFields(Class<?> request) {
+      this.request = request;
+    }
+
     @Override
     public boolean handleUnknownProperty(
         DeserializationContext context,
@@ -43,9 +52,9 @@ public final class Json {
         Object owner,
         String name)
         throws JsonMappingException {
-      if (deserializer.handledType() == QuerySubmission.class) {
+      if (deserializer.handledType() == request) {
         throw JsonMappingException.from(
-            parser, "a submission has no field '" + name + "'; see /openapi.yaml for its fields");
+            parser, "this request has no field '" + name + "'; see /openapi.yaml for its fields");
       }
       return false;
     }
@@ -77,17 +86,17 @@ public final class Json {
 
   /** Reads untrusted bytes; throws {@link IllegalArgumentException} if they have another shape. */
   public static <T> T decode(Class<T> type, byte[] json) {
-    return decode(MAPPER, type, json);
+    return decode(MAPPER.reader(), type, json);
   }
 
-  /** As {@link #decode}, and also refuses a text of very many values. */
+  /** As {@link #decode}, and also refuses unknown fields, and a text of very many values. */
   public static <T> T decodeRequest(Class<T> type, byte[] json) {
-    return decode(Requests.MAPPER, type, json);
+    return decode(Requests.MAPPER.reader().withHandler(new NoUnknownFields(type)), type, json);
   }
 
-  private static <T> T decode(ObjectMapper mapper, Class<T> type, byte[] json) {
+  private static <T> T decode(ObjectReader reader, Class<T> type, byte[] json) {
     try {
-      T value = mapper.readValue(json, type);
+      T value = reader.readValue(json, type);
       if (value == null) {
         throw new IllegalArgumentException("expected a JSON object, not null");
       }

@@ -1,5 +1,6 @@
 package org.accrete.client.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,7 @@ public record ProgramSignature(
    *
    * @param supplied the relations whose rows would come with the query
    */
+  @JsonIgnoreProperties(ignoreUnknown = true) // The program is in the same object.
   public record Context(
       @Nullable List<String> datasets,
       @Nullable Map<String, String> use,

@@ -1,5 +1,6 @@
 package org.accrete.client.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param includes the texts of the user's files that it includes, each under its path from the same
  *     folder that {@code name} is from
  */
+@JsonIgnoreProperties(ignoreUnknown = true) // A check has its context in the same object.
 public record ProgramText(
     String name,
     String text,

@@ -28,4 +28,14 @@ final class JsonTest {
                 .getMessage());
     assertTrue(message.contains("no field 'params'"), message);
   }
+
+  @Test
+  void soIsOneOfAnyOtherRequest() {
+    byte[] json = "{\"folder\": \"/run\", \"snapshot\": [9]}".getBytes(UTF_8);
+    Exception refusal =
+        assertThrows(
+            IllegalArgumentException.class,
+            () -> Json.decodeRequest(LoadApi.Simulation.class, json));
+    assertTrue(String.valueOf(refusal.getMessage()).contains("no field 'snapshot'"));
+  }
 }
