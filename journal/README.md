@@ -362,6 +362,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Some symbols did not read back from text](bug-text-read-back.md) | fixed |
 | [A misspelt option of an input was ignored](bug-unknown-input-option.md) | fixed |
 | [A misspelt option of an output was ignored](bug-unknown-output-option.md) | fixed |
+| [Stars and velocities were loaded for only some snapshots](bug-stars-of-some-snapshots.md) | fixed |
 | [An HDF5 file was loaded while it was half written](bug-unfinished-hdf5.md) | fixed |
 | [Stripped files gave stars no mass, and appends left relations with only some snapshots](bug-made-up-stellar-masses.md) | fixed |
 | [Appends mixed particle types and kinds of halo, and wind cells counted as stars](bug-mixed-appends.md) | fixed |

@@ -161,7 +161,7 @@ class Cluster:
             "first_snapshot": first,
             "last_snapshot": last,
             "skip_snapshots": self._snapshots_in(existing) if existing else [],
-            "stored_relations": [relation["name"] for relation in stored],
+            "stored_relations": {each["name"]: each["loaded_rows"] for each in stored},
             "types": [] if types is None else _types(types),
         }
         with contextlib.suppress(Forbidden), Bar(progress) as bar:

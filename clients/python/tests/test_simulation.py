@@ -59,6 +59,25 @@ def test_stars_are_loaded_for_every_snapshot_or_for_none(cluster, place):
     assert load(name + "-stripped", 4, 6) == set()
 
 
+def test_velocities_are_loaded_for_every_snapshot_or_for_none(cluster, place):
+    folder, name = place
+    write_simulation(folder)
+    for chunk in folder.glob("groups_020/*.hdf5"):
+        with h5py.File(chunk, "a") as file:
+            del file["Subhalo/SubhaloVmax"]
+
+    def load(dataset, first, last):
+        loaded = cluster.load_simulation(dataset, folder, snapshots=(first, last), append=True)
+        return rows(loaded).get("velocity")
+
+    assert load(name, 19, 19) > 0
+    with pytest.raises(accrete.InputError, match="snapshot 20 cannot give velocity"):
+        load(name, 19, 20)
+    assert load(name + "-mixed", 19, 21) is None
+    assert load(name + "-stripped", 20, 20) == 0
+    assert load(name + "-stripped", 20, 21) == 0
+
+
 def test_a_bad_chunk_loads_nothing(cluster, place):
     folder, name = place
     write_simulation(folder)

@@ -222,7 +222,7 @@ paths:
                 first_snapshot: {type: integer}
                 last_snapshot: {type: integer}
                 skip_snapshots: {type: array, items: {type: integer}, description: Those that the data set has already. If all are skipped the source has no relations}
-                stored_relations: {type: array, items: {type: string}, description: The relations of that data set. The source then has no others and is refused if it lacks one}
+                stored_relations: {type: object, additionalProperties: {type: integer}, description: The relations of that data set with their loaded_rows. The source then has no others and is refused if it lacks one}
                 types: {type: array, items: {type: integer}, description: The particle types to load; all if left out}
                 compare_every_byte: {type: boolean}
       responses: *source

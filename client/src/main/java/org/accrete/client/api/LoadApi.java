@@ -1,6 +1,7 @@
 package org.accrete.client.api;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +69,8 @@ public record LoadApi(String id) {
    *
    * @param skipSnapshots those that the data set has already. If all are, the source has no
    *     relations.
-   * @param storedRelations the names of that data set's relations, so that none of them comes to
-   *     hold only some of its snapshots
+   * @param storedRelations that data set's relations, each with its number of rows, so that none of
+   *     them comes to hold only some of its snapshots
    * @param types the particle types
    */
   public record Simulation(
@@ -77,7 +78,7 @@ public record LoadApi(String id) {
       @Nullable Integer firstSnapshot,
       @Nullable Integer lastSnapshot,
       @Nullable List<Integer> skipSnapshots,
-      @Nullable List<String> storedRelations,
+      @Nullable Map<String, Long> storedRelations,
       @Nullable List<Integer> types,
       @Nullable Boolean compareEveryByte) {
     public Simulation comparingEveryByte() {
@@ -86,7 +87,7 @@ public record LoadApi(String id) {
     }
 
     /** The data set's relations, if they are known and it has snapshots. */
-    public Optional<List<String>> appendedTo() {
+    public Optional<Map<String, Long>> appendedTo() {
       return Optional.ofNullable(storedRelations)
           .filter(_ -> skipSnapshots != null && !skipSnapshots.isEmpty());
     }

@@ -16,7 +16,7 @@ import org.accrete.formats.common.SplitRows;
  */
 record HaloMeasurements(
     int snapshot, JoinedTable haloes, Function<OpenColumns, LongUnaryOperator> numbering) {
-  /** A halo has no row if the dataset is absent or a value is NaN. */
+  /** There are no splits if the dataset is absent, and a halo has no row if a value is NaN. */
   SplitRows source(RelationSchema schema, String dataset, int... components) {
     return sourceIf(() -> true, schema, dataset, components);
   }
@@ -26,13 +26,16 @@ record HaloMeasurements(
    */
   SplitRows sourceIf(
       BooleanSupplier wanted, RelationSchema schema, String dataset, int... components) {
+    if (!haloes.hasAnywhere(dataset)) {
+      return new SplitRows(schema, List.of());
+    }
     return new SplitRows(
         schema,
         haloes.splits(
             schema,
             0,
             (from, to, columns, rows) -> {
-              if (haloes.hasAnywhere(dataset) && wanted.getAsBoolean()) {
+              if (wanted.getAsBoolean()) {
                 List<JoinedColumn> values =
                     IntStream.of(components)
                         .mapToObj(each -> columns.measurements(haloes, dataset, each))

@@ -2,6 +2,7 @@ package org.accrete.formats.simulation;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.core.rows.InputError;
@@ -21,6 +22,10 @@ public final class PartialRelations {
           SimulationRelations.CATALOGUE,
           SimulationRelations.POSITION);
 
+  /** Those that are empty if no snapshot's catalogue has the quantity. */
+  private static final List<RelationSchema> MEASURED =
+      List.of(SimulationRelations.POSITION, SimulationRelations.VELOCITY);
+
   private PartialRelations() {}
 
   /**
@@ -29,26 +34,26 @@ public final class PartialRelations {
    * another kind of halo.
    *
    * @param sources those of each snapshot
-   * @param stored the names of the data set's relations, if it has other snapshots
+   * @param stored the data set's relations and their numbers of rows, if it has other snapshots
    */
   public static Set<RelationSchema> of(
       List<SnapshotFiles> snapshots,
       List<? extends List<? extends RowSource>> sources,
-      Optional<List<String>> stored) {
+      Optional<Map<String, Long>> stored) {
     Set<RelationSchema> partial = new HashSet<>();
     for (int index = 0; index < snapshots.size(); index++) {
       List<RelationSchema> given = sources.get(index).stream().map(RowSource::schema).toList();
       for (RelationSchema relation : OPTIONAL) {
         if (!given.contains(relation)) {
           partial.add(relation);
-          if (stored.orElse(List.of()).contains(relation.relation())) {
+          if (stored.orElse(Map.of()).containsKey(relation.relation())) {
             requireUsersOwn(relation, snapshots.get(index));
           }
         }
       }
       if (given.contains(SimulationRelations.CATALOGUE)
           && stored
-              .filter(names -> !names.contains(SimulationRelations.CATALOGUE.relation()))
+              .filter(rows -> !rows.containsKey(SimulationRelations.CATALOGUE.relation()))
               .isPresent()) {
         throw new InputError(
             snapshots.get(index).paths().getLast().toString(),
@@ -56,16 +61,52 @@ public final class PartialRelations {
             "Drop the data set, and load all of its snapshots again with their catalogues.");
       }
       if (stored.isPresent()) {
-        List<String> names = stored.get();
+        Set<String> names = stored.get().keySet();
         requireSameTypes(snapshots.get(index), names);
         requireSameHaloes(snapshots.get(index), given, names);
         given.stream().filter(each -> !names.contains(each.relation())).forEach(partial::add);
       }
     }
+    for (RelationSchema relation : MEASURED) {
+      if (isMeasuredInPart(relation, snapshots, sources, stored.orElse(Map.of()))) {
+        partial.add(relation);
+      }
+    }
     return partial;
   }
 
-  private static void requireSameTypes(SnapshotFiles snapshot, List<String> stored) {
+  /** Fails if the data set has rows of the relation, and some of the new haloes would have none. */
+  private static boolean isMeasuredInPart(
+      RelationSchema relation,
+      List<SnapshotFiles> snapshots,
+      List<? extends List<? extends RowSource>> sources,
+      Map<String, Long> stored) {
+    boolean isStored = stored.getOrDefault(relation.relation(), 0L) > 0;
+    boolean someHave = false;
+    boolean someLack =
+        !isStored && stored.getOrDefault(SimulationRelations.CATALOGUE.relation(), 0L) > 0;
+    for (int index = 0; index < snapshots.size(); index++) {
+      List<? extends RowSource> given = sources.get(index);
+      if (hasSplits(given, relation)) {
+        someHave = true;
+      } else if (hasSplits(given, SimulationRelations.CATALOGUE)) {
+        someLack = true;
+        // The codes give whole groups no velocity, so a stored one is the user's own.
+        if (isStored
+            && (relation.equals(SimulationRelations.POSITION)
+                || hasSplits(given, SimulationRelations.RANKED))) {
+          throw cannotGive(relation, snapshots.get(index));
+        }
+      }
+    }
+    return someHave && someLack;
+  }
+
+  private static boolean hasSplits(List<? extends RowSource> given, RelationSchema relation) {
+    return given.stream().anyMatch(each -> each.schema().equals(relation) && each.splits() > 0);
+  }
+
+  private static void requireSameTypes(SnapshotFiles snapshot, Set<String> stored) {
     Optional<String> earlier =
         stored.stream().filter(name -> name.startsWith(SimulationRelations.ONLY_TYPES)).findFirst();
     if (!earlier.equals(
@@ -84,7 +125,7 @@ public final class PartialRelations {
 
   /** Only subhaloes give {@code ranked}. */
   private static void requireSameHaloes(
-      SnapshotFiles snapshot, List<RelationSchema> given, List<String> stored) {
+      SnapshotFiles snapshot, List<RelationSchema> given, Set<String> stored) {
     boolean subhaloes = given.contains(SimulationRelations.RANKED);
     if (subhaloes != stored.contains(SimulationRelations.RANKED.relation())) {
       throw new InputError(
@@ -101,13 +142,17 @@ public final class PartialRelations {
   private static void requireUsersOwn(RelationSchema relation, SnapshotFiles snapshot) {
     if (!relation.equals(SimulationRelations.STELLAR)
         || !ChunkHeader.read(snapshot.paths().getFirst()).isSwift()) {
-      throw new InputError(
-          snapshot.paths().getFirst().toString(),
-          "the files of snapshot %d cannot give %s, which the data set has for its other snapshots"
-              .formatted(snapshot.number(), relation.relation()),
-          "Copy the snapshot with its stars' masses and its whole catalogue, or drop "
-              + relation.relation()
-              + " from the data set.");
+      throw cannotGive(relation, snapshot);
     }
+  }
+
+  private static InputError cannotGive(RelationSchema relation, SnapshotFiles snapshot) {
+    return new InputError(
+        snapshot.paths().getFirst().toString(),
+        "the files of snapshot %d cannot give %s, which the data set has for its other snapshots"
+            .formatted(snapshot.number(), relation.relation()),
+        "Copy the snapshot with its stars, their masses and its whole catalogue, or drop "
+            + relation.relation()
+            + " from the data set.");
   }
 }

@@ -35,9 +35,10 @@ public record SnapshotFiles(
   /**
    * Joins the snapshots' relations of each name. No particles are read now.
    *
-   * @param stored the names of the data set's relations, if it has other snapshots
+   * @param stored the data set's relations and their numbers of rows, if it has other snapshots
    */
-  public static List<RowSource> open(List<SnapshotFiles> snapshots, Optional<List<String>> stored) {
+  public static List<RowSource> open(
+      List<SnapshotFiles> snapshots, Optional<Map<String, Long>> stored) {
     List<Path> files = snapshots.stream().flatMap(each -> each.paths().stream()).toList();
     InputVersions versions = new InputVersions(files, FileOpener.ANY_FILE);
     List<List<SplitRows>> relations =
@@ -78,14 +79,19 @@ public record SnapshotFiles(
     }
     List<JoinedTable> chosen = chosenTypes(snapshot);
     List<SplitRows> relations = new ArrayList<>();
+    boolean starsKnown = StarParticles.areKnown(chosen, groups);
     if (header.isSwift()) {
       relations.addAll(new SwiftSnapshot(number, chosen, presentTypes(snapshot), groups).sources());
     } else {
       ChunkSet required = groups.orElseThrow(() -> noCatalogue(header));
-      relations.addAll(
-          new SubfindSnapshot(number, chosen, presentTypes(snapshot), required).sources());
+      SubfindSnapshot subfind =
+          new SubfindSnapshot(number, chosen, presentTypes(snapshot), required);
+      relations.addAll(subfind.sources());
+      if ((types.isEmpty() || types.contains(StarParticles.TYPE)) && subfind.omitsStars()) {
+        starsKnown = false;
+      }
     }
-    if (StarParticles.areKnown(chosen, groups)) {
+    if (starsKnown) {
       relations.add(StarParticles.source(number, chosen));
     }
     relations.add(

@@ -71,12 +71,17 @@ final class SubfindSnapshot {
     return sources;
   }
 
-  /** A snapshot may be written without the stars that its catalogue counts. */
   private boolean hasStars() {
-    if (present.stream().anyMatch(type -> type.index() == StarParticles.TYPE)) {
-      return true;
-    }
-    if (groups.components(GROUP_LENGTHS) <= StarParticles.TYPE) {
+    return holdsStars() || omitsStars();
+  }
+
+  private boolean holdsStars() {
+    return present.stream().anyMatch(type -> type.index() == StarParticles.TYPE);
+  }
+
+  /** A snapshot may be written without the stars that its catalogue counts. */
+  boolean omitsStars() {
+    if (holdsStars() || groups.components(GROUP_LENGTHS) <= StarParticles.TYPE) {
       return false;
     }
     try (OpenColumns columns = new OpenColumns()) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
@@ -194,8 +195,12 @@ class SimulationTest {
   }
 
   private List<String> appended(SnapshotSelection selection, String... stored) {
+    return appended(selection, Stream.of(stored).collect(Collectors.toMap(name -> name, _ -> 0L)));
+  }
+
+  private List<String> appended(SnapshotSelection selection, Map<String, Long> stored) {
     List<SnapshotFiles> files = SimulationFolder.find(folder, selection, _ -> {});
-    return SnapshotFiles.open(files, Optional.of(List.of(stored))).stream()
+    return SnapshotFiles.open(files, Optional.of(stored)).stream()
         .map(source -> source.schema().relation())
         .toList();
   }
@@ -207,6 +212,48 @@ class SimulationTest {
     assertEquals(toy.expected.get("stellar"), read(folder, SnapshotSelection.ALL).get("stellar"));
     toy.strip("SubhaloMassType", 1);
     assertFalse(relations(SnapshotSelection.ALL).contains("stellar"));
+  }
+
+  @Test
+  void starsAreNotTakenToBeBornInTheFirstSnapshotThatHoldsThem() throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9);
+    toy.writeStarless();
+    toy.add(1, 9, 9);
+    assertFalse(relations(SnapshotSelection.ALL).contains("star"));
+    assertFalse(relations(ofTypes(1, 4)).contains("star"));
+    assertTrue(relations(ofTypes(1)).contains("star"));
+    assertRefused("snapshot 0 cannot give star", () -> appended("catalogue", "ranked", "star"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"AREPO, SubhaloVmax, velocity", "GADGET4_GROUPS_ONLY, GroupPos, position"})
+  void aQuantityIsLoadedFromEveryCatalogueOrFromNone(Code code, String dataset, String relation)
+      throws IOException {
+    ToySimulation toy = new ToySimulation(folder, code, 0, 1).withPositions();
+    toy.add(0, 0, 9).add(1, 9, 9).add(2, 9, 9).strip(dataset, 1);
+    SnapshotSelection whole = SnapshotSelection.of(0, 1, null, null);
+    SnapshotSelection stripped = SnapshotSelection.of(2, 2, null, null);
+    assertFalse(relations(SnapshotSelection.ALL).contains(relation));
+    assertTrue(read(folder, whole).containsKey(relation));
+    assertTrue(relations(stripped).contains(relation));
+
+    Map<String, Long> stored = new TreeMap<>();
+    relations(whole).forEach(name -> stored.put(name, 0L));
+    assertTrue(appended(whole, stored).contains(relation));
+    stored.put("catalogue", 9L);
+    assertFalse(appended(whole, stored).contains(relation));
+    assertTrue(appended(stripped, stored).contains(relation));
+    stored.put(relation, 9L);
+    assertTrue(appended(whole, stored).contains(relation));
+    assertRefused("snapshot 2 cannot give " + relation, () -> appended(stripped, stored));
+  }
+
+  @Test
+  void groupsAreAppendedBesideTheUsersOwnVelocities() throws IOException {
+    new ToySimulation(folder, Code.SWIFT, 0, 1).add(1, 9, 9);
+    assertTrue(
+        appended(SnapshotSelection.ALL, Map.of("catalogue", 9L, "velocity", 9L))
+            .contains("catalogue"));
   }
 
   @Test

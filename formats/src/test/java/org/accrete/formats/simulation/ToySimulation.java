@@ -93,13 +93,15 @@ final class ToySimulation {
     addParticles(20, -1, false);
     expect("scale", snapshot, scaleFactor());
     String digits = (code == Code.SWIFT ? "%04d" : "%03d").formatted(number);
-    String catalogue =
-        code == Code.SWIFT
-            ? "fof"
-            : code == Code.GADGET4_GROUPS_ONLY ? "fof_tab" : "fof_subhalo_tab";
     write("snapdir_" + digits, (code == Code.GADGET4 ? "snapshot_" : "snap_") + digits, true);
-    write("groups_" + digits, catalogue + "_" + digits, false);
+    write("groups_" + digits, catalogue() + "_" + digits, false);
     return this;
+  }
+
+  private String catalogue() {
+    return code == Code.SWIFT
+        ? "fof"
+        : code == Code.GADGET4_GROUPS_ONLY ? "fof_tab" : "fof_subhalo_tab";
   }
 
   /** Writes the last snapshot's particles again, in reverse order, as before a halo finder ran. */
@@ -114,14 +116,12 @@ final class ToySimulation {
     write("snapdir_%03d".formatted(snapshot), stem, true);
   }
 
-  /**
-   * Writes the last snapshot and its AREPO catalogue again without a dataset in the first chunks.
-   */
+  /** Writes the last snapshot and its catalogue again without a dataset in the first chunks. */
   void strip(String dataset, int fromChunks) throws IOException {
     stripped = dataset;
     strippedChunks = fromChunks;
     write("snapdir_%03d".formatted(snapshot), "snap_%03d".formatted(snapshot), true);
-    write("groups_%03d".formatted(snapshot), "fof_subhalo_tab_%03d".formatted(snapshot), false);
+    write("groups_%03d".formatted(snapshot), catalogue() + "_%03d".formatted(snapshot), false);
     strippedChunks = 0;
   }
 

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.files.InputOptions;
 import org.accrete.cli.files.ProgramFile;
@@ -114,11 +116,10 @@ public final class LoadCommand extends Subcommand {
     Optional<DatasetInfo> existing =
         client.datasets().stream().filter(each -> append && each.name().equals(dataset)).findAny();
     List<Integer> loaded = existing.map(each -> LoadedSnapshots.of(each, client)).orElse(List.of());
-    List<String> stored =
+    Map<String, Long> stored =
         existing.stream()
             .flatMap(each -> each.relations().stream())
-            .map(each -> each.name())
-            .toList();
+            .collect(Collectors.toMap(DatasetInfo.Stored::name, DatasetInfo.Stored::loadedRows));
     if (!loaded.isEmpty()) {
       terminal()
           .note(

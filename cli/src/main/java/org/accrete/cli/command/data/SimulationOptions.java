@@ -3,6 +3,7 @@ package org.accrete.cli.command.data;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -55,13 +56,13 @@ final class SimulationOptions {
    * Has the nodes read the simulation, or reads it here if they may not.
    *
    * @param loaded the snapshots to leave out
-   * @param stored the names of the data set's relations
+   * @param stored the data set's relations and their numbers of rows
    * @return empty if no others are selected
    */
   Optional<DatasetInfo> load(
       Loader loader,
       List<Integer> loaded,
-      List<String> stored,
+      Map<String, Long> stored,
       boolean onlyOnNodes,
       Terminal terminal) {
     Path path = Objects.requireNonNull(folder).toAbsolutePath().normalize();
@@ -84,7 +85,7 @@ final class SimulationOptions {
     return Optional.of(loader.upload(SnapshotFiles.open(files, request.appendedTo())));
   }
 
-  private LoadApi.Simulation request(Path path, List<Integer> loaded, List<String> stored) {
+  private LoadApi.Simulation request(Path path, List<Integer> loaded, Map<String, Long> stored) {
     if (snapshots == null) {
       return new LoadApi.Simulation(path.toString(), null, null, loaded, stored, types, null);
     }
