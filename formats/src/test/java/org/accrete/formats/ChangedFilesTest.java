@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -20,11 +21,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.FileOpener;
 import org.accrete.formats.common.FileVersion;
 import org.accrete.formats.common.InputVersions;
+import org.accrete.formats.common.SplitRows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,6 +103,28 @@ class ChangedFilesTest {
             throw new UncheckedIOException(e);
           }
         }));
+  }
+
+  /** A block that was stored would count, if another node then read an unchanged copy. */
+  @Test
+  void noRowThatWasReadAfterAChangeIsHandedOn() throws IOException {
+    Path file = Files.writeString(folder.resolve("r.facts"), "1\n");
+    Consumer<Consumer<RowBlock>> split =
+        blocks -> {
+          try (FileChannel channel = InputVersions.open(file)) {
+            Files.writeString(file, "23\n");
+            long[][] columns = {{channel.size()}};
+            blocks.accept(new RowBlock(List.of(Type.NUMBER), columns, 1, new SymbolDictionary()));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    RowSource source =
+        new InputVersions(List.of(file), FileOpener.ANY_FILE)
+            .guard(new SplitRows(RelationSchema.ofNumbers("r", "x"), List.of(split::accept)));
+    List<RowBlock> blocks = new ArrayList<>();
+    assertChanged(() -> source.readAll(blocks::add));
+    assertEquals(0, blocks.size());
   }
 
   /** As NFS does, the opener learns of a change only when the file is opened. */

@@ -78,14 +78,18 @@ public final class InputVersions {
       result = ScopedValue.where(READING, reading).call(work::get);
     } catch (InputError error) {
       // A file that changes while it is read looks damaged.
-      reading.opened.forEach(file -> check(file, found -> requireSameOnceOpened(file, found)));
+      requireUnchanged(reading);
       throw error;
     }
-    reading.opened.forEach(file -> check(file, found -> requireSameOnceOpened(file, found)));
+    requireUnchanged(reading);
     return result;
   }
 
-  /** The same rows, with each split read within {@link #call}. */
+  /**
+   * The same rows, with each split read within {@link #call}. The files are also checked before
+   * each block is handed on, since a load keeps a stored block even if its split is then read
+   * again.
+   */
   public RowSource guard(RowSource source) {
     return new RowSource() {
       @Override
@@ -111,11 +115,21 @@ public final class InputVersions {
       @Override
       public void read(int split, Consumer<RowBlock> blocks) {
         call(() -> {
-          source.read(split, blocks);
+          Reading reading = READING.get();
+          source.read(
+              split,
+              block -> {
+                requireUnchanged(reading);
+                blocks.accept(block);
+              });
           return source;
         });
       }
     };
+  }
+
+  private void requireUnchanged(Reading reading) {
+    reading.opened.forEach(file -> check(file, found -> requireSameOnceOpened(file, found)));
   }
 
   private void requireUnchanged(Path file) {

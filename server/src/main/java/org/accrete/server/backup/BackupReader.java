@@ -88,15 +88,19 @@ public final class BackupReader implements RowSource {
 
   @Override
   public void read(int split, Consumer<RowBlock> blocks) {
-    BackupApi.DataFile expected = files.get(split);
+    RowSource file = open(split);
+    requireDigest(file, files.get(split));
+    file.readAll(blocks);
+  }
+
+  /** Comes first, since a load keeps a stored block even if its split is then read again. */
+  private void requireDigest(RowSource file, BackupApi.DataFile expected) {
     AtomicLong rows = new AtomicLong();
     AtomicLong digest = new AtomicLong();
-    open(split)
-        .readAll(block -> {
-          rows.addAndGet(block.rows());
-          digest.addAndGet(Digest.of(block));
-          blocks.accept(block);
-        });
+    file.readAll(block -> {
+      rows.addAndGet(block.rows());
+      digest.addAndGet(Digest.of(block));
+    });
     if (rows.get() != expected.rows() || !Digest.format(digest.get()).equals(expected.digest())) {
       throw new InputError(
           folder.resolve(expected.name()).toString(),

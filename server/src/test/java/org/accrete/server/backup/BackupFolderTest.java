@@ -18,7 +18,9 @@ import org.accrete.client.api.Schema;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.rows.RowSource;
 import org.accrete.server.FileEvents;
 import org.accrete.server.security.AllowedFolders;
 import org.junit.jupiter.api.Test;
@@ -127,6 +129,22 @@ class BackupFolderTest {
     schema = RelationSchema.ofNumbers("r".repeat(255), "id", "mass");
     backUp();
     assertEquals(List.of(1L, 2L), restore());
+  }
+
+  /** A block that was stored would count, if another node then read the right file. */
+  @Test
+  void noRowOfAWrongFileIsHandedOn() throws IOException {
+    BackupFolder.claim(allowed, target, "ann");
+    Path file = monday.resolve(write("ann", 1001).name());
+    byte[] wrong = Files.readAllBytes(file);
+    Files.delete(file);
+    assertEquals(wrong.length, commit(write("ann", 1002)).files().getFirst().bytes());
+    Files.write(file, wrong);
+    RowSource source = BackupReader.open(monday, allowed).getFirst();
+    List<RowBlock> blocks = new ArrayList<>();
+    InputError error = assertThrows(InputError.class, () -> source.readAll(blocks::add));
+    assertTrue(error.toString().contains("not those that were backed up"), error::toString);
+    assertEquals(0, blocks.size());
   }
 
   private void backUp() throws IOException {
