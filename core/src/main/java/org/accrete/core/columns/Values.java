@@ -1,7 +1,12 @@
 package org.accrete.core.columns;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -10,6 +15,7 @@ import java.util.regex.Pattern;
  * same bits.
  */
 public final class Values {
+  private static final int REPLACEMENT_CHARACTER = 0xfffd;
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?+(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?+\\d++)?+");
   private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(?:inity)?");
@@ -84,5 +90,20 @@ public final class Values {
     } catch (NumberFormatException _) {
       throw new NumberFormatException("'" + text + "' is out of range for " + noun);
     }
+  }
+
+  /** A byte that is not UTF-8 becomes a lone surrogate, as in Python, so symbols stay distinct. */
+  public static String withEveryByte(byte[] symbol) {
+    String replacing = new String(symbol, UTF_8);
+    if (replacing.indexOf(REPLACEMENT_CHARACTER) < 0) {
+      return replacing;
+    }
+    ByteBuffer bytes = ByteBuffer.wrap(symbol);
+    CharBuffer text = CharBuffer.allocate(symbol.length);
+    CharsetDecoder decoder = UTF_8.newDecoder();
+    while (decoder.decode(bytes, text, true).isError()) {
+      text.put((char) (Character.MIN_LOW_SURROGATE + Byte.toUnsignedInt(bytes.get())));
+    }
+    return text.flip().toString();
   }
 }

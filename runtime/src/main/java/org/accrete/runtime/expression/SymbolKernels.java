@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Values;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.MatchPatterns;
@@ -96,12 +97,12 @@ final class SymbolKernels {
     if (!MatchPatterns.mayMatch(pattern.get(), symbols.length(text))) {
       return errors.raise(row, EvaluationError.Kind.MATCH_TOO_COSTLY);
     }
-    return pattern.get().matches(symbols.text(text)) ? 1 : 0;
+    return pattern.get().matches(Values.withEveryByte(symbols.bytes(text))) ? 1 : 0;
   }
 
   private Optional<Pattern> compile(long symbol) {
     try {
-      return Optional.of(MatchPatterns.compile(symbols.text(symbol)));
+      return Optional.of(MatchPatterns.compile(Values.withEveryByte(symbols.bytes(symbol))));
     } catch (IllegalArgumentException _) {
       return Optional.empty();
     }

@@ -135,6 +135,33 @@ final class ExpressionEvaluatorTest {
   }
 
   @Test
+  void aMatchTellsApartBytesThatAreNotUtf8() {
+    Expression first = bytesOf("é", 0, 1);
+    assertEquals("1", match(first, first));
+    assertEquals("0", match(first, bytesOf("é", 1, 1)));
+    assertEquals("0", match(new Expression.Text("\\x{fffd}"), first));
+    assertEquals("0", match(first, new Expression.Text("é")));
+    assertEquals("1", match(new Expression.Text("."), new Expression.Text("é")));
+    assertEquals("1", match(new Expression.Text(".."), bytesOf("€", 0, 2)));
+    // In UTF-16 this character ends with what stands for the byte 0xa9.
+    assertEquals("0", match(bytesOf("é", 1, 1), new Expression.Text(Character.toString(0x100a9))));
+  }
+
+  private static Expression bytesOf(String text, long start, long length) {
+    return new Expression.Apply(
+        ScalarOperator.SUBSTR,
+        List.of(
+            new Expression.Text(text),
+            new Expression.Constant(start, Type.NUMBER),
+            new Expression.Constant(length, Type.NUMBER)),
+        Type.SYMBOL);
+  }
+
+  private static String match(Expression pattern, Expression text) {
+    return new ExpressionRows(1).evaluate(apply(ScalarOperator.MATCH, pattern, text)).getFirst();
+  }
+
+  @Test
   void theLargestPatternsFitTheStack() {
     for (String pattern :
         List.of(

@@ -2,9 +2,6 @@ package org.accrete.server.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
 import java.util.AbstractList;
 import java.util.Collections;
 import java.util.List;
@@ -210,19 +207,8 @@ final class ResultPageRoutes {
     return IntStream.range(0, rows.types().size())
         .mapToObj(i ->
             rows.types().get(i) == Type.SYMBOL
-                ? withEveryByte(rows.symbols().bytes(rows.columns()[i][row]))
+                ? Values.withEveryByte(rows.symbols().bytes(rows.columns()[i][row]))
                 : Values.print(rows.types().get(i), rows.columns()[i][row], rows.symbols()))
         .toList();
-  }
-
-  /** A byte that is not UTF-8 becomes a lone surrogate, as in Python, so symbols stay distinct. */
-  private static String withEveryByte(byte[] symbol) {
-    ByteBuffer bytes = ByteBuffer.wrap(symbol);
-    CharBuffer text = CharBuffer.allocate(symbol.length);
-    CharsetDecoder decoder = UTF_8.newDecoder();
-    while (decoder.decode(bytes, text, true).isError()) {
-      text.put((char) (Character.MIN_LOW_SURROGATE + Byte.toUnsignedInt(bytes.get())));
-    }
-    return text.flip().toString();
   }
 }

@@ -1,9 +1,12 @@
 package org.accrete.verification.reference;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.math.BigInteger;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import org.accrete.core.columns.Values;
 import org.accrete.core.plan.ScalarOperator;
 
 /** The operators on symbols. Patterns must be ones that Java reads as the engine does. */
@@ -17,7 +20,7 @@ final class Strings {
       case STRLEN -> Value.of(first.length());
       case SUBSTR -> new Value.Symbol(substring(first, number(operands.get(1)), number(last)));
       case CONTAINS -> Arithmetic.truth(((Value.Symbol) last).bytes().contains(first));
-      case MATCH -> Arithmetic.truth(matches(operands.getFirst().toString(), last.toString()));
+      case MATCH -> Arithmetic.truth(matches(first, ((Value.Symbol) last).bytes()));
       default -> throw new IllegalArgumentException(operator + " of symbols");
     };
   }
@@ -32,10 +35,14 @@ final class Strings {
 
   private static boolean matches(String pattern, String text) {
     try {
-      return Pattern.matches(pattern, text);
+      return Pattern.matches(characters(pattern), characters(text));
     } catch (PatternSyntaxException _) {
       throw new UndefinedValue();
     }
+  }
+
+  private static String characters(String bytes) {
+    return Values.withEveryByte(bytes.getBytes(ISO_8859_1));
   }
 
   private static long number(Value value) {
