@@ -376,7 +376,7 @@ public final class MembershipManager {
 
   private void evict(FailureDetector.Failure failure) {
     Member member = state.find(Member.class, failure.node().address()).orElseThrow();
-    boolean drained = member.draining() && !rebalancer.holdsAnyPartition(member.id());
+    boolean drained = member.draining() && !state.view().holdsAnyPartition(member.id());
     workingState.put(drained ? member.asRetired() : member.evicted());
     detector.forget(failure.node());
 

@@ -256,12 +256,6 @@ public final class Rebalancer {
     }
   }
 
-  /** Whether the node holds any partition. */
-  boolean holdsAnyPartition(NodeId node) {
-    return state.view().placement().stream()
-        .anyMatch(replicaSet -> replicaSet.holders().contains(node));
-  }
-
   private boolean holdsNothing() {
     return state.count(TableParts.class) + state.count(RunningStage.class) == 0
         && state.all(LoadEntry.class).stream()

@@ -38,13 +38,15 @@ final class Repartitioning {
     return partitions > MOST_EXCESS * Placement.partitionsFor(live);
   }
 
-  /** Whether no query or load has begun anything that depends on the number. */
+  /** Whether no query, load or drain has begun anything that depends on the number. */
   static boolean isPossible(Catalogue state) {
     return state.count(RunningStage.class) == 0
         && state.all(SealedWork.class).stream().allMatch(work -> work.heldTables().isEmpty())
         && state.all(LoadEntry.class).stream()
             .allMatch(load -> load.phase() == LoadEntry.Phase.COMMITTED)
-        && state.view().live().stream().noneMatch(Member::draining);
+        && state.view().live().stream()
+            .filter(Member::draining)
+            .noneMatch(member -> state.view().holdsAnyPartition(member.id()));
   }
 
   /** Must be committed together with the new placement. */

@@ -61,6 +61,10 @@ public final class ClusterView {
     return byId.containsKey(node);
   }
 
+  public boolean holdsAnyPartition(NodeId node) {
+    return placement().stream().anyMatch(replicaSet -> replicaSet.holders().contains(node));
+  }
+
   /** Whether that very process is a live member, and not one before or after it. */
   public boolean isLive(NodeId node, long incarnation) {
     Member member = byId.get(node);

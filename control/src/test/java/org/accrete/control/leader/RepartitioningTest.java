@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
@@ -18,6 +19,8 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.EntryKey;
 import org.accrete.control.state.FixedPartitions;
 import org.accrete.control.state.LogEntry;
+import org.accrete.control.state.Members;
+import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TableParts;
@@ -35,6 +38,19 @@ class RepartitioningTest extends QueryScenario {
     cluster.replaceLeader();
     cluster.pass(20_000);
     assertEquals(4, cluster.state().view().placement().size());
+  }
+
+  @Test
+  void aDrainedNodeThatKeepsRunningDelaysNothingAndIsGivenNothing() {
+    cluster.ask(
+        new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true), LeaderReply.Done.class);
+    cluster.partitions = 0;
+    takeOverAfter(List.of(), List.of(new FixedPartitions(4).key()));
+    cluster.pass(20_000);
+    List<ReplicaSet> placement = cluster.state().view().placement();
+    assertNotEquals(4, placement.size());
+    assertTrue(cluster.state().view().isLive(Members.id(3)));
+    assertTrue(placement.stream().noneMatch(each -> each.holders().contains(Members.id(3))));
   }
 
   @Test
