@@ -167,7 +167,8 @@ class CoordinatorsTest {
         .forEach(each -> assertTrue(each.asText().contains("No client is served"), each::asText));
     for (JsonNode node : status.get("nodes")) {
       if (!node.get("coordinator").asBoolean()) {
-        shell.json("cluster drain " + node.get("id").asText());
+        String said = shell.run("cluster drain " + node.get("id").asText()).expect(0).out();
+        assertTrue(said.contains("goes on without"), said);
       }
     }
     for (int query = 0; query < 12; query++) {

@@ -117,7 +117,12 @@ public final class ClusterCommand {
         int left = member.map(ClusterStatus.Member::held).orElse(0);
         boolean votes = member.filter(ClusterStatus.Member::coordinator).isPresent();
         if (left == 0 && !votes && status.underReplicated() == 0) {
-          return done(status, node + " is drained, and can be stopped.");
+          // Of a node whose folder conflicts with the log, only its objection is given up.
+          return done(
+              status,
+              member.filter(ClusterStatus.Member::draining).isPresent()
+                  ? node + " is drained, and can be stopped."
+                  : "The cluster goes on without " + node + ", which can be stopped.");
         }
         String rest =
             votes && left == 0
