@@ -389,6 +389,11 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [A small query failed because the leader's heap was full](bug-honest-plan-fails.md) | fixed |
 | [A new cluster waited for a node that had joined and died](bug-expected-node-lost.md) | fixed |
 | [More than eight heavy queries ran at once](bug-more-than-eight-heavy-queries.md) | fixed |
+| [A load kept blocks from a file that then failed its check](bug-blocks-stored-before-their-check.md) | fixed |
+| [`match` took all bytes that are not UTF-8 for the same](bug-match-confuses-bytes.md) | fixed |
+| [`cluster drain` called a node drained that was not](bug-waived-node-called-drained.md) | fixed |
+| [A drained node that kept running prevented repartitioning](bug-drained-node-blocks-repartitioning.md) | fixed |
+| [A token expires by the clock of the node that is asked](bug-token-expires-by-one-clock.md) | open |
 | [Suspended queries went ahead of other analysts' queued ones](bug-suspended-queries-jump-the-queue.md) | fixed |
 | [A query's time in the queue was charged to a crash](bug-queue-charged-to-a-crash.md) | fixed |
 | [A node of 0.1.0 was refused, and logged no reason](bug-old-node-refused-silently.md) | fixed |

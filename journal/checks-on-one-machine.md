@@ -227,3 +227,12 @@ All with real processes, at `333c0b1c`, on the same five cores. No node exited, 
 
 No link broke between two nodes of that host. The seven had been silent for longer than any failure timeout. By reading, they were kept only while [most members were suspected](failure-detection.md#a-leader-that-hears-nobody), and went
 as soon as enough of the others had answered. That costs epochs, and was left as it is. It does not explain the original, in which the host had 25 nodes of 1,000. Nor does this trial have relays, which need over 33 nodes.
+
+## Going back to `982424d7`
+
+That commit has folder format 3 too, but lacks some fields of the log. Four nodes of `c8ad8a1f` loaded two data sets, made a token, ran a query and stopped. `982424d7` was then started twice on their folders.
+Its coordinators stopped at the first field that they did not know, with a stack trace, as [the format](../docs/storage-format.md#changing-a-stored-record) says that they will.
+By the checksums of all files, the only change was an `in_use.lock` that Ratis left in each log. `c8ad8a1f` then started, listed both data sets and the query, and gave the same rows again.
+
+By reading, a snapshot with such a field stops the node in the same way, and is not set aside as damaged. That was not tried.
+Nothing is lost, neither commit is a release, and going back is not promised, so the format stays at 3.

@@ -10,8 +10,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import org.accrete.client.BoundToken;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Refusal;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.server.http.RequestHandler;
 import org.accrete.server.security.TokenSigner;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,17 @@ class AuthenticatorTest {
         Optional.of(BoundToken.proof(expired, NODE, "challenge")),
         authenticator.prove(showing(expired), "challenge"));
     assertEquals(Optional.empty(), authenticator.prove(showing("eve.0.forged"), "challenge"));
+  }
+
+  @Test
+  void aTokenOutlivesAJumpOfItsNodesClock() {
+    // The operator's name needs no list of revocations.
+    String token =
+        tokens.mint(Caller.OPERATOR.analyst(), Optional.of(wall.plus(Duration.ofDays(1))), 1);
+    authenticator.verify(showing(token));
+    wall = wall.plus(Duration.ofDays(30));
+    ExpectedFailure.of(
+        "bug-token-expires-by-one-clock.md", "expired", () -> authenticator.verify(showing(token)));
   }
 
   private static RequestHandler.Head showing(String token) {
