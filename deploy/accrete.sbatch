@@ -21,7 +21,7 @@ data=${LOCAL_DISK:-/tmp}/accrete-$SLURM_JOB_ID${SLURM_RESTART_COUNT:+.$SLURM_RES
 port=${PORT:-7400}
 
 mapfile -t machines < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
-count=$((${#machines[@]} < 3 ? 1 : 3))
+count=$((${#machines[@]} < 3 ? ${#machines[@]} : 3))
 coordinators=$(printf "%s:$port," "${machines[@]:0:count}")
 coordinators=${coordinators%,}
 

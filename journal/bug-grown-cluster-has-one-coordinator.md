@@ -1,21 +1,26 @@
 # A cluster that had grown still died with its first machine
 
-Found by the tester of the operator's tools.
+Found by the tester of the operator's tools. **It is fixed for a cluster that began on two hosts, and open for one that began on one.**
 
 **How it showed.** `cluster start --nodes 1`, `cluster add --nodes 3`, a load, and then the loss of the first node's folder. The parts were on the other three hosts,
-and nothing could read them. A cluster begun with two nodes stalled until a log was copied by hand. The status warned, but no command could act on the warning.
+and nothing could read them. A cluster begun with two nodes stalled until a log was copied by hand. The status and `load` warned, but no command could act on the warning.
 
 **Cause.** The number of coordinators was fixed at the founding. `CoordinatorReplacer` only swapped one for another, and only if it was away or drained.
 
-**Fix.** While there are fewer than three, a worker on a host with no coordinator is added, one at a time, by the same steps as a replacement. If one host has
-half of them or more, one moves to a host that has none.
+**Fix, for two hosts.** Two coordinators gain a third on a host that has none, by the same steps as a replacement. If one host has half of them or more, one moves.
+Such a cluster can then no longer shrink below three nodes. The Slurm script gives a job of two machines two coordinators, as `cluster start` does, so it stalls if either is lost, and loses nothing.
 
-That opens a new danger: the founder may return on a disk from its time alone, and such a log elects itself. So it gives that log up when the others' leader calls,
-or when any of them calls and its record beside the credentials shows that the log is old. The log is kept in `consensus/log/former`.
+**Tried, for one host, and undone.** `f125c0b1` also grew a lone coordinator into three, and had a founder give up a log from its time alone when the others called.
+That mended the case above, and passed 12 histories with faults aimed at the growth. But a tester of that change found two ways to a wrong answer, each with one machine's fault:
 
-**Cost.** A cluster of two hosts that had one coordinator now has two. It stalls if either is away, where before it rode out the loss of the worker, and neither can be drained.
-A grown cluster cannot shrink below three nodes. A load that is acknowledged in the seconds before the second coordinator votes still has its record on one host: the status is `degraded`, and `load` warns.
-A founder that is restored whole, record included, from its time alone serves by itself until the others reach it, which is [a known defect](bug-old-coordinators.md).
+- The founder is reinstalled with its old command line, and is cut off for four seconds. It founds a rival cluster, while the real one runs. Clients that know both mixed them up: loads
+  were lost in five runs of seven, and a query got the answer of another with the same number.
+- The founder is restored whole from its time alone, after the others have been given new `--coordinators`. It gave stale answers and acknowledged appends, in four runs of four.
 
-**Tests.** `GrowthTest`, `CoordinatorReplacementTest.aClusterThatHasGrownGainsCoordinatorsUntilItHasThree` and `coordinatorsThatShareAHostMoveToHostsOfTheirOwn`, and
-`StartTest.aSecondHostGetsACoordinatorAndTheStatusSaysWhatItsLossWouldCost`.
+The rival could be made to stop once the others reach it. But while it is cut off, nothing tells it from a new cluster of one node, or from one that never grew. So growth would trade a loss of which every load warns
+for wrong answers of which nothing does. Coordinators therefore stay where one host has enough of them to elect a leader after a restart.
+
+Refusing loads in such a cluster was not tried. It would keep promise 3 only by making a documented layout useless, and would not save what had been loaded. A backup does.
+
+**Tests.** `GrowthTest`, and in `CoordinatorReplacementTest`: `oneThatBeganOnTwoHostsGainsAThirdCoordinator`, `coordinatorsThatShareAHostMoveToHostsOfTheirOwn` and
+`butNotFromAHostThatCanElectALeaderAlone`. `aClusterThatBeganOnOneHostGetsItsLogOntoAnother` is expected to fail.

@@ -6,6 +6,4 @@
 
 **Fix.** The node works it out, as `redundancy_warning`, and the command and the console show that. At first `degraded` stayed false, since scripts wait for it to clear. But those scripts then take the data for safe. So a cluster of several hosts is now degraded while one host has every coordinator. The cost is that two nodes with one coordinator are always degraded. A cluster of one host has no copy to miss, and says `redundant: false` instead.
 
-Such a cluster now [gains a coordinator](bug-grown-cluster-has-one-coordinator.md), so the warning passes by itself.
-
-**Test.** `StartTest.aSecondHostGetsACoordinatorAndTheStatusSaysWhatItsLossWouldCost` and `CoordinatorReplacementTest.aClusterIsDegradedWhileOneOfItsHostsHasEveryCoordinator`.
+**Test.** `StartTest.theStatusSaysThatOneHostHasTheOnlyCoordinator` and `CoordinatorReplacementTest.aClusterIsDegradedWhileOneOfItsHostsHasEveryCoordinator`.

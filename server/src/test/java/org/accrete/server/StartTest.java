@@ -86,16 +86,13 @@ class StartTest {
   }
 
   @Test
-  @Timeout(180)
-  void aSecondHostGetsACoordinatorAndTheStatusSaysWhatItsLossWouldCost() throws Exception {
+  void theStatusSaysThatOneHostHasTheOnlyCoordinator() throws Exception {
     try (InProcessCluster nodes = new InProcessCluster(root, 2, Encryption.OFF_LOOPBACK)) {
-      while (nodes.get(1, "/api/v1/cluster", ClusterStatus.class).degraded()) {
-        Thread.sleep(20);
-      }
       String status =
           InProcessCluster.text(
               nodes.send(1, nodes.operator(), "GET", "/api/v1/cluster", new byte[0]));
-      assertSays("\"redundancy_warning\":\"The data survives the loss of a host, but", status);
+      assertSays("\"redundancy_warning\":\"Every coordinator is on " + nodes.address(0), status);
+      assertSays("\"degraded\":true", status);
     }
   }
 

@@ -21,9 +21,9 @@ import org.accrete.core.env.NodeId;
 
 /**
  * Keeps the number of voting coordinators up, by having a worker take the place of one that stays
- * away, or is being drained. In a cluster that has grown, it also adds coordinators until there are
- * three, and moves them to hosts of their own. Consensus makes the change safely whatever is asked
- * of it; this class only chooses.
+ * away, or is being drained. In a cluster that has grown, it also adds a third coordinator to two,
+ * and moves them to hosts of their own. Consensus makes the change safely whatever is asked of it;
+ * this class only chooses.
  *
  * <p>A replacement costs one copy of the log, and the old coordinator can return as a worker. So
  * there is no need to be sure that it is gone for good.
@@ -179,7 +179,11 @@ final class CoordinatorReplacer {
     return state.find(Member.class, node.address()).filter(Member::draining).isPresent();
   }
 
-  /** Gives a coordinator to a host that has none, while the log has too few hosts. */
+  /**
+   * Gives a coordinator to a host that has none, while the loss of one host would stop the log. Not
+   * if one host could elect a leader alone: back on old or empty disks, it would serve a rival
+   * cluster.
+   */
   private boolean spread(Consensus.Voters voters) {
     List<NodeId> members = voters.members();
     List<String> hosts = members.stream().map(this::hostOf).toList();
@@ -188,7 +192,9 @@ final class CoordinatorReplacer {
             .filter(node -> !node.draining() && !hosts.contains(node.host()))
             .map(Member::id)
             .min(Comparator.comparing(node -> attempts.getOrDefault(node, 0)));
-    if (members.isEmpty() || successor.isEmpty() || !absent(voters).isEmpty()) {
+    int most = hosts.stream().mapToInt(host -> Collections.frequency(hosts, host)).max().orElse(0);
+    boolean oneHostSuffices = most >= Math.min(members.size(), members.size() / 2 + 2);
+    if (oneHostSuffices || successor.isEmpty() || !absent(voters).isEmpty()) {
       return false;
     } else if (members.size() < FEWEST_TO_REPLACE) {
       return context.consensus().add(successor.get())

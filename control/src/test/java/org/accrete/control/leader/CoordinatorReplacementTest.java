@@ -4,12 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Optional;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class CoordinatorReplacementTest {
@@ -36,9 +38,18 @@ class CoordinatorReplacementTest {
   }
 
   @Test
-  void aClusterThatHasGrownGainsCoordinatorsUntilItHasThree() {
+  void aClusterThatBeganOnOneHostGetsItsLogOntoAnother() {
     cluster.coordinators = Members.ids(0);
-    cluster.mayGrow = true;
+    cluster.pass(30_000);
+    ExpectedFailure.of(
+        "bug-grown-cluster-has-one-coordinator.md",
+        "cannot survive",
+        () -> assertEquals(Optional.empty(), status().redundancyWarning()));
+  }
+
+  @Test
+  void oneThatBeganOnTwoHostsGainsAThirdCoordinator() {
+    cluster.coordinators = Members.ids(0, 1);
     cluster.pass(30_000);
     assertEquals(Members.ids(0, 1, 2), cluster.state().view().coordinators());
     assertFalse(status().degraded());
@@ -47,10 +58,19 @@ class CoordinatorReplacementTest {
   @Test
   void coordinatorsThatShareAHostMoveToHostsOfTheirOwn() {
     cluster.start(worker(4, "host0"));
+    cluster.coordinators = Members.ids(0, 4, 1);
+    cluster.pass(30_000);
+    assertEquals(Members.ids(0, 1, 2), cluster.state().view().coordinators());
+  }
+
+  /** On old or empty disks, that host would serve a rival of the cluster that had left it. */
+  @Test
+  void butNotFromAHostThatCanElectALeaderAlone() {
+    cluster.start(worker(4, "host0"));
     cluster.start(worker(5, "host0"));
     cluster.coordinators = Members.ids(0, 4, 5);
     cluster.pass(30_000);
-    assertEquals(Members.ids(0, 1, 2), cluster.state().view().coordinators());
+    assertEquals(Members.ids(0, 4, 5), cluster.coordinators);
   }
 
   @Test

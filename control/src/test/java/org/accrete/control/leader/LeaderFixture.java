@@ -122,7 +122,6 @@ final class LeaderFixture implements Consensus {
   int partitions = 4;
 
   List<NodeId> coordinators = Members.ids(0, 1, 2);
-  boolean mayGrow;
 
   /** What the leader's own record of its position answers when it is synced. */
   CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
@@ -414,10 +413,8 @@ final class LeaderFixture implements Consensus {
 
   @Override
   public boolean add(NodeId successor) {
-    if (mayGrow) {
-      coordinators = Stream.concat(coordinators.stream(), Stream.of(successor)).toList();
-    }
-    return mayGrow;
+    coordinators = Stream.concat(coordinators.stream(), Stream.of(successor)).toList();
+    return true;
   }
 
   @Override

@@ -40,11 +40,7 @@ sealed interface ConsensusRequest {
       long cluster,
       HistoryPosition applied,
       VoterConfiguration configuration,
-      ConsensusRequest request) {
-    boolean isFromALeader() {
-      return request instanceof Append || request instanceof Install;
-    }
-  }
+      ConsensusRequest request) {}
 
   /** An answer as it travels. */
   record Answer(HistoryPosition applied, byte[] body) {}

@@ -279,14 +279,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private ConsensusRequest.Answer serveFromLog(
       NodeId from, ConsensusRequest.Envelope envelope, ConsensusRequest.ForLog request)
       throws IOException {
-    byte[] token = reset.token();
     ElectionMonitor current = monitor;
-    if (current != null && isFromBeforeGrowth(current.server(), envelope)) {
-      var _ = reset.request(token);
-      LOG.warning("this log is from before the cluster gained coordinators: fetching theirs");
-      LockSupport.unpark(watcher);
-      throw new IOException(peers.self() + " is dropping its old log");
-    }
     peers.histories().requireSameHistory(from, envelope.applied());
     if (!(request instanceof ConsensusRequest.GetStatus)) {
       reset.noteUse();
@@ -299,27 +292,11 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     return new ConsensusRequest.Answer(peers.histories().position(), body);
   }
 
-  /**
-   * A log that names no other coordinator elects itself, and so can never follow theirs. It is
-   * given up only for their leader, or if this node's record shows that the log is old: any other
-   * sender may have been left out when this node was restored from a backup.
-   */
-  private boolean isFromBeforeGrowth(RatisServer server, ConsensusRequest.Envelope envelope) {
-    List<NodeId> theirs = envelope.configuration().all();
-    return server.mayHaveLedAlone()
-        && theirs.size() > 1
-        && theirs.contains(peers.self())
-        && (envelope.isFromALeader()
-            || peers
-                .identity()
-                .recordedElsewhere()
-                .filter(record -> record.version() > peers.histories().position().version())
-                .isPresent());
-  }
-
   /** A node is needed if the sender counts it as a coordinator, or is copying the log to it. */
   private void wakeFor(ConsensusRequest.Envelope envelope) {
-    if (envelope.configuration().contains(peers.self()) || envelope.isFromALeader()) {
+    if (envelope.configuration().contains(peers.self())
+        || envelope.request() instanceof ConsensusRequest.Append
+        || envelope.request() instanceof ConsensusRequest.Install) {
       calledAtNanos = System.nanoTime();
       if (resting) {
         resting = false;

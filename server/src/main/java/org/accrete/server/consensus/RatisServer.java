@@ -51,7 +51,6 @@ final class RatisServer implements AutoCloseable {
   private final RatisClient client;
   private final RaftServer.Division division;
   private final ConfigurationGuard configurationGuard;
-  private final boolean openedEmpty;
   private volatile boolean started;
   private long checkedAtNanos = System.nanoTime();
 
@@ -73,7 +72,6 @@ final class RatisServer implements AutoCloseable {
     voter = new Voter(this, peers.self());
     reader = new RatisStateMachine(folder, expected.snapshotIndex(), applied, restartGuard);
     hadLog = folder.hadLog();
-    openedEmpty = expected.lastIndex() < 0 && expected.snapshotIndex() < 0;
     server =
         RaftServer.newBuilder()
             .setServerId(RatisIds.id(peers.self()))
@@ -136,12 +134,6 @@ final class RatisServer implements AutoCloseable {
         own.getLogEntryIndex(),
         RatisIds.nodes(own.getCurrentPeers()),
         RatisIds.nodes(own.getPreviousPeers()));
-  }
-
-  /** A log that is being fetched may also name only this node, until its later entries come. */
-  boolean mayHaveLedAlone() {
-    return configuration().all().equals(List.of(peers.self()))
-        && (!openedEmpty || restartGuard.proven());
   }
 
   long term() {

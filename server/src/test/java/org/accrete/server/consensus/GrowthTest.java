@@ -1,6 +1,5 @@
 package org.accrete.server.consensus;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
@@ -24,7 +23,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Coordinator 0 founds a cluster alone, and then gains 1 and 2. Their only seed is still 0. */
+/** Coordinators 0 and 1 found a cluster, and then gain 2. */
 @Execution(ExecutionMode.CONCURRENT)
 class GrowthTest {
   @TempDir Path root;
@@ -35,21 +34,21 @@ class GrowthTest {
   }
 
   @Test
-  void theLogOutlivesTheFounderWhichReturnsEmpty() throws IOException {
+  void theLogOutlivesAFounderWhichReturnsEmpty() throws IOException {
     try (TestCoordinators group = founded()) {
       grow(group);
       group.stop(0);
       group.commit("without");
-      assertEquals(List.of("alone", "grown", "without"), group.confirmed(1));
+      assertEquals(List.of("early", "grown", "without"), group.confirmed(1));
 
       FileUtils.deleteFully(group.folder(0));
       group.start(0);
-      assertEquals(List.of("alone", "grown", "without"), group.confirmed(0));
+      assertEquals(List.of("early", "grown", "without"), group.confirmed(0));
     }
   }
 
   @Test
-  void aFounderOnADiskFromItsTimeAloneGivesThatLogUp() throws IOException {
+  void aFounderOnADiskFromBeforeTheThirdCatchesUp() throws IOException {
     try (TestCoordinators group = founded()) {
       group.stop(0);
       Path old = root.resolve("old");
@@ -63,65 +62,60 @@ class GrowthTest {
       group.stop(0);
       group.commit("without");
 
-      group.cutOff(0);
       group.start(0, old);
-      TestCoordinators.await(
-          "a second leader",
-          () -> TestCoordinators.succeeds(group.consensus(0).propose("stray".getBytes(UTF_8))));
-      group.heal();
-      TestCoordinators.await("its log", () -> group.entries(0).contains("without"));
-      assertEquals(List.of("alone", "grown", "without"), group.confirmed(0));
+      assertEquals(List.of("early", "grown", "without"), group.confirmed(0));
     }
   }
 
   /** The first message that is lost holds the joint configuration, or the new one. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void bothCrashWhileTheSecondIsAdded(boolean joint) {
+  void allCrashWhileTheThirdIsAdded(boolean joint) {
     try (TestCoordinators group = founded()) {
+      int leader = group.leader();
       AtomicBoolean reached = new AtomicBoolean();
       group.passes =
           (_, request) -> {
-            if (namesTwoCoordinators(request, joint)) {
+            if (namesThreeCoordinators(request, joint)) {
               reached.set(true);
             }
             return !reached.get();
           };
-      group.start(1);
+      group.start(2);
       TestCoordinators.await(
           "the change",
           () -> {
-            group.consensus(0).add(group.id(1));
+            group.consensus(leader).add(group.id(2));
             return reached.get();
           });
 
       group.close();
       group.passes = (_, _) -> true;
-      List.of(0, 1).forEach(group::start);
+      List.of(0, 1, 2).forEach(group::start);
       group.commit("after");
-      assertEquals(List.of("alone", "after"), group.confirmed(group.leader()));
+      assertEquals(List.of("early", "after"), group.confirmed(group.leader()));
     }
   }
 
   private TestCoordinators founded() {
-    TestCoordinators group = new TestCoordinators(root, 1);
-    group.commit("alone");
+    TestCoordinators group = new TestCoordinators(root, 2);
+    group.commit("early");
     IntStream.range(0, 3).forEach(member -> group.identity(member).record(LastSeen.only(1)));
     return group;
   }
 
   private static void grow(TestCoordinators group) {
-    List.of(1, 2).forEach(group::add);
+    group.add(2);
     group.commit("grown");
   }
 
-  private static boolean namesTwoCoordinators(ConsensusRequest request, boolean joint) {
+  private static boolean namesThreeCoordinators(ConsensusRequest request, boolean joint) {
     try {
       return request instanceof ConsensusRequest.Append(byte[] message)
           && AppendEntriesRequestProto.parseFrom(message).getEntriesList().stream()
               .map(entry -> entry.getConfigurationEntry())
               .anyMatch(
-                  each -> each.getPeersCount() == 2 && (each.getOldPeersCount() > 0) == joint);
+                  each -> each.getPeersCount() == 3 && (each.getOldPeersCount() > 0) == joint);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
