@@ -170,6 +170,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a stranger ended nodes with pipelined headers](bug-stranger-fills-the-heap.md) | fixed |
 | [one analyst took every place for loads](bug-one-analyst-takes-every-load-slot.md) | fixed |
 | [one analyst's long polls filled the leader](bug-long-polls-fill-the-leader.md) | fixed |
+| [on starved processors, a request waits behind another's burst of connections](bug-burst-of-connections.md) | partly fixed |
 | [one analyst's receipts shut everybody out](bug-receipts-shut-everyone-out.md) | fixed |
 | [a revoked token worked at a node that had been away](bug-revoked-token-at-a-stale-node.md) | fixed |
 | [a failed load forgot why](bug-failed-load-forgets-why.md) | fixed |

@@ -1,10 +1,12 @@
 package org.accrete.server.http;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import org.accrete.server.transport.AnonymousConnections;
 import org.accrete.server.transport.TcpTransport;
@@ -16,6 +18,7 @@ import org.accrete.server.transport.TcpTransport;
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 public final class HttpServer implements AutoCloseable {
   private static final int MOST_ANONYMOUS = 512;
+  private static final int MOST_WITHOUT_THREADS = 512;
 
   /** What the connections of a node share. */
   record Limits(AnonymousConnections anonymous, ConnectionShares connections) {}
@@ -26,11 +29,13 @@ public final class HttpServer implements AutoCloseable {
   private final Limits limits =
       new Limits(new AnonymousConnections(MOST_ANONYMOUS), new ConnectionShares());
 
+  private final ThreadStarter starter = new ThreadStarter(MOST_WITHOUT_THREADS);
   private final PauseDetector pauses = new PauseDetector(System.nanoTime());
 
   public HttpServer(RequestHandler handler) {
     this.handler = handler;
     threads.execute(this::watchForPauses);
+    threads.execute(starter::run);
   }
 
   /** Takes over a connection, after TLS if there is any. */
@@ -50,8 +55,18 @@ public final class HttpServer implements AutoCloseable {
             .setHeadersFactory(RequestHeaders.BOUNDED)
             .setTrailersFactory(RequestHeaders.BOUNDED);
     pipeline.addLast(new HttpServerCodec(decoding), reader);
-    limits.anonymous().add(pipeline.channel());
-    threads.execute(new HttpConnection(pipeline.channel(), reader, handler, limits)::run);
+    Channel channel = pipeline.channel();
+    starter.submit(() -> start(channel, reader));
+  }
+
+  private void start(Channel channel, BlockingRequestReader reader) {
+    try {
+      limits.anonymous().add(channel);
+      threads.execute(new HttpConnection(channel, reader, handler, limits)::run);
+    } catch (RejectedExecutionException | OutOfMemoryError _) {
+      // The node is closing, or the system has no thread to give. The client asks again.
+      channel.close();
+    }
   }
 
   @Override
