@@ -23,3 +23,6 @@ relation is appended to or repartitioned meanwhile, and it repeats the rows that
 **Tests.** `test_rows_that_were_loaded_twice_hide_no_others`, `test_a_relation_that_has_been_replaced_is_not_downloaded_in_part`,
 `test_pages_of_a_stored_relation_are_of_one_version` and `test_a_preview_has_the_columns_of_its_own_rows` in the Python tests;
 `DailyLoopTest.aPreviewThatShowsDuplicatesCountsThem`.
+
+**A regression,** found by the tester of this fix. A page in JSON holds fewer values than a block, so a long `preview` in Python came short. It now reads
+further pages of the same version. The test is `test_a_preview_may_be_longer_than_a_page`.

@@ -16,6 +16,7 @@ from .errors import Forbidden, InputError
 from .loading import Loader
 from .progress import Bar
 from .query import Query
+from .results import PAGE_ROWS
 from .tables import Table
 
 #: Every snapshot that is loaded gives `scale` one row.
@@ -99,11 +100,18 @@ class Cluster:
         """A frame with some rows of a stored relation. No query is run."""
         import pandas
 
-        target = path("datasets", dataset, "relations", relation, limit=rows)
-        page = self._connection.json("GET", target, costly=True)
+        found, after = [], {}
+        while True:
+            limit = min(rows - len(found), PAGE_ROWS)
+            target = path("datasets", dataset, "relations", relation, limit=limit, **after)
+            page = self._connection.json("GET", target, costly=True)
+            found += page["rows"]
+            if len(found) >= min(rows, page["loaded_rows"]):
+                break
+            after = {"from": len(found), "version": page["version"]}
         return pandas.DataFrame(
             {
-                column["name"]: blocks.parse(column["type"], [row[at] for row in page["rows"]])
+                column["name"]: blocks.parse(column["type"], [row[at] for row in found])
                 for at, column in enumerate(page["columns"])
             }
         )

@@ -9,7 +9,7 @@ from .connection import path
 from .errors import AccreteError, NotFound
 from .loading import in_parallel
 
-_PAGE_ROWS = 1 << 16
+PAGE_ROWS = 1 << 16
 
 
 class _NoSuchOutput(NotFound, KeyError):
@@ -65,7 +65,7 @@ class _Outputs(Mapping):
 
         def read(turn, first):
             """Wide rows come in shorter pages, so this may take several."""
-            end = min(len(array), first + _PAGE_ROWS)
+            end = min(len(array), first + PAGE_ROWS)
             digest = 0
             while first < end:
                 page = {"from": first, "limit": end - first, "format": "block", **self._selector}
@@ -78,7 +78,7 @@ class _Outputs(Mapping):
                 first = first + rows if rows else end
             return digest
 
-        digest = sum(in_parallel(read, range(0, len(array), _PAGE_ROWS))) % 2**64
+        digest = sum(in_parallel(read, range(0, len(array), PAGE_ROWS))) % 2**64
         if digest != int(output["digest"], 16):
             raise AccreteError(f"{name} arrived with the wrong digest. Fetch it again.")
         return array

@@ -35,6 +35,15 @@ def test_extreme_values_survive_a_round_trip(cluster):
     assert set(preview.itertuples(index=False, name=None)) == rows
 
 
+def test_a_preview_may_be_longer_than_a_page(cluster):
+    pytest.importorskip("pandas")
+    rows = np.arange(400_000).reshape(-1, 10)
+    cluster.load("long-preview", {"r": rows})
+    assert len(cluster.preview("long-preview", "r", rows=30_000)) == 30_000
+    whole = cluster.preview("long-preview", "r", rows=10**6)
+    assert sorted(whole.values.tolist()) == rows.tolist()
+
+
 def test_many_blocks_and_pages(cluster):
     pandas = pytest.importorskip("pandas")
     ids = np.random.default_rng(1).permutation(300_000) * (2**44 + 1)
