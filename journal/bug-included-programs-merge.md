@@ -21,3 +21,7 @@ galaxy and a host that is not itself asked about. Times were not measured again.
 **Test.** `LinkerTest.twoFilesMayNotEachDefineARelation`, and in `LibraryByReferenceTest` `aRouteIsTheSameBesideABreadthFirstSearch`,
 `aSecondDescendantFailsTheQuery` and `theHostsTreesAreNotAmongTheGalaxiesMainProgenitors`. `rulesMayBeAddedToAnotherFilesRelation`
 and `anyTwoProgramsCanBeIncludedTogetherUnlessBothLinkHaloes` hold what must not be refused.
+
+**A gap,** found by the tester of this fix. A user's `tree` still merged with the library's if it was declared in one file and used in another, or
+only by `--only`. Those uses now count, for a relation that the library does not output. One that it outputs is taken to be added to, as before.
+The test is `aRelationIsNotMergedWithALibrarysHelperWhereverItIsUsed`.

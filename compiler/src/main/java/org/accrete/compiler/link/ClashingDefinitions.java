@@ -17,7 +17,8 @@ import org.accrete.compiler.syntax.Token;
  *
  * <p>A file <i>defines</i> a relation if it declares it, derives it, uses it, and has no {@code
  * .input} for it. Any other rule is meant to add rows. The library's files work together, so there
- * one file may declare a relation that others derive or use.
+ * one file may declare a relation that others derive or use. Whoever else uses the name of one of
+ * the library's helpers, which it does not output, means the relation of their own files.
  */
 final class ClashingDefinitions {
   /** A relation as one file sees it. */
@@ -35,6 +36,7 @@ final class ClashingDefinitions {
   private final Map<String, InFile> firstInLibrary = new HashMap<>();
   private final Map<InFile, Set<String>> rules = new HashMap<>();
   private final Set<InFile> used = new HashSet<>();
+  private final Set<String> libraryOutputs = new HashSet<>();
   private final Set<InFile> inputs = new HashSet<>();
 
   private ClashingDefinitions() {}
@@ -43,12 +45,13 @@ final class ClashingDefinitions {
    * Throws at the later of two definitions that have different rules.
    *
    * @param statements with every file's declarations, and no components
+   * @param chosen the outputs that an option asks for
    */
-  static void check(List<Statement> statements) {
+  static void check(List<Statement> statements, List<String> chosen) {
     ClashingDefinitions definitions = new ClashingDefinitions();
     statements.forEach(definitions::noteDeclaration);
     statements.forEach(definitions::note);
-    definitions.compare();
+    definitions.compare(definitions.helpersUsedElsewhere(chosen));
   }
 
   private void noteDeclaration(Statement statement) {
@@ -64,9 +67,15 @@ final class ClashingDefinitions {
   private void note(Statement statement) {
     Set<String> heads = new HashSet<>();
     switch (statement) {
-      case Statement.IoStatement io ->
-          (io.direction() == Statement.Direction.INPUT ? inputs : used)
-              .add(InFile.of(io.relation()));
+      case Statement.IoStatement io when io.direction() == Statement.Direction.INPUT ->
+          inputs.add(InFile.of(io.relation()));
+      case Statement.IoStatement io -> {
+        InFile output = InFile.of(io.relation());
+        used.add(output);
+        if (output.isInLibrary()) {
+          libraryOutputs.add(output.relation());
+        }
+      }
       case Statement.Only only -> used.add(InFile.of(only.relation()));
       case Statement.Clause clause -> {
         for (Formula.Atom head : clause.heads()) {
@@ -94,13 +103,23 @@ final class ClashingDefinitions {
         : own;
   }
 
-  private void compare() {
+  private Set<String> helpersUsedElsewhere(List<String> chosen) {
+    Set<String> names = new HashSet<>(chosen);
+    used.stream().filter(use -> !use.isInLibrary()).forEach(use -> names.add(use.relation()));
+    names.retainAll(firstInLibrary.keySet());
+    names.removeAll(libraryOutputs);
+    return names;
+  }
+
+  private void compare(Set<String> helpers) {
     Map<String, Token> first = new HashMap<>();
     declared.forEach((relation, name) -> {
       Set<String> own = rules.get(relation);
       if (own == null
           || inputs.contains(relation)
-          || !(relation.isInLibrary() || used.contains(relation))) {
+          || !(relation.isInLibrary()
+              || used.contains(relation)
+              || helpers.contains(name.text()))) {
         return;
       }
       Token earlier = first.putIfAbsent(name.text(), name);

@@ -53,7 +53,7 @@ public final class Linker {
     SourceText source = new SourceText(name, whole);
     List<Statement> written = Expander.instantiate(Parser.program(source));
     List<Statement> statements = new ArrayList<>(Expander.flatten(written));
-    ClashingDefinitions.check(written);
+    ClashingDefinitions.check(written, options.only());
     if (options.equals(LinkOptions.NONE)) {
       return whole;
     }

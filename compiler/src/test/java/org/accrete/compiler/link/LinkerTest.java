@@ -30,6 +30,7 @@ final class LinkerTest {
               """,
           "types.dl", ".type Id = number .include \"main.dl\"",
           "more.dl", "edge(3, 4).",
+          "roots.dl", ".decl tree(halo: number) tree(1).",
           "row.dl", ".decl row(x: number)",
           "bad.dl", "\n\n  oops(1).");
 
@@ -74,6 +75,18 @@ final class LinkerTest {
             ".include \"from-galacticus\" .include \"sublink-trees\" .include \"mergers\"")) {
       assertTrue(refusal(text, LinkOptions.NONE).contains("by other rules"), text);
     }
+  }
+
+  @Test
+  void aRelationIsNotMergedWithALibrarysHelperWhereverItIsUsed() {
+    String both = ".include \"main-branch\" .include \"roots.dl\" ";
+    assertTrue(refusal(both + ".output tree", LinkOptions.NONE).contains("by other rules"));
+    assertTrue(refusal(both + "?- tree(h).", LinkOptions.NONE).contains("by other rules"));
+    assertTrue(refusal(both, only("tree")).contains("by other rules"));
+    String added =
+        ".include \"shortest-paths\" .decl distance(vertex: number, min length: number)"
+            + " distance(1, 0).";
+    assertDoesNotThrow(() -> compile(added, only("distance")));
   }
 
   @Test
