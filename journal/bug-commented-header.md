@@ -16,3 +16,6 @@ declared ones. A header on the first line is skipped unseen, as in Soufflé.
 
 **Test.** `TextInputTest.rowsMustFitAHeaderWhoseNamesChooseTheFields`, `theFirstRowIsNotTakenForAHeader` and
 `theHeaderOfARelationWithNoColumnsIsBlank`.
+
+**A gap,** found by the tester of this fix. `# name kind` above rows with tabs was taken for prose, and the first row was lost. A comment
+that has all the declared names now lists the columns, whatever separates them. The test is `aCommentMayListTheColumnsWithAnotherDelimiter`.

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
@@ -49,7 +50,10 @@ record TextHeader(List<String> names, long end) {
     while (lines.hasNext()) {
       int next = lines.tokenizeInto(fields);
       if (fields.count() == 0) {
-        commentWidths.set(namesIn(lines, next, dialect));
+        String line = new String(lines.text, lines.position, next - lines.position, UTF_8);
+        String comment = line.substring(dialect.comment().length()).strip();
+        commentWidths.set(namesIn(comment, dialect));
+        commentWidths.set(declaredNamesIn(comment, directive));
       } else if (!fields.blankFrom(0) || directive.schema().arity() == 0) {
         List<String> names = strings(fields);
         if (lines.offset() > start && mayBeRow(names, commentWidths, directive, dialect)) {
@@ -81,18 +85,27 @@ record TextHeader(List<String> names, long end) {
             .mapToObj(values::get)
             .toList();
     return numeric.isEmpty()
-        ? commentWidths.get(names.size()) && !values.equals(directive.schema().columns())
+        ? commentWidths.get(names.size())
+            && !folded(values).equals(folded(directive.schema().columns()))
         : numeric.stream().allMatch(NUMBER.asMatchPredicate());
   }
 
-  /** How many columns the comment that ends at {@code end} could name. Prose names none. */
-  private static int namesIn(LineBuffer lines, int end, TextDialect dialect) {
-    String line = new String(lines.text, lines.position, end - lines.position, UTF_8);
-    String text = line.substring(dialect.comment().length()).strip();
+  /** How many words a comment has, if the declared names are among them. */
+  private static int declaredNamesIn(String text, FileDirective directive) {
+    List<String> words = folded(List.of(text.split("[\\s,;|]+", -1)));
+    return words.containsAll(folded(directive.schema().columns())) ? words.size() : 0;
+  }
+
+  /** How many columns a comment could name. Prose names none. */
+  private static int namesIn(String text, TextDialect dialect) {
     String delimiter =
         dialect.delimiter().isEmpty() ? "[ \t]+" : Pattern.quote(dialect.delimiter());
     int names = text.split(delimiter, -1).length;
     return text.isEmpty() || (names == 1 && text.contains(" ")) ? 0 : names;
+  }
+
+  private static List<String> folded(List<String> names) {
+    return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
   }
 
   private static List<String> strings(FieldTokenizer fields) {
