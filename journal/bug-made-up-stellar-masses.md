@@ -16,3 +16,7 @@ snapshot's chunks up to the first with masses, and a dataset that is absent is l
 
 **Test.** In `SimulationTest`, `massesThatASnapshotLacksAreNotMadeUp` and the four tests after it. In Python,
 `test_stars_are_loaded_for_every_snapshot_or_for_none`.
+
+**A regression,** found by the tester of this fix. A SWIFT run without catalogues could not be appended to once its user had saved a `catalogue`.
+One with no `position` beside it is now taken for the user's. So if `position` was dropped or left out, an append before its catalogue is not refused.
+The test is `snapshotsWithoutCataloguesAreAppendedBesideTheUsersOwn`.

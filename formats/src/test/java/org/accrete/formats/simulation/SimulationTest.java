@@ -153,8 +153,16 @@ class SimulationTest {
     InputError late = assertThrows(InputError.class, () -> appended("member", "scale"));
     assertTrue(String.valueOf(late.getMessage()).contains("has no catalogue"));
     Files.delete(folder.resolve("fof_0001.hdf5"));
-    InputError error = assertThrows(InputError.class, () -> appended("scale", "catalogue"));
+    InputError error =
+        assertThrows(InputError.class, () -> appended("scale", "catalogue", "position"));
     assertTrue(String.valueOf(error.getMessage()).contains("cannot give catalogue"));
+  }
+
+  @Test
+  void snapshotsWithoutCataloguesAreAppendedBesideTheUsersOwn() throws IOException {
+    new ToySimulation(folder, Code.SWIFT, 0, 1).add(1, 9, 9);
+    Files.delete(folder.resolve("fof_0001.hdf5"));
+    assertEquals(List.of("member", "scale"), appended("member", "scale", "catalogue"));
   }
 
   @Test
