@@ -9,7 +9,10 @@ member out of the zeros, and never read the snapshot again.
 so there it counts only if `/proc/locks` lists a writer's lock. The reader takes no lock, since a simulation that reopens its file would
 then fail. SWIFT's reader also refuses two particles whose id and group are both 0, which needs neither flag nor lock.
 
-**Not seen.** A file in an older layout that is open on another machine, or closed half filled, and does not change during the load, unless SWIFT's zeros show it.
+**A gap,** found by the tester of this fix. A writer with `HDF5_USE_FILE_LOCKING=FALSE` was not seen. `OpenFiles` now looks for it among the processes'
+descriptors, once for each version of a file whose flag is set. The test is `aWriterThatTakesNoLockIsKnownByItsOpenFile`.
+
+**Not seen.** A file in an older layout that is open on another machine, or with no lock by another user, or closed half filled, and does not change during the load, unless SWIFT's zeros show it.
 
 **Test.** `ChangedFilesTest.anHdf5FileThatSaysThatItIsOpenForWritingIsRefused` and `inTheOldFormatItMustAlsoBeLocked`, and
 `SimulationTest.particlesThatAreNotYetWrittenAreNotLoaded`.

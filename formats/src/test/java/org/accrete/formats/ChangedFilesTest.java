@@ -92,6 +92,19 @@ class ChangedFilesTest {
   }
 
   @Test
+  void aWriterThatTakesNoLockIsKnownByItsOpenFile() throws Exception {
+    assumeTrue(Files.exists(Path.of("/proc/self/fd")), "only Linux lists its open files");
+    byte[] bytes = Files.readAllBytes(TestInputs.sample("tree.0.hdf5"));
+    bytes[20] = 1;
+    Path file = Files.write(folder.resolve("tree.0.hdf5"), bytes);
+    TestInputs input = TestInputs.of(file, "halo", "format=sublink");
+    try (var _ = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
+      input.fails("open for writing");
+    }
+    assertFalse(input.rows().isEmpty());
+  }
+
+  @Test
   void aFileThatGrowsWhileItsLastSplitIsReadIsRefused() throws IOException {
     Path file = Files.writeString(folder.resolve("r.facts"), "1\n");
     RowSource source = TestInputs.of(file, "x").source();

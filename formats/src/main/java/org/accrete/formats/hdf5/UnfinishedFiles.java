@@ -28,7 +28,8 @@ final class UnfinishedFiles {
     int version = start.get(VERSION_AT);
     int flags = start.get(version < 2 ? 20 : 11);
     // Before version 3, some libraries left the flag set in the files that they closed.
-    if ((flags & WRITE_FLAGS) != 0 && (version >= 3 || isLocked(path))) {
+    if ((flags & WRITE_FLAGS) != 0
+        && (version >= 3 || isLocked(path) || OpenFiles.hasWriter(path))) {
       throw new InputError(
           path.toString(),
           "the file is open for writing, or its writer died",
