@@ -15,3 +15,6 @@ all types: an append with `--types` is refused, and one without is not. AREPO is
 
 **Test.** In `SimulationTest`, `anAppendMustChooseTheSameParticleTypes`, `anAppendDoesNotMixGroupsWithSubhaloes` and
 `massesThatASnapshotLacksAreNotMadeUp`.
+
+**Misleading advice,** found by the tester of this fix. The refusal of an older data set's usual `--types` said that it had been loaded without, and to append
+in that way, which mixed the types. It now says that they are not recorded, and how to record them. `anAppendMustChooseTheSameParticleTypes` checks that.

@@ -110,18 +110,24 @@ public final class PartialRelations {
   private static void requireSameTypes(SnapshotFiles snapshot, Set<String> stored) {
     Optional<String> earlier =
         stored.stream().filter(name -> name.startsWith(SimulationRelations.ONLY_TYPES)).findFirst();
-    if (!earlier.equals(
-        SimulationRelations.onlyTypes(snapshot.types()).map(RelationSchema::relation))) {
-      String option =
-          earlier
-              .map(name -> name.substring(SimulationRelations.ONLY_TYPES.length()))
-              .map(types -> "with --types " + types.replace('_', ','))
-              .orElse("without --types");
+    Optional<String> now =
+        SimulationRelations.onlyTypes(snapshot.types()).map(RelationSchema::relation);
+    if (earlier.equals(now)) {
+      return;
+    }
+    if (earlier.isEmpty()) {
       throw new InputError(
           "snapshot " + snapshot.number(),
-          "the data set's other snapshots are recorded as loaded " + option,
-          "Append in the same way, or drop the data set and load all of its snapshots again.");
+          "the data set has no record of its particle types: it was loaded without --types, or by a"
+              + " version that kept none",
+          "Its snapshots must all have the same types. If it was loaded with these, add an empty relation %s(snapshot: number) to it, and repeat this command."
+              .formatted(now.orElseThrow()));
     }
+    throw new InputError(
+        "snapshot " + snapshot.number(),
+        "the data set's other snapshots are recorded as loaded with --types "
+            + earlier.get().substring(SimulationRelations.ONLY_TYPES.length()).replace('_', ','),
+        "Append in the same way, or drop the data set and load all of its snapshots again.");
   }
 
   /** Only subhaloes give {@code ranked}. */

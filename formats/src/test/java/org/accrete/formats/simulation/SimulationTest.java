@@ -174,6 +174,7 @@ class SimulationTest {
     assertRefused("--types 1,4", () -> appended(ofTypes(1), some));
     String[] all = relations(ofTypes()).toArray(String[]::new);
     assertRefused("without --types", () -> appended(ofTypes(1), all));
+    assertRefused("an empty relation only_types_1(snapshot", () -> appended(ofTypes(1), all));
   }
 
   @Test
