@@ -360,6 +360,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Python's `load_files` read files by the wrong schema](bug-python-schema-includes.md) | fixed |
 | [The API ignored a misspelt field of a submission](bug-unknown-submission-field.md) | fixed |
 | [The shell kept rules that were commented out](bug-shell-blank-line-in-comment.md) | fixed |
+| [the shell kept other rules than it was given](bug-shell-loses-statements.md) | fixed |
 | [Some symbols did not read back from text](bug-text-read-back.md) | fixed |
 | [A misspelt option of an input was ignored](bug-unknown-input-option.md) | fixed |
 | [A misspelt option of an output was ignored](bug-unknown-output-option.md) | fixed |

@@ -173,6 +173,25 @@ class DailyLoopTest {
     assertEquals(3, shell.json("preview later --dataset kept").get("total_rows").asInt());
   }
 
+  @Test
+  void theShellKeepsWhatSharesAnEntryWithAQuestion() throws Exception {
+    String script = ".decl a(x: number)\na(41). ?- a(x).\na(42).\n?- a(y), y < 42.\n";
+    String out = shell.run("shell", script).expect(0).out();
+    assertTrue(out.contains("y\n41\n"), out);
+  }
+
+  @Test
+  void theShellSaysWhatItCannotForget() throws Exception {
+    String script = ".decl a(x: number)\n.decl b(x: number)\na(1). b(2).\n\\forget a\n";
+    shell.run("shell", script).expect(2, "a still has rules or facts");
+  }
+
+  @Test
+  void aBlankLineEndsNoRuleInAScript() throws Exception {
+    String script = ".decl a(x: number)\n.decl b(x: number)\na(1).\nb(x) :-\n\n  a(x).\nb\n";
+    assertTrue(shell.run("shell", script).expect(0).out().contains("x\n1\n"));
+  }
+
   private static void load(String dataset) throws Exception {
     shell.json(
         "load "

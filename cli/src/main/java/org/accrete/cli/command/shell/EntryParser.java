@@ -20,8 +20,12 @@ final class EntryParser extends DefaultParser {
     setQuoteChars(new char[0]);
   }
 
-  /** Text that cannot be mended by going on is complete too, so that its error is shown. */
-  static boolean isComplete(String entry) {
+  /**
+   * Text that cannot be mended by going on is complete too, so that its error is shown.
+   *
+   * @param atPrompt if so, a blank line gives an unfinished entry up; in a script it means nothing
+   */
+  static boolean isComplete(String entry, boolean atPrompt) {
     if (entry.strip().startsWith("\\")) {
       return true;
     }
@@ -31,7 +35,7 @@ final class EntryParser extends DefaultParser {
     } catch (ProgramError error) {
       return !error.diagnostics().getFirst().message().contains("comment never ends");
     }
-    if (entry.endsWith("\n\n")) {
+    if (atPrompt && entry.endsWith("\n\n")) {
       return true;
     }
     int open = 0;
@@ -50,7 +54,7 @@ final class EntryParser extends DefaultParser {
 
   @Override
   public ParsedLine parse(String line, int cursor, ParseContext context) {
-    if (context == ParseContext.ACCEPT_LINE && !isComplete(line + "\n")) {
+    if (context == ParseContext.ACCEPT_LINE && !isComplete(line + "\n", true)) {
       throw new EOFError(-1, cursor, "the entry is not finished");
     }
     return super.parse(line, cursor, context);

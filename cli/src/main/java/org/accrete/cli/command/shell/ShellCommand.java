@@ -92,7 +92,7 @@ public final class ShellCommand extends Subcommand {
       String line = script.readLine();
       more = line != null;
       entry.append(more ? line + "\n" : "");
-      if (!more || EntryParser.isComplete(entry.toString())) {
+      if (!more || EntryParser.isComplete(entry.toString(), false)) {
         int outcome = enter(session, entry.toString());
         exitCode = outcome == DONE ? exitCode : outcome;
         entry.setLength(0);

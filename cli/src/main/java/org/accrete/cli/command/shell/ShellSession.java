@@ -46,7 +46,6 @@ final class ShellSession {
   static final Map<String, String> COMMANDS = commands();
 
   private static final String FILE = "<input>";
-  private static final String ANSWER = Statement.Query.relation(1);
 
   private final Client client;
   private final Terminal terminal;
@@ -129,24 +128,34 @@ final class ShellSession {
   }
 
   private void define(String entry) {
-    List<Statement> statements =
-        Parser.program(new SourceText(FILE, Linker.include(FILE, entry, ProgramFile::contents)));
-    long questions = statements.stream().filter(Statement.Query.class::isInstance).count();
+    List<Statement> statements = statements(entry);
+    int questions = questions(entry);
     if (questions > 1) {
       throw CommandFailure.badInput("ask one question at a time.");
     }
+    int earlier = entries.stream().mapToInt(ShellSession::questions).sum();
+    String answer = Statement.Query.relation(earlier + 1);
     // Whether a relation is filled and read can only be judged when a question is asked.
-    program(entry, questions > 0 ? List.of(ANSWER) : List.of()).program().warnings().stream()
+    program(entry, questions > 0 ? List.of(answer) : List.of()).program().warnings().stream()
         .filter(warning ->
             warning.message().startsWith("nothing ")
                 ? questions > 0
                 : warning.position().file().equals(FILE))
         .forEach(warning -> terminal.warn(warning.render()));
     if (questions > 0) {
-      run(entry, ANSWER, null).preview(rows);
-    } else if (!statements.isEmpty()) {
+      run(entry, answer, null).preview(rows);
+    }
+    if (statements.size() > questions) {
       entries.add(entry);
     }
+  }
+
+  private static List<Statement> statements(String entry) {
+    return Parser.program(new SourceText(FILE, Linker.include(FILE, entry, ProgramFile::contents)));
+  }
+
+  private static int questions(String entry) {
+    return (int) statements(entry).stream().filter(Statement.Query.class::isInstance).count();
   }
 
   private void show(String relation) {
@@ -220,13 +229,15 @@ final class ShellSession {
     int before = entries.size();
     entries.removeIf(entry ->
         !entry.startsWith(".")
-            && Parser.program(
-                    new SourceText(FILE, Linker.include(FILE, entry, ProgramFile::contents)))
-                .stream()
+            && statements(entry).stream()
                 .allMatch(each ->
                     each instanceof Statement.Clause clause
                         && clause.heads().stream().allMatch(head -> head.relation().is(relation))));
     terminal.note("Entries removed: " + (before - entries.size()) + ".");
+    if (isDerived(relation)) {
+      throw CommandFailure.badInput(
+          relation + " still has rules or facts, in entries that hold more. See \\program.");
+    }
   }
 
   private FinishedQuery run(String entry, String relation, QueryOptions.@Nullable Save save) {

@@ -26,7 +26,7 @@ final class LineEditingTest {
         "a(\"never closed"
       })
   void enterEndsThese(String entry) {
-    assertTrue(EntryParser.isComplete(entry + "\n"));
+    assertTrue(EntryParser.isComplete(entry + "\n", true));
   }
 
   @ParameterizedTest
@@ -43,7 +43,7 @@ final class LineEditingTest {
         "/* more\n"
       })
   void enterContinuesThese(String entry) {
-    assertFalse(EntryParser.isComplete(entry + "\n"));
+    assertFalse(EntryParser.isComplete(entry + "\n", true));
   }
 
   @Test
