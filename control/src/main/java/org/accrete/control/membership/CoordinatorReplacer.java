@@ -1,7 +1,6 @@
 package org.accrete.control.membership;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -21,9 +20,8 @@ import org.accrete.core.env.NodeId;
 
 /**
  * Keeps the number of voting coordinators up, by having a worker take the place of one that stays
- * away, or is being drained. In a cluster that has grown, it also adds a third coordinator to two,
- * and moves them to hosts of their own. Consensus makes the change safely whatever is asked of it;
- * this class only chooses.
+ * away, or is being drained. It also adds a third to two. Consensus makes the change safely
+ * whatever is asked of it; this class only chooses.
  *
  * <p>A replacement costs one copy of the log, and the old coordinator can return as a worker. So
  * there is no need to be sure that it is gone for good.
@@ -66,7 +64,7 @@ final class CoordinatorReplacer {
     if (mayReplace
         && now >= replaceAtMillis
         && (toReplace(voters, longAbsent).stream().anyMatch(leaving -> replace(leaving, voters))
-            || spread(voters))) {
+            || addThird(voters))) {
       replaceAtMillis = now + context.timings().silenceNanos() / 1_000_000;
     }
   }
@@ -180,46 +178,35 @@ final class CoordinatorReplacer {
   }
 
   /**
-   * Gives a coordinator to a host that has none, while the loss of one host would stop the log. Not
-   * if one host could elect a leader alone: back on old or empty disks, it would serve a rival
-   * cluster.
+   * Gives two coordinators on two hosts a third. Those of one host gain none: back on old or empty
+   * disks, that host would elect a leader alone, and serve a rival of the cluster that had left it.
    */
-  private boolean spread(Consensus.Voters voters) {
-    List<NodeId> members = voters.members();
-    List<String> hosts = members.stream().map(this::hostOf).toList();
-    Optional<NodeId> successor =
+  private boolean addThird(Consensus.Voters voters) {
+    List<String> hosts = voters.members().stream().map(this::hostOf).distinct().toList();
+    if (voters.members().size() != 2 || hosts.size() != 2 || !absent(voters).isEmpty()) {
+      return false;
+    }
+    Optional<NodeId> third =
         state.view().live().stream()
             .filter(node -> !node.draining() && !hosts.contains(node.host()))
             .map(Member::id)
             .min(Comparator.comparing(node -> attempts.getOrDefault(node, 0)));
-    int most = hosts.stream().mapToInt(host -> Collections.frequency(hosts, host)).max().orElse(0);
-    boolean oneHostSuffices = most >= Math.min(members.size(), members.size() / 2 + 2);
-    if (oneHostSuffices || successor.isEmpty() || !absent(voters).isEmpty()) {
-      return false;
-    } else if (members.size() < FEWEST_TO_REPLACE) {
-      return context.consensus().add(successor.get())
-          && begun(successor.get(), "adding the coordinator ");
+    if (third.isPresent() && context.consensus().add(third.get())) {
+      attempts.merge(third.get(), 1, Integer::sum);
+      workingState.logAfterCommit("adding the coordinator " + third.get());
+      return true;
     }
-    return members.stream()
-        .filter(node -> 2 * Collections.frequency(hosts, hostOf(node)) >= members.size())
-        .min(Comparator.comparing(context.self().id()::equals))
-        .filter(leaving -> replace(leaving, successor.get()))
-        .isPresent();
+    return false;
   }
 
   private boolean replace(NodeId lost, Consensus.Voters voters) {
-    return successor(lost, voters).filter(successor -> replace(lost, successor)).isPresent();
-  }
-
-  private boolean replace(NodeId leaving, NodeId successor) {
-    return context.consensus().replace(leaving, successor)
-        && begun(successor, "replacing coordinator " + leaving + " by ");
-  }
-
-  private boolean begun(NodeId successor, String change) {
-    attempts.merge(successor, 1, Integer::sum);
-    workingState.logAfterCommit(change + successor);
-    return true;
+    Optional<NodeId> successor = successor(lost, voters);
+    if (successor.isPresent() && context.consensus().replace(lost, successor.get())) {
+      attempts.merge(successor.get(), 1, Integer::sum);
+      workingState.logAfterCommit("replacing coordinator " + lost + " by " + successor.get());
+      return true;
+    }
+    return false;
   }
 
   private Optional<NodeId> successor(NodeId lost, Consensus.Voters voters) {

@@ -13,6 +13,8 @@ import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorReplacementTest {
   private final LeaderFixture cluster = new LeaderFixture();
@@ -55,22 +57,23 @@ class CoordinatorReplacementTest {
     assertFalse(status().degraded());
   }
 
-  @Test
-  void coordinatorsThatShareAHostMoveToHostsOfTheirOwn() {
-    cluster.start(worker(4, "host0"));
-    cluster.coordinators = Members.ids(0, 4, 1);
-    cluster.pass(30_000);
-    assertEquals(Members.ids(0, 1, 2), cluster.state().view().coordinators());
-  }
-
-  /** On old or empty disks, that host would serve a rival of the cluster that had left it. */
-  @Test
-  void butNotFromAHostThatCanElectALeaderAlone() {
+  /** On old or empty disks, that host would serve a rival of a cluster that had left it. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 1})
+  void coordinatorsThatMayHaveBegunOnOneHostStayThere(int third) {
     cluster.start(worker(4, "host0"));
     cluster.start(worker(5, "host0"));
-    cluster.coordinators = Members.ids(0, 4, 5);
+    cluster.coordinators = Members.ids(0, 4, third);
     cluster.pass(30_000);
-    assertEquals(Members.ids(0, 4, 5), cluster.coordinators);
+    assertEquals(Members.ids(0, 4, third), cluster.coordinators);
+  }
+
+  @Test
+  void norDoTwoOnOneHostGainAThird() {
+    cluster.start(worker(4, "host0"));
+    cluster.coordinators = Members.ids(0, 4);
+    cluster.pass(30_000);
+    assertEquals(Members.ids(0, 4), cluster.coordinators);
   }
 
   @Test
