@@ -365,10 +365,11 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [A misspelt option of an input was ignored](bug-unknown-input-option.md) | fixed |
 | [A misspelt option of an output was ignored](bug-unknown-output-option.md) | fixed |
 | [Stars and velocities were loaded for only some snapshots](bug-stars-of-some-snapshots.md) | fixed |
-| [An HDF5 file was loaded while it was half written](bug-unfinished-hdf5.md) | fixed |
+| [An HDF5 file was loaded while it was half written](bug-unfinished-hdf5.md) | fixed; open for a writer that cannot be seen |
 | [Stripped files gave stars no mass, and appends left relations with only some snapshots](bug-made-up-stellar-masses.md) | fixed |
-| [Appends mixed particle types and kinds of halo, and wind cells counted as stars](bug-mixed-appends.md) | fixed |
+| [Appends mixed particle types and kinds of halo, and wind cells counted as stars](bug-mixed-appends.md) | fixed; open for data sets of earlier releases |
 | [A full disk left old and new outputs side by side, and `-q` hid a relation that was left out](bug-outputs-replaced-in-part.md) | fixed |
+| [two outputs that named one file in two ways overwrote each other](bug-outputs-share-a-file.md) | fixed |
 | [The command hung when one connection died silently](bug-silent-connection-hangs-command.md) | fixed |
 | [Names of columns and files were matched too loosely](bug-loose-names-in-files.md) | fixed |
 | [A header that begins with `#` shifted the columns, or cost the first row](bug-commented-header.md) | fixed |

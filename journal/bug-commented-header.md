@@ -8,14 +8,13 @@ Found by reading the code, by a developer: a true relation with no columns, writ
 line that is neither blank nor a comment, whatever it held.
 
 **Fix.** Rows must fit a header whose names are used. A header after comments or blank lines, whose names are not used, is refused if
-it could be a row: its numeric columns hold numbers, or, if there are only symbols, a comment has as many fields and the names are not the
+it could be a row: its numeric columns hold numbers, or, if there are only symbols, the names are not the
 declared ones. A header on the first line is skipped unseen, as in Soufflé.
 
-**Cost.** Some true headers after comments are refused, such as `0,1`. A row of only symbols is still taken for the header if
-`headers=true` is said of a file whose comments do not list the columns on one line: nothing tells it from one.
+**Cost.** Some true headers after comments are refused, such as `0,1`, or one above symbols with other names than the declared.
 
 **Test.** `TextInputTest.rowsMustFitAHeaderWhoseNamesChooseTheFields`, `theFirstRowIsNotTakenForAHeader` and
 `theHeaderOfARelationWithNoColumnsIsBlank`.
 
-**A gap,** found by the tester of this fix. `# name kind` above rows with tabs was taken for prose, and the first row was lost. A comment
-that has all the declared names now lists the columns, whatever separates them. The test is `aCommentMayListTheColumnsWithAnotherDelimiter`.
+**Gaps,** found by two testers of this fix. It first tried to tell from a comment's words whether the comment named the columns, and `# name kind` above tabs, or SExtractor's
+numbered list, still cost the first row. The guess is gone. The test is `aCommentMayListTheColumnsWithAnotherDelimiter`.

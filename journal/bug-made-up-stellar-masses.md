@@ -17,6 +17,5 @@ snapshot's chunks up to the first with masses, and a dataset that is absent is l
 **Test.** In `SimulationTest`, `massesThatASnapshotLacksAreNotMadeUp` and the four tests after it. In Python,
 `test_stars_are_loaded_for_every_snapshot_or_for_none`.
 
-**A regression,** found by the tester of this fix. A SWIFT run without catalogues could not be appended to once its user had saved a `catalogue`.
-One with no `position` beside it is now taken for the user's. So if `position` was dropped or left out, an append before its catalogue is not refused.
-The test is `snapshotsWithoutCataloguesAreAppendedBesideTheUsersOwn`.
+**A cost,** found by the tester of this fix. A SWIFT run without catalogues cannot be appended to while the data set has a `catalogue` of the user's own, so drop that first, or keep it in another data set.
+`15a9717e` took one with no `position` beside it for the user's. Another tester then appended a snapshot before its real catalogue, which was never loaded, so that change was undone.

@@ -12,7 +12,9 @@ then fail. SWIFT's reader also refuses two particles whose id and group are both
 **A gap,** found by the tester of this fix. A writer with `HDF5_USE_FILE_LOCKING=FALSE` was not seen. `OpenFiles` now looks for it among the processes'
 descriptors, once for each version of a file whose flag is set. The test is `aWriterThatTakesNoLockIsKnownByItsOpenFile`.
 
-**Not seen.** A file in an older layout that is open on another machine, or with no lock by another user, or closed half filled, and does not change during the load, unless SWIFT's zeros show it.
+**Not seen.** A file in an older layout that is open on another machine, or with no lock by another user or under another name, or closed half filled, and does not change during the load, unless SWIFT's zeros show it.
 
 **Test.** `ChangedFilesTest.anHdf5FileThatSaysThatItIsOpenForWritingIsRefused` and `inTheOldFormatItMustAlsoBeLocked`, and
 `SimulationTest.particlesThatAreNotYetWrittenAreNotLoaded`.
+
+**Open.** `soIsOneThatHasTheFileOpenUnderAnotherName` is expected to fail. Comparing inodes would touch every file that any process has open, and hang on a dead mount. Trusting the flag alone would refuse sound files of older libraries.

@@ -28,6 +28,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.formats.common.FileOpener;
 import org.accrete.formats.common.FileVersion;
 import org.accrete.formats.common.InputVersions;
@@ -102,6 +103,20 @@ class ChangedFilesTest {
       input.fails("open for writing");
     }
     assertFalse(input.rows().isEmpty());
+  }
+
+  /** A hard link hides the writer as well as another machine does. */
+  @Test
+  void soIsOneThatHasTheFileOpenUnderAnotherName() throws Exception {
+    byte[] bytes = Files.readAllBytes(TestInputs.sample("tree.0.hdf5"));
+    bytes[20] = 1;
+    Path written = Files.write(folder.resolve("elsewhere"), bytes);
+    Path file = Files.createLink(folder.resolve("tree.0.hdf5"), written);
+    TestInputs input = TestInputs.of(file, "halo", "format=sublink");
+    try (var _ = Files.newOutputStream(written, StandardOpenOption.APPEND)) {
+      ExpectedFailure.of(
+          "bug-unfinished-hdf5.md", "nothing was thrown", () -> input.fails("open for writing"));
+    }
   }
 
   @Test

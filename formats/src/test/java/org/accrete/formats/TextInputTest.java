@@ -304,18 +304,18 @@ class TextInputTest {
   void aCommentMayListTheColumnsWithAnotherDelimiter() throws IOException {
     String[] options = {"headers=true", "comment=#"};
     String columns = "name:symbol kind:symbol";
-    for (String comment : List.of("# name kind\n", "#Kind, Name\n")) {
+    for (String comment : List.of("# name kind\n", "#Kind, Name\n", "# 1 name\n# 2 kind\n")) {
       text(comment + "a\tx\nb\ty\n", columns, options).fails("header or a row");
       assertEquals(List.of("a|x"), text(comment + "Name\tKind\na\tx\n", columns, options).rows());
     }
-    assertEquals(List.of("a|x"), text("# by hand\nn\tk\na\tx\n", columns, options).rows());
+    text("# galaxy type\nn\tk\na\tx\n", columns, options).fails("header or a row");
   }
 
   @Test
   void aHeaderMayFollowComments() throws IOException {
     String[] options = {"headers=true", "comment=#"};
     assertEquals(List.of("1|2"), text("# x\ty\nid\t2020\n1\t2\n", "a b", options).rows());
-    assertEquals(List.of("x"), text("# by hand\n#\n\nname\nx\n", "a:symbol", options).rows());
+    assertEquals(List.of("x"), text("# by hand\n#\n\nname\nx\n", "name:symbol", options).rows());
     assertEquals(List.of("x"), text("# names\na\nx\n", "a:symbol", options).rows());
   }
 

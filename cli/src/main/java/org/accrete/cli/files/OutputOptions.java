@@ -129,13 +129,14 @@ public final class OutputOptions {
                     + ": this is not an ordinary file, and an output would replace it.\n"
                     + "  Give another name, or print the rows with -D -.");
           }
-          if (drafts.containsKey(file)) {
+          Path parent = Files.createDirectories(file.toAbsolutePath().getParent());
+          Path real = parent.toRealPath().resolve(file.getFileName());
+          if (drafts.containsKey(real)) {
             throw CommandFailure.badInput(
                 file + ": two outputs have this name. Give each its own filename.");
           }
-          Files.createDirectories(file.toAbsolutePath().getParent());
           RowWriter draft = OutputFiles.create(file, schema, options(directive));
-          drafts.put(file, draft);
+          drafts.put(real, draft);
           reader.read(
               block -> write(draft::write, block), terminal.progressListener("Writing " + file));
         }

@@ -46,9 +46,8 @@ public final class PartialRelations {
       for (RelationSchema relation : OPTIONAL) {
         if (!given.contains(relation)) {
           partial.add(relation);
-          if (stored.orElse(Map.of()).containsKey(relation.relation())
-              && !isUsersOwn(relation, snapshots.get(index), stored.orElseThrow().keySet())) {
-            throw cannotGive(relation, snapshots.get(index));
+          if (stored.orElse(Map.of()).containsKey(relation.relation())) {
+            requireUsersOwn(relation, snapshots.get(index));
           }
         }
       }
@@ -145,17 +144,12 @@ public final class PartialRelations {
     }
   }
 
-  /**
-   * SWIFT writes no stellar masses and need write no catalogue, so its users load their own. A
-   * catalogue that was read from its files came with {@code position}.
-   */
-  private static boolean isUsersOwn(
-      RelationSchema relation, SnapshotFiles snapshot, Set<String> stored) {
-    boolean isOwnCatalogue =
-        relation.equals(SimulationRelations.CATALOGUE)
-            && !stored.contains(SimulationRelations.POSITION.relation());
-    return (isOwnCatalogue || relation.equals(SimulationRelations.STELLAR))
-        && ChunkHeader.read(snapshot.paths().getFirst()).isSwift();
+  /** SWIFT writes no stellar masses, so its users load their own. */
+  private static void requireUsersOwn(RelationSchema relation, SnapshotFiles snapshot) {
+    if (!relation.equals(SimulationRelations.STELLAR)
+        || !ChunkHeader.read(snapshot.paths().getFirst()).isSwift()) {
+      throw cannotGive(relation, snapshot);
+    }
   }
 
   private static InputError cannotGive(RelationSchema relation, SnapshotFiles snapshot) {

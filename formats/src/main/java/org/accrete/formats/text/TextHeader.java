@@ -1,10 +1,7 @@
 package org.accrete.formats.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -46,17 +43,11 @@ record TextHeader(List<String> names, long end) {
       throws IOException {
     FieldTokenizer fields = new FieldTokenizer(dialect);
     long start = lines.offset();
-    BitSet commentWidths = new BitSet();
     while (lines.hasNext()) {
       int next = lines.tokenizeInto(fields);
-      if (fields.count() == 0) {
-        String line = new String(lines.text, lines.position, next - lines.position, UTF_8);
-        String comment = line.substring(dialect.comment().length()).strip();
-        commentWidths.set(namesIn(comment, dialect));
-        commentWidths.set(declaredNamesIn(comment, directive));
-      } else if (!fields.blankFrom(0) || directive.schema().arity() == 0) {
+      if (fields.count() > 0 && (!fields.blankFrom(0) || directive.schema().arity() == 0)) {
         List<String> names = strings(fields);
-        if (lines.offset() > start && mayBeRow(names, commentWidths, directive, dialect)) {
+        if (lines.offset() > start && mayBeRow(names, directive, dialect)) {
           throw new BadFieldException(
               0,
               "this may be the header or a row, since it follows a comment or a blank line",
@@ -71,9 +62,9 @@ record TextHeader(List<String> names, long end) {
     return List.of();
   }
 
-  /** Any name is a symbol, so symbols alone are in doubt only if a comment could name them. */
+  /** Any name is a symbol, so symbols alone are in doubt unless they are the declared names. */
   private static boolean mayBeRow(
-      List<String> names, BitSet commentWidths, FileDirective directive, TextDialect dialect) {
+      List<String> names, FileDirective directive, TextDialect dialect) {
     List<Integer> fieldOf = FieldMapping.positions(directive, dialect).orElse(List.of());
     if (fieldOf.isEmpty() || Collections.max(fieldOf) >= names.size()) {
       return false;
@@ -85,23 +76,8 @@ record TextHeader(List<String> names, long end) {
             .mapToObj(values::get)
             .toList();
     return numeric.isEmpty()
-        ? commentWidths.get(names.size())
-            && !folded(values).equals(folded(directive.schema().columns()))
+        ? !folded(values).equals(folded(directive.schema().columns()))
         : numeric.stream().allMatch(NUMBER.asMatchPredicate());
-  }
-
-  /** How many words a comment has, if the declared names are among them. */
-  private static int declaredNamesIn(String text, FileDirective directive) {
-    List<String> words = folded(List.of(text.split("[\\s,;|]+", -1)));
-    return words.containsAll(folded(directive.schema().columns())) ? words.size() : 0;
-  }
-
-  /** How many columns a comment could name. Prose names none. */
-  private static int namesIn(String text, TextDialect dialect) {
-    String delimiter =
-        dialect.delimiter().isEmpty() ? "[ \t]+" : Pattern.quote(dialect.delimiter());
-    int names = text.split(delimiter, -1).length;
-    return text.isEmpty() || (names == 1 && text.contains(" ")) ? 0 : names;
   }
 
   private static List<String> folded(List<String> names) {

@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.formats.TestInputs;
 import org.accrete.formats.simulation.ToySimulation.Code;
 import org.junit.jupiter.api.Test;
@@ -153,16 +154,8 @@ class SimulationTest {
     InputError late = assertThrows(InputError.class, () -> appended("member", "scale"));
     assertTrue(String.valueOf(late.getMessage()).contains("has no catalogue"));
     Files.delete(folder.resolve("fof_0001.hdf5"));
-    InputError error =
-        assertThrows(InputError.class, () -> appended("scale", "catalogue", "position"));
+    InputError error = assertThrows(InputError.class, () -> appended("scale", "catalogue"));
     assertTrue(String.valueOf(error.getMessage()).contains("cannot give catalogue"));
-  }
-
-  @Test
-  void snapshotsWithoutCataloguesAreAppendedBesideTheUsersOwn() throws IOException {
-    new ToySimulation(folder, Code.SWIFT, 0, 1).add(1, 9, 9);
-    Files.delete(folder.resolve("fof_0001.hdf5"));
-    assertEquals(List.of("member", "scale"), appended("member", "scale", "catalogue"));
   }
 
   @Test
@@ -175,6 +168,19 @@ class SimulationTest {
     String[] all = relations(ofTypes()).toArray(String[]::new);
     assertRefused("without --types", () -> appended(ofTypes(1), all));
     assertRefused("an empty relation only_types_1(snapshot", () -> appended(ofTypes(1), all));
+  }
+
+  @Test
+  void soMustOneToADataSetOfAnEarlierRelease() throws IOException {
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(1, 9, 9);
+    String[] unrecorded =
+        relations(ofTypes(1)).stream()
+            .filter(name -> !name.equals("only_types_1"))
+            .toArray(String[]::new);
+    ExpectedFailure.of(
+        "bug-mixed-appends.md",
+        "nothing was thrown",
+        () -> assertRefused("--types", () -> appended(unrecorded)));
   }
 
   @Test

@@ -84,6 +84,18 @@ class CommandFilesTest {
   }
 
   @Test
+  void twoOutputsCannotNameOneFileInTwoWays() throws Exception {
+    shell.write(
+        "p.dl",
+        """
+        .decl a, b(x: number)
+        .output a(filename="x.csv") .output b(filename="../out/x.csv")
+        a(1). b(2).
+        """);
+    shell.script("mkdir out && " + RUN + "p.dl -D out").expect(2, "two outputs have this name");
+  }
+
+  @Test
   void someoneElsesProgramCannotChooseWhereItIsFetchedTo() throws Exception {
     shell.write(
         "p.dl",
