@@ -88,11 +88,14 @@ final class ElectionMonitor {
         () -> leaderLags || server.leader().map(this::isLost).orElseGet(() -> !hearsALeader()));
   }
 
-  /** Whether another coordinator has just said that it leads, and its disk keeps up. */
-  private boolean hearsALeader() {
+  /** Whether a coordinator that is not lost last said that it leads, and its disk keeps up. */
+  boolean hearsALeader() {
     return !leaderLags
-        && fresh().values().stream()
-            .anyMatch(other -> other.leads() && other.term() >= server.term());
+        && server.configuration().all().stream()
+            .filter(node -> !isLost(node))
+            .map(heard::get)
+            .anyMatch(last ->
+                last != null && last.status().leads() && last.status().term() >= server.term());
   }
 
   Consensus.Voters voters() {

@@ -236,6 +236,11 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     return proven().isPresent();
   }
 
+  /** Whether this node would refuse a pre-vote, since another leads and is well. */
+  boolean hearsALeader() {
+    return Optional.ofNullable(monitor).filter(ElectionMonitor::hearsALeader).isPresent();
+  }
+
   private Optional<RatisServer> proven() {
     return Optional.ofNullable(monitor)
         .map(ElectionMonitor::server)

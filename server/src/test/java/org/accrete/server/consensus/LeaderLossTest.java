@@ -3,6 +3,7 @@ package org.accrete.server.consensus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.server.process.Logs;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,21 @@ class LeaderLossTest {
       group.commit("x".repeat(2000));
       group.commit("y".repeat(2000));
       assertEquals(term, group.consensus(group.leader()).leadingTerm());
+    }
+  }
+
+  /** The failure timeout is long, so that the delay is seconds short of it. */
+  @Test
+  void aLeaderWhoseStatusComesLateIsStillDefendedAgainstPreVotes() throws InterruptedException {
+    HeartbeatSettings timings = HeartbeatSettings.DEFAULT.forCluster(3, 10_000_000_000L);
+    try (TestCoordinators group = new TestCoordinators(root, 3, each -> "host" + each, timings)) {
+      RaftConsensus follower = group.consensus((group.leader() + 1) % 3);
+      TestCoordinators.await("the leader's status", follower::hearsALeader);
+      group.passes = (_, request) -> !(request instanceof ConsensusRequest.GetStatus);
+      Thread.sleep(Duration.ofSeconds(1));
+      assertTrue(follower.hearsALeader());
+
+      TestCoordinators.await("the failure timeout", () -> !follower.hearsALeader());
     }
   }
 

@@ -100,6 +100,7 @@ final class TestCoordinators implements AutoCloseable {
   private final Path root;
   private final int size;
   private final IntFunction<String> hosts;
+  private final HeartbeatSettings timings;
   private final List<NodeId> ids;
   private final Map<Integer, FolderIdentity> identities = new ConcurrentHashMap<>();
   private final Map<Integer, Member> running = new ConcurrentHashMap<>();
@@ -126,6 +127,11 @@ final class TestCoordinators implements AutoCloseable {
   }
 
   TestCoordinators(Path root, int size, IntFunction<String> hosts) {
+    this(root, size, hosts, HeartbeatSettings.DEFAULT);
+  }
+
+  TestCoordinators(Path root, int size, IntFunction<String> hosts, HeartbeatSettings timings) {
+    this.timings = timings;
     this.hosts = hosts;
     this.root = root;
     this.size = size;
@@ -179,7 +185,7 @@ final class TestCoordinators implements AutoCloseable {
             ids.subList(0, size),
             identity(member),
             network,
-            HeartbeatSettings.DEFAULT,
+            timings,
             (delay, executor) -> timer.after(delay, executor));
     lives.add(consensus);
     running.put(member, new Member(consensus, entries));
