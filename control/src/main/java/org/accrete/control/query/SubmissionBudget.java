@@ -45,6 +45,9 @@ final class SubmissionBudget {
   /** The least that ended queries have taken in this term. */
   private long inheritedBytes = Long.MAX_VALUE;
 
+  /** Whether any query has run in this term, or any request has asked for room. */
+  private boolean roomIsWanted;
+
   SubmissionBudget(WorkingState workingState) {
 
     this.state = workingState.state();
@@ -55,6 +58,7 @@ final class SubmissionBudget {
    * receipts. A table that no other budget covers is charged to the first that names it.
    */
   void recount(Collection<ActiveQuery> unfinished) {
+    roomIsWanted |= !unfinished.isEmpty();
     bytesByAnalyst.clear();
     endedByAnalyst.clear();
     bytesByQuery.clear();
@@ -106,6 +110,9 @@ final class SubmissionBudget {
    */
   void reclaim(ObjLongConsumer<String> free) {
     inheritedBytes = Math.min(inheritedBytes, sum(endedByAnalyst));
+    if (!roomIsWanted) {
+      return;
+    }
     long room = Math.clamp(inheritedBytes, capacityBytes() / 2, capacityBytes() * 5 / 8);
     long level = FairShare.level(endedByAnalyst.values(), room);
     endedByAnalyst.forEach((analyst, bytes) -> {
@@ -180,6 +187,7 @@ final class SubmissionBudget {
    * is, it must leave some room, or it would shut out everybody else.
    */
   void checkRoom(String analyst, long bytes) {
+    roomIsWanted = true;
     if (bytes > capacityBytes() / 2) {
       throw Refusal.badRequest(
           ("the program's rules and facts take %d MiB on the coordinators, where one query may have"

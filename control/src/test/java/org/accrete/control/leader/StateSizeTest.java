@@ -189,13 +189,7 @@ class StateSizeTest extends QueryScenario {
   /** As after an upgrade to a build that charges more for the same entries. */
   @Test
   void aLeaderKeepsTheAnswersThatItFindsALittleOverTheirBudget() {
-    long bytes = 0;
-    int queries = 0;
-    for (; bytes < cluster.state().view().catalogueBytes() * 9 / 16; queries++) {
-      long query = submit(ADA, request(ONE + "//" + "x".repeat(900_000)));
-      finish(query);
-      bytes += cluster.state().queryBytes(query);
-    }
+    int queries = endQueriesThatTake(0.56);
     cluster.replaceLeader();
     cluster.pass(70_000);
     assertEquals(queries, cluster.state().count(QueryOutcome.class));
@@ -203,6 +197,29 @@ class StateSizeTest extends QueryScenario {
     finish(submit(ADA, request(ONE + "//" + "x".repeat(900_000))));
     cluster.pass(70_000);
     assertTrue(cluster.state().count(QueryOutcome.class) <= queries);
+  }
+
+  @Test
+  void itKeepsEvenMoreUntilSomebodyNeedsTheRoom() {
+    int queries = endQueriesThatTake(0.64);
+    cluster.replaceLeader();
+    cluster.pass(70_000);
+    assertEquals(queries, cluster.state().count(QueryOutcome.class));
+
+    finish(submit(ADA, request(ONE)));
+    cluster.pass(5_000);
+    assertTrue(cluster.state().count(QueryOutcome.class) <= queries);
+  }
+
+  private int endQueriesThatTake(double share) {
+    long bytes = 0;
+    int queries = 0;
+    for (; bytes < cluster.state().view().catalogueBytes() * share; queries++) {
+      long query = submit(ADA, request(ONE + "//" + "x".repeat(900_000)));
+      finish(query);
+      bytes += cluster.state().queryBytes(query);
+    }
+    return queries;
   }
 
   private void sealAllButTheRecursion(long query) {
