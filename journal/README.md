@@ -120,6 +120,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a drained coordinator kept using a processor](bug-drained-coordinator-stays-busy.md) | fixed |
 | [the status's JSON did not say that the coordinators share a host](bug-status-omits-shared-host.md) | fixed |
 | [a cluster that had grown still died with its first machine](bug-grown-cluster-has-one-coordinator.md) | fixed for two coordinators on two hosts; open for one host, where the fix gave wrong answers and was undone |
+| [a moment's delay let slow followers depose a healthy leader](bug-late-status-deposes-leader.md) | fixed |
 | [coordinators that all had new addresses waited, with no way forward](bug-new-addresses.md) | they still wait, and the guide has a procedure |
 | [with one of three coordinators away, a restart of another stalls the cluster](bug-restart-needs-every-coordinator.md) | no fix is possible |
 | [if every disk that holds a decision is rolled back, it is forgotten](bug-every-copy-of-an-entry-rolled-back.md) | the cluster now refuses to go on; nothing can bring the decision back |

@@ -9,4 +9,7 @@ Found by the tester of the operator's tools.
 **Fix.** A leader keeps the ended queries that it finds, up to five eighths of the budget. New ones push out old ones as before, and the allowance shrinks back to half as answers go.
 Until then, running queries have up to an eighth of the budget less.
 
-**Test.** `StateSizeTest.aLeaderKeepsTheAnswersThatItFindsALittleOverTheirBudget`.
+A tester of that fix still lost a quarter of the answers, with wide outputs or a Greek letter in the program, which are charged up to twice as much. So nothing is now deleted until a query runs or a request needs room.
+That first work can still push out many answers at once: the budget bounds the heap, and the old figures were too low.
+
+**Tests.** `StateSizeTest.aLeaderKeepsTheAnswersThatItFindsALittleOverTheirBudget` and `itKeepsEvenMoreUntilSomebodyNeedsTheRoom`.

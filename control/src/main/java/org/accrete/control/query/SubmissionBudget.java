@@ -105,8 +105,8 @@ final class SubmissionBudget {
 
   /**
    * Has those whose ended queries take most free what all of them take beyond half the capacity. An
-   * earlier build charged less for the same queries, so what a leader finds may be an eighth of the
-   * capacity more, until it is deleted in the usual ways.
+   * earlier build charged less for the same queries. So a leader keeps all that it finds until room
+   * is wanted, and then up to an eighth of the capacity more than usual.
    */
   void reclaim(ObjLongConsumer<String> free) {
     inheritedBytes = Math.min(inheritedBytes, sum(endedByAnalyst));
