@@ -427,7 +427,6 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [a deep recursion whose index exceeds the page cache all but stops](deep-graph.md#still-open) | only slow, by a factor of 40 |
 | [some spellings of a closure, a band join or a maximum](optimiser.md), and [one-way labels on a long path](sharing-runs.md), may not end in any useful time | only slow |
 | [a plan can drop a cut of a join, and derive it again](bug-cuts-taken-for-a-restart.md) | only slow |
-| [on a node with a fifth of a core, a request waited over 20 s behind another analyst's 680 new connections](checks-on-one-machine.md#the-reproductions-of-outages-and-recoveries-at-333c0b1c) | only slow; not fixed, no test |
 | [one very slow machine sets everyone's pace](overload.md) | only slow |
 | [keys that are chosen to collide can fill one partition](bug-colliding-keys.md) | only slow |
 | [snapshots of components show little until the last stage](components.md) | by design |

@@ -1,5 +1,7 @@
 # On starved processors, a request waits behind another's burst of connections
 
+Found by a developer who ran the reproductions of outages again.
+
 **How it showed.** In the reproduction of [long polls](bug-long-polls-fill-the-leader.md), an analyst opens 680 connections to each of 16 nodes.
 With all of them on three cores, another analyst's next request got no answer in 20 s.
 

@@ -1,5 +1,7 @@
 # A node warned that a part was unusable when it had just deleted it
 
+Found in the logs of a check from outside.
+
 **How it showed.** In [the check from outside](checks-on-one-machine.md), healthy nodes warned 17 times that a file was missing, each time just after partitions had moved.
 
 **Cause.** The scrubber lists the folder on another thread. If a spare copy was deleted after the folder had been read, and before the scrubber heard the outcome, the file was taken for

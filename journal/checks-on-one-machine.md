@@ -202,6 +202,20 @@ The same parts ran with new seeds, after the last fix. [docs/promises.md](../doc
 The slow query spent 57 s in its recursion, with six nodes and 14 analysts on four cores. We count it under [starved processors](bug-starved-processors.md), without having traced it.
 Of 38 reproductions, 36 passed. Time ran out for the last two.
 
+## Testers, from `333c0b1c`
+
+Four testers each took one part for about an hour, and showed their finds on real processes. Each bug's file says who found it.
+
+| part | what ran | found |
+| --- | --- | --- |
+| the cluster under faults | five recorded histories (seeds 20101 to 20105) with 260 faults and 1,556 queries, checked against every promise: 74 held, 7 broken, 29 not reached | no wrong answer or lost data. Replies to repeated requests; and the known delays on starved cores, with up to 212 s lost and a drain that missed 150 s |
+| the engine's answers | 2,300 random queries against an evaluator in DuckDB, 255 of them under faults | no difference. Included programs that merged, and `.only` |
+| clients and files | 267 loads under faults, and some 600 random files against h5py and DuckDB | lost or changed rows in the console's download, text headers, simulations and HDF5 |
+| the operator's tools | some 2,000 checks of drains, backups, upgrades and full disks | a grown cluster's single coordinator, and answers deleted by an upgrade |
+
+Further testers then attacked the fixes. They found gaps in several, and new bugs in three, which were [undone](bug-grown-cluster-has-one-coordinator.md) or narrowed.
+So the readers, and layouts with few coordinators, are the likeliest places for more bugs.
+
 ## The reproductions of outages and recoveries, at `333c0b1c`
 
 All 38 of outages and all 13 of recoveries were run, two at a time on five cores that builds and tests were also using. 49 passed. The other two:

@@ -17,5 +17,8 @@ The figures are seconds: the median of each run's own median, and their range. E
 
 Earlier comparisons with `568aeee1` put `52d317fb` at 27% slower, with loads a fifth slower, and `94818373`, on a noisier host, at 8% slower.
 
+The last fixes cost nothing that this shows: `4647d0a4` had a geometric mean of 4.6 (4.5 to 4.8), and `333c0b1c` 4.6 (4.5 to 4.6). It does not time restores,
+which now decode each file twice, or loads from files, which check a file's version before each block.
+
 No stage here lasted 20 seconds. Longer ones now always checkpoint, so a long index build sends its rows twice. That was not timed,
 and nothing was timed on separate machines.
