@@ -6,6 +6,8 @@ Found by the build, on a busy machine: `LeaderLossTest.slowFollowersDoNotDeposeA
 But a status counted for only 300 ms, so one hiccup at the wrong moment let an election through. The failed run kept no log, so this is inferred: with statuses held back, the same scenario
 deposed its leader in 2 runs of 32, and a slower one in 3 of 20. With the fix, neither did.
 
-**Fix.** The leader's last status counts until the leader is lost, by the usual failure timeout or a refused connection. Elections wait for that anyway, so it costs nothing.
+**Fix.** The leader's last status counts for a failure timeout, unless its port refuses connections. Elections wait as long anyway.
 
-**Test.** `LeaderLossTest.aLeaderWhoseStatusComesLateIsStillDefendedAgainstPreVotes`.
+At first it counted until the leader was taken for lost. A tester showed that a follower which stutters never does that, and so refused every election. The status's real age now counts.
+
+**Tests.** `LeaderLossTest.aLeaderWhoseStatusComesLateIsStillDefendedAgainstPreVotes` and `butNotForEverByAFollowerThatStutters`.

@@ -9,6 +9,6 @@ Found by a tester of [the fix for comments](bug-shell-blank-line-in-comment.md).
 
 **Cause.** The shell keeps or drops whole entries. And a blank line ended an entry in a script too, though only someone at the prompt needs that way out.
 
-**Fix.** An entry that has more than a question is kept. `\forget` is an error if the relation still has rules or facts afterwards. A blank line ends an entry only at the prompt. It costs nothing.
+**Fix.** An entry that has a question and more is refused. At first it was kept, but a tester showed that its `answer` then hid a stored relation of that name. `\forget` is an error if the relation still has rules or facts afterwards. A blank line ends an entry only at the prompt. The cost is that a file with a question cannot be included in the shell.
 
-**Tests.** In `DailyLoopTest`: `theShellKeepsWhatSharesAnEntryWithAQuestion`, `theShellSaysWhatItCannotForget` and `aBlankLineEndsNoRuleInAScript`.
+**Tests.** In `DailyLoopTest`: `theShellRefusesStatementsThatShareAnEntryWithAQuestion`, `theShellSaysWhatItCannotForget` and `aBlankLineEndsNoRuleInAScript`.

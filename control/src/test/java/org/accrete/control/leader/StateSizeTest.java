@@ -196,7 +196,8 @@ class StateSizeTest extends QueryScenario {
 
     finish(submit(ADA, request(ONE + "//" + "x".repeat(900_000))));
     cluster.pass(70_000);
-    assertTrue(cluster.state().count(QueryOutcome.class) <= queries);
+    long kept = cluster.state().count(QueryOutcome.class);
+    assertTrue(kept == queries || kept == queries - 1, kept + " of " + queries + " are kept");
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.logging.Logger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -88,14 +89,15 @@ final class ElectionMonitor {
         () -> leaderLags || server.leader().map(this::isLost).orElseGet(() -> !hearsALeader()));
   }
 
-  /** Whether a coordinator that is not lost last said that it leads, and its disk keeps up. */
+  /**
+   * Whether a coordinator has said within its failure timeout that it leads, and its disk keeps up.
+   * This node's own pauses count, or one that stutters would refuse every election.
+   */
   boolean hearsALeader() {
+    long now = System.nanoTime();
     return !leaderLags
-        && server.configuration().all().stream()
-            .filter(node -> !isLost(node))
-            .map(heard::get)
-            .anyMatch(last ->
-                last != null && last.status().leads() && last.status().term() >= server.term());
+        && heardWithin(node -> timeout(node).nanos(now)).values().stream()
+            .anyMatch(other -> other.leads() && other.term() >= server.term());
   }
 
   Consensus.Voters voters() {
@@ -267,10 +269,14 @@ final class ElectionMonitor {
   }
 
   private Map<NodeId, CoordinatorStatus> fresh() {
+    return heardWithin(_ -> FRESH_NANOS);
+  }
+
+  private Map<NodeId, CoordinatorStatus> heardWithin(ToLongFunction<NodeId> nanos) {
     VoterConfiguration voters = server.configuration();
     Map<NodeId, CoordinatorStatus> fresh = new TreeMap<>();
     heard.forEach((node, last) -> {
-      if (System.nanoTime() - last.atNanos() < FRESH_NANOS
+      if (System.nanoTime() - last.atNanos() < nanos.applyAsLong(node)
           && !broken.contains(node)
           && voters.contains(node)) {
         fresh.put(node, last.status());

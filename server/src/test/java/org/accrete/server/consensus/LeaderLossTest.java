@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.server.process.Logs;
@@ -116,6 +117,24 @@ class LeaderLossTest {
       Thread.sleep(Duration.ofSeconds(1));
       assertTrue(follower.hearsALeader());
 
+      TestCoordinators.await("the failure timeout", () -> !follower.hearsALeader());
+    }
+  }
+
+  /** Each round of the monitor is held up, so that it takes every silence for its own. */
+  @Test
+  void butNotForEverByAFollowerThatStutters() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      RaftConsensus follower = group.consensus((group.leader() + 1) % 3);
+      TestCoordinators.await("the leader's status", follower::hearsALeader);
+      group.passes =
+          (_, request) -> {
+            boolean asksForStatus = request instanceof ConsensusRequest.GetStatus;
+            if (asksForStatus) {
+              new CompletableFuture<>().completeOnTimeout(0, 900, TimeUnit.MILLISECONDS).join();
+            }
+            return !asksForStatus;
+          };
       TestCoordinators.await("the failure timeout", () -> !follower.hearsALeader());
     }
   }

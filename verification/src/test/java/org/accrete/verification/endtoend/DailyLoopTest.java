@@ -174,10 +174,8 @@ class DailyLoopTest {
   }
 
   @Test
-  void theShellKeepsWhatSharesAnEntryWithAQuestion() throws Exception {
-    String script = ".decl a(x: number)\na(41). ?- a(x).\na(42).\n?- a(y), y < 42.\n";
-    String out = shell.run("shell", script).expect(0).out();
-    assertTrue(out.contains("y\n41\n"), out);
+  void theShellRefusesStatementsThatShareAnEntryWithAQuestion() throws Exception {
+    shell.run("shell", ".decl a(x: number)\na(41). ?- a(x).\n").expect(2, "an entry of its own");
   }
 
   @Test

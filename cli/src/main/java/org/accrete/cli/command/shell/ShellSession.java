@@ -46,6 +46,7 @@ final class ShellSession {
   static final Map<String, String> COMMANDS = commands();
 
   private static final String FILE = "<input>";
+  private static final String ANSWER = Statement.Query.relation(1);
 
   private final Client client;
   private final Terminal terminal;
@@ -129,33 +130,30 @@ final class ShellSession {
 
   private void define(String entry) {
     List<Statement> statements = statements(entry);
-    int questions = questions(entry);
+    long questions = statements.stream().filter(Statement.Query.class::isInstance).count();
     if (questions > 1) {
       throw CommandFailure.badInput("ask one question at a time.");
+    } else if (questions == 1 && statements.size() > 1) {
+      throw CommandFailure.badInput(
+          "a question is not kept, so it must be an entry of its own. Enter the rest first, or run"
+              + " the whole with `accrete query`.");
     }
-    int earlier = entries.stream().mapToInt(ShellSession::questions).sum();
-    String answer = Statement.Query.relation(earlier + 1);
     // Whether a relation is filled and read can only be judged when a question is asked.
-    program(entry, questions > 0 ? List.of(answer) : List.of()).program().warnings().stream()
+    program(entry, questions > 0 ? List.of(ANSWER) : List.of()).program().warnings().stream()
         .filter(warning ->
             warning.message().startsWith("nothing ")
                 ? questions > 0
                 : warning.position().file().equals(FILE))
         .forEach(warning -> terminal.warn(warning.render()));
     if (questions > 0) {
-      run(entry, answer, null).preview(rows);
-    }
-    if (statements.size() > questions) {
+      run(entry, ANSWER, null).preview(rows);
+    } else if (!statements.isEmpty()) {
       entries.add(entry);
     }
   }
 
   private static List<Statement> statements(String entry) {
     return Parser.program(new SourceText(FILE, Linker.include(FILE, entry, ProgramFile::contents)));
-  }
-
-  private static int questions(String entry) {
-    return (int) statements(entry).stream().filter(Statement.Query.class::isInstance).count();
   }
 
   private void show(String relation) {
