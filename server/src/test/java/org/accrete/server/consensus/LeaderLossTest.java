@@ -123,7 +123,7 @@ class LeaderLossTest {
 
   /** Each round of the monitor is held up, so that it takes every silence for its own. */
   @Test
-  void butNotForEverByAFollowerThatStutters() {
+  void butNotForEverByAFollowerThatStutters() throws InterruptedException {
     try (TestCoordinators group = new TestCoordinators(root, 3)) {
       RaftConsensus follower = group.consensus((group.leader() + 1) % 3);
       TestCoordinators.await("the leader's status", follower::hearsALeader);
@@ -135,7 +135,8 @@ class LeaderLossTest {
             }
             return !asksForStatus;
           };
-      TestCoordinators.await("the failure timeout", () -> !follower.hearsALeader());
+      Thread.sleep(Duration.ofSeconds(10)); // The failure timeout can grow to six.
+      assertFalse(follower.hearsALeader());
     }
   }
 
