@@ -186,7 +186,7 @@ Of 38 reproductions, 35 passed, and two were not reached in time. One, on unread
 
 ## The check of `c565e7d2`
 
-The same parts ran with new seeds, after the last fix. [docs/promises.md](../docs/promises.md#results-on-one-machine) describes the complaints and lists the excuses.
+The same parts ran with new seeds. No answer was wrong or stale, and no data was lost. The 50 excuses were all for delays, of 60 to 263 s.
 
 | run | seed | minutes | faults | queries | complaints |
 | --- | --- | --- | --- | --- | --- |
@@ -250,3 +250,30 @@ By the checksums of all files, the only change was an `in_use.lock` that Ratis l
 
 By reading, a snapshot with such a field stops the node in the same way, and is not set aside as damaged. That was not tried.
 Nothing is lost, neither commit is a release, and going back is not promised, so the format stays at 3.
+
+## The check of `4647d0a4`
+
+The same parts as for `c565e7d2` ran with new seeds, after the fixes for the testers' findings. A build and its tests shared the 32 cores: the load average was 200 to 500 for twelve minutes.
+No run was repeated. No answer was wrong or stale, and no data was lost. [docs/promises.md](../docs/promises.md#results-on-one-machine) describes the complaints and lists the excuses.
+
+| run | seed | minutes | faults | queries | complaints |
+| --- | --- | --- | --- | --- | --- |
+| history: every kind of fault | 10600 | 12.9 | 34 | 218 | Four delays: up to 87 s to a new answer, and 111 s lost |
+| history: components | 10601 | 12.3 | 47 | 84 | Six delays, of up to 119 s to a new answer. A command gave up while no node was listening |
+| history: coordinators, disks and clocks | 10602 | 12.5 | 42 | 134 | Ten delays: up to 93 s to a new answer, and 65 s lost |
+| history: clustered loads | 10603 | 12.4 | 43 | 71 | Five delays: up to 111 s to a new answer, and 94 s lost. A command gave up while no node was listening |
+| `bin/fault-run`, with 300K rows | 10604 | 16.6 | 25 | 366 | Ended by the check's time limit, 85 s after its last fault, with three queries running. 45 excuses |
+| ...with long, heavy and appending analysts | 10605 | 11.4 | 25 | 156 | None. 20 excuses |
+| ...with hostile, replacing and oversized ones, and TLS | 10606 | 13.0 | 25 | 225 | None. 25 excuses |
+| ...with 100K rows | 10607 | 13.2 | 25 | 157 | None. 21 excuses |
+
+No complaint came from the replies that had changed since `333c0b1c`, and the checkers were not altered.
+
+The longest wait, 163 s with seed 10607, spans a pause, a start on wrong folders that took 92 s, and a kill of all nodes that took 46. After those two outages, 22 and 15 s passed from the last node's start
+to the call for an election, which was won in 2 s. The load was then at its highest. Earlier in that run it took 9 and 17 s. That wait was not traced further.
+The delays are more and longer than those of `c565e7d2`. We count them under [starved processors](bug-starved-processors.md), but the two builds were not compared under one load.
+
+Of 38 reproductions, 11 passed beside the runs, and 25 were not reached in time. Those then ran for the first time, on freer cores, and passed. The other two are not passes:
+
+- That of a damaged spill printed two equal answers, and was stopped by our limit of 177 s, two seconds later, before it had exited.
+- That of components beside a rebuilt view was stopped after 58 s, when the time for reproductions ran out. It had printed nothing.
