@@ -267,7 +267,7 @@ No run was repeated. No answer was wrong or stale, and no data was lost. [docs/p
 | ...with hostile, replacing and oversized ones, and TLS | 10606 | 13.0 | 25 | 225 | None. 25 excuses |
 | ...with 100K rows | 10607 | 13.2 | 25 | 157 | None. 21 excuses |
 
-No complaint came from the replies that had changed since `333c0b1c`, and the checkers were not altered.
+No complaint came from the replies that had changed since `333c0b1c`, and the checkers were not altered. `10aea2d9`, which changes elections and the shell, came later and is not covered.
 
 The longest wait, 163 s with seed 10607, spans a pause, a start on wrong folders that took 92 s, and a kill of all nodes that took 46. After those two outages, 22 and 15 s passed from the last node's start
 to the call for an election, which was won in 2 s. The load was then at its highest. Earlier in that run it took 9 and 17 s. That wait was not traced further.
