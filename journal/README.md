@@ -452,6 +452,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | [the outside check's throughput fell by a third](outside-checks.md); [second runs on 1,000 nodes were three times as slow](../docs/scale.md#1000-nodes) | only slow |
 | [a first run of components sent twice the bytes, and a leader had 1,205 files open](scale-runs.md); [one search for a giant in ten takes twice its time](scale.md) | only slow |
 | **Gaps in the checks** | |
+| three tests of the log fail if their leader steps down under them, as it did at a load average of 430 on 32 cores | seen once; they need processors of their own |
 | [the drill `NARROWED_JOIN` stopped catching its planted flaw](strict-checks.md) | never explained |
 | a restart beside a paused leader, and a second kill during a recovery, count as several machines at once | [each still excuses a minute](../docs/promises.md#how-promise-4-is-judged) |
 | [the simulator has no real log, paging or processors](../docs/simulator.md#what-it-cannot-see) | by design |
