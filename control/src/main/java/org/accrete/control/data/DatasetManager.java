@@ -1,6 +1,5 @@
 package org.accrete.control.data;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -156,11 +155,7 @@ public final class DatasetManager {
 
   /** Makes each table all of its relation, whatever that was. It has passed {@link #checkSave}. */
   public void save(Caller caller, String name, List<RelationSchema> outputs, List<Long> tables) {
-    List<String> replaced = outputs.stream().map(RelationSchema::relation).toList();
-    state
-        .find(DatasetEntry.class, name)
-        .ifPresent(dataset -> workingState.put(without(dataset, replaced)));
-    add(caller, name, outputs, tables);
+    put(caller, name, outputs, tables, true);
   }
 
   /** Refuses unless a relation that is declared this way can be read from the stored one. */
@@ -210,27 +205,46 @@ public final class DatasetManager {
 
   /** Adds one table to each relation. It has passed {@link #checkAddition}. */
   public void add(Caller caller, String name, List<RelationSchema> relations, List<Long> tables) {
+    put(caller, name, relations, tables, false);
+  }
+
+  private void put(
+      Caller caller,
+      String name,
+      List<RelationSchema> relations,
+      List<Long> tables,
+      boolean replace) {
+    long version = workingState.issueVersion();
     DatasetEntry dataset =
         state
             .find(DatasetEntry.class, name)
-            .orElse(new DatasetEntry(name, caller.analyst(), List.of()));
+            .orElse(DatasetEntry.empty(name, caller.analyst(), version));
     Map<String, DatasetEntry.StoredRelation> byName = new TreeMap<>();
-    dataset.relations().forEach(stored -> byName.put(stored.schema().relation(), stored));
+    dataset.relations().forEach(stored -> byName.put(stored.name(), stored));
     for (int i = 0; i < relations.size(); i++) {
       RelationSchema schema = relations.get(i);
-      DatasetEntry.StoredRelation old =
-          byName.getOrDefault(
-              schema.relation(), new DatasetEntry.StoredRelation(schema, List.of()));
+      var fresh = new DatasetEntry.StoredRelation(schema, List.of(), version, version);
+      DatasetEntry.StoredRelation old = byName.getOrDefault(schema.relation(), fresh);
       keptFrom(old.tables()).stream()
-          .filter(kept -> !kept.survivesAppends())
+          .filter(kept -> replace || !kept.survivesAppends())
           .forEach(workingState::remove);
-      List<Long> more = Stream.concat(old.tables().stream(), Stream.of(tables.get(i))).toList();
-      chargeFor(dataset.owner(), tables.get(i), more);
-      budget.charge(dataset.owner(), old.tables().isEmpty() ? Footprint.of(schema) : 0);
-      byName.put(schema.relation(), new DatasetEntry.StoredRelation(old.schema(), more));
+      byName.put(
+          schema.relation(),
+          extend(dataset.owner(), replace ? fresh : old, tables.get(i), version));
     }
     workingState.logAfterCommit(caller.analyst() + " added to data set " + name);
-    workingState.put(new DatasetEntry(name, dataset.owner(), List.copyOf(byName.values())));
+    workingState.put(dataset.with(List.copyOf(byName.values()), version));
+  }
+
+  /** A table with no rows changes no version, so it makes nothing stale. */
+  private DatasetEntry.StoredRelation extend(
+      String owner, DatasetEntry.StoredRelation old, long table, long version) {
+    List<Long> more = Stream.concat(old.tables().stream(), Stream.of(table)).toList();
+    chargeFor(owner, table, more);
+    budget.charge(owner, old.tables().isEmpty() ? Footprint.of(old.schema()) : 0);
+    boolean hasRows = state.table(table).statistics().rows() > 0;
+    return new DatasetEntry.StoredRelation(
+        old.schema(), more, old.created(), hasRows ? version : old.version());
   }
 
   /** Refuses unless the caller could drop this. */
@@ -251,7 +265,8 @@ public final class DatasetManager {
             + "data set "
             + name);
     if (relation.isPresent() && dataset.relations().size() > 1) {
-      workingState.put(without(dataset, List.of(relation.get())));
+      keptFrom(stored(dataset, relation.get()).tables()).forEach(workingState::remove);
+      workingState.put(dataset.without(relation.get(), workingState.issueVersion()));
     } else {
       workingState.remove(dataset);
     }
@@ -366,19 +381,6 @@ public final class DatasetManager {
       workingState.put(new TableDescription(thinned));
     }
     budget.charge(analyst, state.tableBytes(added));
-  }
-
-  /** The data set without these relations, whose cached indexes are dropped here. */
-  private DatasetEntry without(DatasetEntry dataset, List<String> relations) {
-    List<DatasetEntry.StoredRelation> rest = new ArrayList<>();
-    for (DatasetEntry.StoredRelation stored : dataset.relations()) {
-      if (relations.contains(stored.schema().relation())) {
-        keptFrom(stored.tables()).forEach(workingState::remove);
-      } else {
-        rest.add(stored);
-      }
-    }
-    return new DatasetEntry(dataset.name(), dataset.owner(), List.copyOf(rest));
   }
 
   private static DatasetEntry.StoredRelation stored(DatasetEntry dataset, String relation) {

@@ -289,7 +289,7 @@ public final class LoadManager {
     DatasetEntry dataset =
         state
             .find(DatasetEntry.class, request.dataset())
-            .orElse(new DatasetEntry(request.dataset(), load.caller().analyst(), List.of()));
+            .orElse(DatasetEntry.empty(request.dataset(), load.caller().analyst(), 0));
     return Optional.of(new LeaderReply.Datasets(List.of(datasets.status(dataset))));
   }
 

@@ -179,14 +179,25 @@ public final class WorkingState {
   /** Issues consecutive table ids, at least one, and returns the first. */
   public long issueTables(int count) {
     IdCounters counters = state.counters();
-    put(new IdCounters(counters.nextTable() + Math.max(1, count), counters.nextQuery()));
+    put(
+        new IdCounters(
+            counters.nextTable() + Math.max(1, count),
+            counters.nextQuery(),
+            counters.lastVersion()));
     return counters.nextTable();
   }
 
   public long issueQuery() {
     IdCounters counters = state.counters();
-    put(new IdCounters(counters.nextTable(), counters.nextQuery() + 1));
+    put(new IdCounters(counters.nextTable(), counters.nextQuery() + 1, counters.lastVersion()));
     return counters.nextQuery();
+  }
+
+  /** Issues the version of a change, which is higher than every earlier one. */
+  public long issueVersion() {
+    IdCounters counters = state.counters();
+    put(new IdCounters(counters.nextTable(), counters.nextQuery(), counters.lastVersion() + 1));
+    return counters.lastVersion() + 1;
   }
 
   public void putTable(Table table, List<Part> parts) {

@@ -20,6 +20,7 @@ public sealed interface CatalogueEntry
         LoadedBlock,
         TableDescription,
         DatasetEntry,
+        Recipe,
         CachedIndex,
         SubmissionEntry,
         SealedWork,

@@ -5,16 +5,62 @@ import java.util.Optional;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.wire.Tag;
 
-/** Named relations, loaded or saved from queries. */
+/**
+ * Named relations, loaded or saved from queries.
+ *
+ * <p>Each change takes the next number from one counter for the whole cluster. So versions never
+ * repeat, even under a name that is used again, and a higher one is always a later one. What was
+ * stored before there were versions has version 0.
+ *
+ * @param created the version with which the data set began
+ * @param version that of its latest change
+ * @param lastDrop the version at which it last lost a relation, or else {@code created}
+ */
 @Tag(10)
 public record DatasetEntry(
-    @Tag(1) String name, @Tag(2) String owner, @Tag(3) List<StoredRelation> relations)
+    @Tag(1) String name,
+    @Tag(2) String owner,
+    @Tag(3) List<StoredRelation> relations,
+    @Tag(4) long created,
+    @Tag(5) long version,
+    @Tag(6) long lastDrop)
     implements CatalogueEntry {
-  /** A relation, with one table for its first load and one for each append. */
-  public record StoredRelation(@Tag(1) RelationSchema schema, @Tag(2) List<Long> tables) {}
+  /**
+   * A relation, with one table for its first load and one for each append.
+   *
+   * @param created the version at which it was loaded, saved or replaced. Since then it has only
+   *     gained rows. If it was saved, its {@link Recipe} has this number.
+   * @param version that at which its rows last changed
+   */
+  public record StoredRelation(
+      @Tag(1) RelationSchema schema,
+      @Tag(2) List<Long> tables,
+      @Tag(3) long created,
+      @Tag(4) long version) {
+    public String name() {
+      return schema.relation();
+    }
+  }
+
+  /** A data set that has no relations yet. */
+  public static DatasetEntry empty(String name, String owner, long version) {
+    return new DatasetEntry(name, owner, List.of(), version, version, version);
+  }
+
+  /** Its next version, in which relations have been added, extended or replaced. */
+  public DatasetEntry with(List<StoredRelation> all, long next) {
+    return new DatasetEntry(name, owner, List.copyOf(all), created, next, lastDrop);
+  }
+
+  /** Its next version, which lacks one relation. */
+  public DatasetEntry without(String relation, long next) {
+    List<StoredRelation> rest =
+        relations.stream().filter(stored -> !stored.name().equals(relation)).toList();
+    return new DatasetEntry(name, owner, rest, created, next, next);
+  }
 
   public Optional<StoredRelation> find(String relation) {
-    return relations.stream().filter(stored -> stored.schema.relation().equals(relation)).findAny();
+    return relations.stream().filter(stored -> stored.name().equals(relation)).findAny();
   }
 
   public List<Long> tables() {

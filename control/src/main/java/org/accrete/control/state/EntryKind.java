@@ -53,6 +53,8 @@ public enum EntryKind {
   POLICY(PolicyEntry.class, true),
   @Tag(31)
   TIMELINE(TimelineEntry.class, false),
+  @Tag(20)
+  RECIPE(Recipe.class, false),
   @Tag(18)
   RECEIPT(RequestReceipt.class, false),
   @Tag(19)

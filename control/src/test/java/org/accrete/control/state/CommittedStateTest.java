@@ -24,7 +24,7 @@ class CommittedStateTest {
     committedState.apply(change(1, 7, 10));
     committedState.apply(change(2, 7, 20));
     committedState.apply(change(1, 7, 10));
-    assertEquals(List.of(new IdCounters(20, 1)), committedState.asLogEntry().edits().puts());
+    assertEquals(List.of(new IdCounters(20, 1, 0)), committedState.asLogEntry().edits().puts());
   }
 
   @Test
@@ -33,7 +33,7 @@ class CommittedStateTest {
     committedState.apply(change(1, 8, 99));
     assertTrue(committedState.isAt(1, 7));
     assertFalse(committedState.isAt(1, 8));
-    assertEquals(List.of(new IdCounters(10, 1)), committedState.asLogEntry().edits().puts());
+    assertEquals(List.of(new IdCounters(10, 1, 0)), committedState.asLogEntry().edits().puts());
   }
 
   @Test
@@ -113,14 +113,13 @@ class CommittedStateTest {
   private static LogEntry large(long author, String letter) {
     List<CatalogueEntry> datasets =
         IntStream.range(0, 10)
-            .<CatalogueEntry>mapToObj(
-                i -> new DatasetEntry("d" + i, letter.repeat(1 << 20), List.of()))
+            .<CatalogueEntry>mapToObj(i -> DatasetEntry.empty("d" + i, letter.repeat(1 << 20), 1))
             .toList();
     return new LogEntry(1, author, ClusterTime.ORIGIN, new CatalogueEdits(datasets, List.of()));
   }
 
   private static byte[] change(long version, long author, long nextTable) {
-    CatalogueEdits edits = new CatalogueEdits(List.of(new IdCounters(nextTable, 1)), List.of());
+    CatalogueEdits edits = new CatalogueEdits(List.of(new IdCounters(nextTable, 1, 0)), List.of());
     return StoredCodec.encode(
         LogEntry.class, new LogEntry(version, author, ClusterTime.ORIGIN, edits));
   }

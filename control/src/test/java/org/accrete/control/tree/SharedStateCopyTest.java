@@ -68,6 +68,6 @@ class SharedStateCopyTest {
         history.at(to).term(),
         from,
         to,
-        new CatalogueEdits(List.of(new IdCounters(to, 1), history), List.of()));
+        new CatalogueEdits(List.of(new IdCounters(to, 1, 0), history), List.of()));
   }
 }
