@@ -522,6 +522,7 @@ components:
             properties:
               id: *string
               host: *string
+              rack: {type: [string, "null"]}
               pid: *integer
               data_dir: *string
               state: {enum: [up, joining, down]}

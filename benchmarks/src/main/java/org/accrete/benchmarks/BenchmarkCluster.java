@@ -61,6 +61,8 @@ public final class BenchmarkCluster {
               options.tls,
               List.of(),
               null,
+              0,
+              0,
               0);
       Client client = temporary.startProcesses(options.nodes, size, terminal);
       return new BenchmarkCluster(client, Optional.of(temporary.processes()), options, terminal);

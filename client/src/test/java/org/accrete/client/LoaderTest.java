@@ -73,7 +73,7 @@ class LoaderTest {
         });
     ClusterStatus.Member worker =
         new ClusterStatus.Member(
-            "one", "", 0, "", ClusterStatus.State.UP, true, true, false, 1, 1, List.of(), 1);
+            "one", "", null, 0, "", ClusterStatus.State.UP, true, true, false, 1, 1, List.of(), 1);
     HttpReply status =
         HttpReply.json(
             new ClusterStatus(

@@ -16,10 +16,12 @@ import org.accrete.core.env.NodeId;
  * @param advertise the {@code HOST:PORT} by which others reach this node, and so its name
  * @param coordinators the first coordinators, at most five; later on, any members
  * @param hostId nodes with the same one may be lost together
+ * @param rack hosts with the same one may be lost together; empty for none
  * @param memoryBytes the bound on the whole process; see {@link MemoryPlan}
  * @param diskBytes the most that its folder may take; 0 for no limit
  * @param expectedNodes how many nodes the cluster waits for before it forms
  * @param partitions fixed when the cluster forms; 0 to have it follow the nodes and their threads
+ * @param copies on how many hosts loaded and saved data is to be
  * @param credentials the folder that {@code Credentials.create} made
  * @param allowedFolders where loads may read files on this node
  * @param backupFolder where this node may write and read backups
@@ -31,16 +33,19 @@ public record ServerSettings(
     String advertise,
     List<String> coordinators,
     String hostId,
+    String rack,
     int threads,
     long memoryBytes,
     long diskBytes,
     int expectedNodes,
     int partitions,
+    int copies,
     Path credentials,
     Encryption encryption,
     List<Path> allowedFolders,
     Optional<Path> backupFolder,
     Optional<Duration> failureTimeout) {
+  public static final int DEFAULT_COPIES = 3;
 
   NodeTuning tuning() {
     long usualNanos =
@@ -64,11 +69,13 @@ public record ServerSettings(
         name,
         List.of(name),
         name,
+        "",
         threads,
         memoryBytes,
         0,
         1,
         threads,
+        DEFAULT_COPIES,
         data,
         Encryption.OFF_LOOPBACK,
         List.of(),

@@ -44,6 +44,12 @@ public final class NodeSizeOptions {
   private @Nullable Integer partitions;
 
   @Option(
+      names = "--copies",
+      paramLabel = "N",
+      description = "On how many hosts loaded and saved data is kept, from 2 to 5. Default: 3.")
+  private @Nullable Integer copies;
+
+  @Option(
       names = "--failure-timeout",
       paramLabel = "TIME",
       description =
@@ -62,6 +68,10 @@ public final class NodeSizeOptions {
     if (partitions != null && partitions < 0) {
       throw CommandFailure.badInput("--partitions cannot be negative");
     }
+    if (copies != null && (copies < 2 || copies > 5)) {
+      throw CommandFailure.badInput(
+          "--copies takes a number from 2 to 5, since data must survive the loss of a host");
+    }
     return new LocalClusterConfig.Settings(
         threads(settings.threads()),
         Objects.requireNonNullElse(memoryBytes, settings.memoryBytes()),
@@ -71,7 +81,9 @@ public final class NodeSizeOptions {
         settings.tls(),
         settings.allowedFolders(),
         settings.backupFolder(),
-        failureTimeoutMillis(settings.failureTimeoutMillis()));
+        failureTimeoutMillis(settings.failureTimeoutMillis()),
+        settings.hostsPerRack(),
+        Objects.requireNonNullElse(copies, settings.copies()));
   }
 
   private long failureTimeoutMillis(long usual) {

@@ -3,6 +3,7 @@ package org.accrete.cli.local;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,8 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
    * @param failureTimeoutMillis 0 for the usual one
    * @param allowedFolders where the nodes themselves may read input
    * @param backupFolder where they may write backups
+   * @param hostsPerRack 0 for no racks
+   * @param copies of loaded and saved data; 0 for the usual number
    */
   public record Settings(
       int threads,
@@ -28,7 +31,9 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
       boolean tls,
       List<String> allowedFolders,
       @Nullable String backupFolder,
-      long failureTimeoutMillis) {
+      long failureTimeoutMillis,
+      int hostsPerRack,
+      int copies) {
 
     /** This machine's cores and half its memory, shared among so many nodes. */
     public static Settings defaultsFor(int nodes) {
@@ -41,6 +46,8 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
           false,
           List.of(),
           null,
+          0,
+          0,
           0);
     }
   }
@@ -86,6 +93,14 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
       all.add(new Node("node" + index, port, host, coordinators.contains(index)));
     }
     return new LocalClusterConfig(settings, List.copyOf(all));
+  }
+
+  /** Like a host, a rack is only a label. */
+  Optional<String> rack(Node node) {
+    int nodesPerRack = settings.nodesPerHost() * settings.hostsPerRack();
+    return nodesPerRack == 0
+        ? Optional.empty()
+        : Optional.of("rack" + nodes.indexOf(node) / nodesPerRack);
   }
 
   public List<String> addresses() {

@@ -73,6 +73,10 @@ record NodeLauncher(ClusterFolder folder, LocalClusterConfig.Node node) {
                 "--expect-nodes=" + config.nodes().size(),
                 "--partitions=" + settings.partitions(),
                 "--credentials=" + folder.credentials()));
+    config.rack(node).ifPresent(rack -> arguments.add("--rack=" + rack));
+    if (settings.copies() > 0) {
+      arguments.add("--copies=" + settings.copies());
+    }
     if (settings.diskBytes() > 0) {
       arguments.add("--disk=" + settings.diskBytes());
     }

@@ -26,7 +26,7 @@ public final class TextReports {
     for (ClusterStatus.Member node : cluster.nodes()) {
       nodes.row(
           node.id(),
-          node.host(),
+          node.host() + (node.rack() == null ? "" : " in " + node.rack()),
           node.pid(),
           word(node.state()) + (node.draining() ? ", draining" : ""),
           node.leader() ? "leader" : node.coordinator() ? "coordinator" : "worker",

@@ -19,7 +19,8 @@ class LocalClusterConfigTest {
   })
   void coordinatorsAreOnAsManyHostsAsPossible(int nodes, int nodesPerHost, String hosts) {
     LocalClusterConfig.Settings settings =
-        new LocalClusterConfig.Settings(1, 1L << 30, 0, nodesPerHost, 0, false, List.of(), null, 0);
+        new LocalClusterConfig.Settings(
+            1, 1L << 30, 0, nodesPerHost, 0, false, List.of(), null, 0, 0, 0);
     LocalClusterConfig config =
         LocalClusterConfig.of(settings, IntStream.range(1, nodes + 1).boxed().toList())
             .plus(List.of(99));

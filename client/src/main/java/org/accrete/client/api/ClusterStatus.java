@@ -44,6 +44,7 @@ public record ClusterStatus(
   public record Member(
       String id,
       String host,
+      @Nullable String rack,
       long pid,
       String dataDir,
       State state,

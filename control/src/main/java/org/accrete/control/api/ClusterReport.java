@@ -62,6 +62,7 @@ public record ClusterReport(
   /**
    * One node.
    *
+   * @param rack empty if it has none
    * @param owned the partitions that it owns
    * @param held how many it keeps files of; a draining node may be stopped when this is 0, it is no
    *     coordinator, and nothing is under-replicated
@@ -69,6 +70,7 @@ public record ClusterReport(
   public record NodeStatus(
       NodeId id,
       String host,
+      String rack,
       long pid,
       String dataDirectory,
       int workers,

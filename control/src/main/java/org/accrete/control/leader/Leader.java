@@ -291,6 +291,7 @@ public final class Leader {
           new ClusterReport.NodeStatus(
               node.id(),
               node.host(),
+              node.rack(),
               node.pid(),
               node.dataDirectory(),
               node.workers(),

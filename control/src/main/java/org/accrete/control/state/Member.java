@@ -55,6 +55,11 @@ public record Member(
     return identity.host();
   }
 
+  /** What may be lost at once with this node: its rack, or its host if it has no rack. */
+  public String failureDomain() {
+    return identity.rack().isEmpty() ? "host " + host() : "rack " + identity.rack();
+  }
+
   @Override
   public EntryKey key() {
     return EntryKey.of(EntryKind.MEMBER, id().address());

@@ -8,6 +8,8 @@ import org.accrete.core.wire.Tag;
  * One process.
  *
  * @param incarnation drawn at random when it starts, since a disk that counted might be rolled back
+ * @param rack hosts with the same one may be lost together; empty if the operator named none
+ * @param copies on how many hosts its operator wants loaded and saved data
  */
 @RetiredTags(6)
 public record NodeIdentity(
@@ -17,4 +19,6 @@ public record NodeIdentity(
     @Tag(4) long memoryBytes,
     @Tag(5) long incarnation,
     @Tag(7) long pid,
-    @Tag(8) String dataDirectory) {}
+    @Tag(8) String dataDirectory,
+    @Tag(9) String rack,
+    @Tag(10) int copies) {}

@@ -151,7 +151,7 @@ class CoordinatorReplacementTest {
   }
 
   private static NodeIdentity worker(int node, String host) {
-    return new NodeIdentity(Members.id(node), host, 1, 1 << 30, node, node, "data");
+    return new NodeIdentity(Members.id(node), host, 1, 1 << 30, node, node, "data", "", 3);
   }
 
   private ClusterReport status() {

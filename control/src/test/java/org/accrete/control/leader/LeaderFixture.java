@@ -241,7 +241,9 @@ final class LeaderFixture implements Consensus {
         node.memoryBytes(),
         node.incarnation() + ++serial,
         node.pid(),
-        node.dataDirectory());
+        node.dataDirectory(),
+        node.rack(),
+        node.copies());
   }
 
   /** Every process ends, and others start after so long. They replay the log. */

@@ -58,7 +58,8 @@ class LoadingTest {
     List<NodeId> holders =
         cluster.state().view().placement().get(cluster.state().view().partitionOf(part)).holders();
     NodeIdentity was = cluster.state().view().findLive(holders.getLast()).orElseThrow().identity();
-    cluster.start(new NodeIdentity(was.id(), was.host(), 1, was.memoryBytes(), 99, 99, "data"));
+    cluster.start(
+        new NodeIdentity(was.id(), was.host(), 1, was.memoryBytes(), 99, 99, "data", "", 3));
     cluster.pass(30_000);
     assertTrue(cluster.state().view().isWherePlaced(part, holders));
     LoadedBlock block = new LoadedBlock(part, Statistics.counted(1));

@@ -168,7 +168,8 @@ class StateSizeTest extends QueryScenario {
       queries.add(submit(ADA, request(ONE + "//" + "x".repeat(900_000))));
       finish(queries.getLast());
     }
-    NodeIdentity small = new NodeIdentity(Members.id(9), "small", 1, 448 << 20, 9, 9, "data");
+    NodeIdentity small =
+        new NodeIdentity(Members.id(9), "small", 1, 448 << 20, 9, 9, "data", "", 3);
     cluster.start(small);
     cluster.pass(500);
     List<String> warnings =

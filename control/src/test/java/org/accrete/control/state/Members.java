@@ -14,8 +14,9 @@ public final class Members {
 
   public static List<Member> of(int nodes, int nodesPerHost, int workers) {
     return IntStream.range(0, nodes)
-        .mapToObj(
-            n -> new NodeIdentity(id(n), "host" + n / nodesPerHost, workers, 1 << 30, n, n, "data"))
+        .mapToObj(n ->
+            new NodeIdentity(
+                id(n), "host" + n / nodesPerHost, workers, 1 << 30, n, n, "data", "", 3))
         .map(identity -> Member.admitted(identity).withCoordinator(identity.pid() < 3))
         .toList();
   }

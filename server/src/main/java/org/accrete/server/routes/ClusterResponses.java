@@ -89,6 +89,7 @@ final class ClusterResponses {
     return new ClusterStatus.Member(
         node.id().address(),
         node.host(),
+        node.rack().isEmpty() ? null : node.rack(),
         node.pid(),
         node.dataDirectory(),
         ClusterStatus.State.valueOf(node.state().name()),

@@ -74,7 +74,8 @@ final class LocalCommand implements Callable<Integer> {
       long bytes = Units.parseBytes(memory);
       temporary.startProcesses(
           nodes,
-          new LocalClusterConfig.Settings(1, bytes, 0, nodesPerHost, 0, tls, List.of(), null, 0),
+          new LocalClusterConfig.Settings(
+              1, bytes, 0, nodesPerHost, 0, tls, List.of(), null, 0, 0, 0),
           terminal);
       LocalCluster cluster = temporary.processes();
       TargetCluster target = target(cluster.folder());

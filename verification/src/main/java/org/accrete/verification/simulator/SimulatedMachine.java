@@ -93,12 +93,14 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
             id,
             "simulated",
             host,
+            "",
             cluster.shape.workers(),
             random.bits(),
             cluster.coordinators,
             ++starts,
             "data",
             cluster.shape.partitions(),
+            3,
             1 << 30,
             cluster.tuning);
     long wallClockError = random.between(-3600, 3600) * Timeline.SECOND;

@@ -3,6 +3,7 @@ package org.accrete.cli.command.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.accrete.cli.command.NodeFolderOptions;
 import org.accrete.cli.command.NodeSizeOptions;
@@ -50,6 +51,13 @@ final class ClusterStartCommand extends Subcommand {
       converter = OptionConverters.Positive.class,
       description = "Treat each K nodes as one machine, which may be lost as a whole. Default: 1.")
   private int nodesPerHost = 1;
+
+  @Option(
+      names = "--hosts-per-rack",
+      paramLabel = "K",
+      converter = OptionConverters.Positive.class,
+      description = "Treat each K hosts as one rack, which may be lost as a whole. Default: none.")
+  private @Nullable Integer hostsPerRack;
 
   @Mixin private NodeFolderOptions folders;
 
@@ -126,6 +134,8 @@ final class ClusterStartCommand extends Subcommand {
                 .backups()
                 .map(each -> each.toAbsolutePath().toString())
                 .orElse(usual.backupFolder()),
-            usual.failureTimeoutMillis()));
+            usual.failureTimeoutMillis(),
+            Objects.requireNonNullElse(hostsPerRack, usual.hostsPerRack()),
+            usual.copies()));
   }
 }

@@ -74,6 +74,12 @@ public final class NodeCommand extends Subcommand {
   private @Nullable String hostId;
 
   @Option(
+      names = "--rack",
+      paramLabel = "NAME",
+      description = "Hosts with the same one may be lost together, so copies go to different ones.")
+  private String rack = "";
+
+  @Option(
       names = "--credentials",
       paramLabel = "DIR",
       description =
@@ -156,11 +162,13 @@ public final class NodeCommand extends Subcommand {
         advertised,
         coordinators,
         hostId != null ? hostId : AdvertisedAddress.host(advertised),
+        rack,
         sized.threads(),
         sized.memoryBytes(),
         sized.diskBytes(),
         Math.max(expectedNodes, coordinators.size()),
         sized.partitions(),
+        sized.copies() > 0 ? sized.copies() : ServerSettings.DEFAULT_COPIES,
         credentials != null ? credentials : usualCredentials(),
         encryption,
         folders.allowed(),

@@ -71,7 +71,8 @@ public final class DemoCommand extends Subcommand {
       Client client =
           cluster.startProcesses(
               NODES,
-              new LocalClusterConfig.Settings(threads, bytes, 0, 1, 0, false, List.of(), null, 0),
+              new LocalClusterConfig.Settings(
+                  threads, bytes, 0, 1, 0, false, List.of(), null, 0, 0, 0),
               terminal());
 
       say("\n2. Making a universe of merging haloes, with two copies of every row.");
