@@ -14,6 +14,7 @@
 #SBATCH --ntasks-per-node=1
 #SBATCH --no-kill
 set -euo pipefail
+umask 077 # The logs name data sets and quote programs.
 
 accrete=${ACCRETE:-accrete}
 credentials=${CREDENTIALS:-$HOME/.accrete/credentials}

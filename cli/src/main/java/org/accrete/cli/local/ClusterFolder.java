@@ -81,8 +81,12 @@ public record ClusterFolder(Path path) {
     return path.resolve(node.name());
   }
 
+  Path logs() {
+    return path.resolve("logs");
+  }
+
   Path log(LocalClusterConfig.Node node) {
-    return path.resolve("logs").resolve(node.name() + ".log");
+    return logs().resolve(node.name() + ".log");
   }
 
   Path pidFile(LocalClusterConfig.Node node) {

@@ -13,6 +13,7 @@ import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.Terminal;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.server.security.Credentials;
+import org.accrete.server.security.OwnerOnly;
 
 /** Creates, starts and stops the processes of a cluster on this machine. */
 public final class LocalCluster {
@@ -77,6 +78,7 @@ public final class LocalCluster {
       LocalClusterConfig config = folder.config();
       List<NodeLauncher> down = launchers().stream().filter(each -> each.find().isEmpty()).toList();
       down.forEach(launcher -> requireFreePort(launcher.node()));
+      OwnerOnly.folder(folder.logs());
       for (NodeLauncher launcher : down) {
         launched.add(
             new StartupWaiter.Launched(launcher.node(), launcher.launch(config, temporary)));

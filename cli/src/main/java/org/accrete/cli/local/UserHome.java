@@ -1,11 +1,13 @@
 package org.accrete.cli.local;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.accrete.server.security.OwnerOnly;
 
 /** What Accrete keeps for a user rather than for a cluster, in {@code ~/.accrete}. */
 public final class UserHome {
@@ -20,8 +22,9 @@ public final class UserHome {
     return Path.of(home, ".accrete");
   }
 
-  public static Path shellHistory() {
-    return folder().resolve("history");
+  /** The history holds programs and facts, so its folder is closed to other users. */
+  public static Path shellHistory() throws IOException {
+    return OwnerOnly.folder(folder()).resolve("history");
   }
 
   public static Path signInPage() {

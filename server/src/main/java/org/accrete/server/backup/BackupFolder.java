@@ -25,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -41,6 +42,7 @@ import org.accrete.formats.common.RowEncoder;
 import org.accrete.formats.parquet.ParquetEncoder;
 import org.accrete.server.security.AllowedFolders;
 import org.accrete.server.security.FileHandle;
+import org.accrete.server.security.OwnerOnly;
 
 /**
  * A backup while it is written, by any number of nodes.
@@ -181,7 +183,7 @@ public final class BackupFolder implements AutoCloseable {
       requireOutsideBackups(allowed, parent.location());
       Path folder = parent.path().resolve(name.getFileName());
       try {
-        Files.createDirectory(folder);
+        Files.createDirectory(folder, OwnerOnly.FOLDER);
         // Somebody may have claimed the parent meanwhile.
         requireOutsideBackups(allowed, parent.location());
       } catch (FileAlreadyExistsException _) {
@@ -211,7 +213,8 @@ public final class BackupFolder implements AutoCloseable {
   /** Gives a file its name once it is whole and synced, and returns its size. */
   private long publish(String file, Contents contents) throws IOException {
     Path draft = inside("." + UUID.randomUUID() + ".draft");
-    try (FileChannel channel = FileChannel.open(draft, CREATE_NEW, READ, WRITE)) {
+    try (FileChannel channel =
+        FileChannel.open(draft, Set.of(CREATE_NEW, READ, WRITE), OwnerOnly.FILE)) {
       contents.writeTo(Channels.newOutputStream(channel));
       channel.force(true);
       try {

@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.Optional;
 import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.HistoryPosition;
+import org.accrete.server.security.OwnerOnly;
 
-/** A node's folder, locked so that no second node works in it. */
+/** A node's folder, closed to other users, and locked so that no second node works in it. */
 public final class DataFolder implements AutoCloseable {
 
   private final Path root;
@@ -23,6 +24,7 @@ public final class DataFolder implements AutoCloseable {
     this.root = Files.createDirectories(root).toAbsolutePath().normalize();
     List<Path> subfolders = List.of(tables(), consensus().resolve("log"));
     IdentityFiles.readCluster(this.root, subfolders);
+    OwnerOnly.folder(this.root);
     lock =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (!tryLock()) {

@@ -23,6 +23,7 @@ import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.server.FileEvents;
 import org.accrete.server.security.AllowedFolders;
+import org.accrete.server.security.OwnerOnly;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +63,15 @@ class BackupFolderTest {
     Files.createFile(monday.resolve("incomplete-x@eve"));
     assertThrows(Refusal.class, () -> write("eve", 666));
     assertEquals(List.of(1L, 2L), restore());
+  }
+
+  @Test
+  void otherUsersCannotReadABackup() throws IOException {
+    backUp();
+    assertEquals(OwnerOnly.FOLDER.value(), Files.getPosixFilePermissions(monday));
+    for (String file : List.of("backup.json", "halo-000000.parquet")) {
+      assertEquals(OwnerOnly.FILE.value(), Files.getPosixFilePermissions(monday.resolve(file)));
+    }
   }
 
   @Test
