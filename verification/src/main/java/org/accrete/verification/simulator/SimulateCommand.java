@@ -39,7 +39,10 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--wide", description = "Awkward graphs, long stages, shared views and spills.")
   private boolean wide;
 
-  @Option(names = "--drill", description = "An aimed script instead: ${COMPLETION-CANDIDATES}.")
+  @Option(
+      names = "--drill",
+      converter = DrillByName.class,
+      description = "An aimed script instead. An unknown name lists them all.")
   private @Nullable Drill drill;
 
   @Option(names = "--nodes", description = "The size of each cluster. Default: 1 to 6, by seed.")
@@ -47,6 +50,13 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Option(names = "--threads", description = "Seeds at once. Default: one for each core.")
   private int threads = Runtime.getRuntime().availableProcessors();
+
+  static final class DrillByName implements CommandLine.ITypeConverter<Drill> {
+    @Override
+    public Drill convert(String name) {
+      return Drill.named(name);
+    }
+  }
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new SimulateCommand()).execute(arguments));

@@ -12,10 +12,29 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.verification.simulator.CoordinatorDisks;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 
 /** Coordinators that never come back, or come back on the wrong disks. */
 final class CoordinatorDrills {
+  static final List<Drill> ALL =
+      List.of(
+          new Drill(
+              "COORDINATORS_DESTROYED",
+              DrillSettings.slow(8),
+              CoordinatorDrills::allOfTheFirstAreDestroyed),
+          new Drill(
+              "START_ON_EMPTY_DISKS", DrillSettings.of(6), CoordinatorDrills::startOnEmptyDisks),
+          new Drill(
+              "REQUEST_AFTER_WRONG_START",
+              DrillSettings.of(6),
+              CoordinatorDrills::askAWorkerAfterAWrongStart),
+          new Drill(
+              "REQUEST_AFTER_START_ON_OLD_DISKS",
+              DrillSettings.of(6),
+              CoordinatorDrills::askAWorkerAfterAStartOnOldDisks),
+          new Drill("START_ON_OLD_DISKS", DrillSettings.of(6), CoordinatorDrills::startOnOldDisks));
+
   private CoordinatorDrills() {}
 
   /** Afterwards, a worker with an empty disk knows no address but theirs. */

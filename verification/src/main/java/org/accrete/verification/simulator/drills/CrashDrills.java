@@ -13,6 +13,7 @@ import org.accrete.core.query.QueryState;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.ExampleSize;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 
 /** Promise 4, on stages that last minutes. */
@@ -21,6 +22,61 @@ final class CrashDrills {
 
   private static final List<FaultType> LOAD_FAULTS =
       List.of(FaultType.EMPTY_DISK, FaultType.POWER_CUT, FaultType.BLACKOUT, FaultType.ELECTION);
+
+  static final List<Drill> ALL =
+      List.of(
+          new Drill("ONE_CRASH", DrillSettings.slow(5), CrashDrills::lateInALongStage),
+          new Drill(
+              "ONE_CRASH_SHORT_OF_MEMORY",
+              DrillSettings.slow(5).shortOfMemory(),
+              CrashDrills::lateInALongStage),
+          new Drill("BLACKOUT", DrillSettings.slow(5), CrashDrills::ofEveryMachine),
+          new Drill(
+              "BLACKOUT_AMONG_QUERIES",
+              DrillSettings.slow(6),
+              CrashDrills::ofEveryMachineAmongQueries),
+          new Drill("BLACKOUT_AFTER_AN_INDEX", DrillSettings.of(4), CrashDrills::justAfterAnIndex),
+          new Drill("BLACKOUT_AFTER_A_LOAD", DrillSettings.of(4), CrashDrills::justAfterALoad),
+          new Drill(
+              "FAULT_IN_A_CLUSTERED_LOAD",
+              DrillSettings.slow(5),
+              CrashDrills::duringAClusteredLoad),
+          new Drill("CRASH_AFTER_HANDOVER", DrillSettings.slow(5), CrashDrills::justAfterAHandover),
+          new Drill(
+              "LEADER_BACK_AT_ONCE",
+              DrillSettings.slow(4),
+              CrashDrills::ofLeadersThatAreBackAtOnce),
+          new Drill("INSTANT_RESTART", DrillSettings.slow(5), CrashDrills::overBeforeTheEviction),
+          new Drill("RUN_OF_CRASHES", DrillSettings.slow(5), CrashDrills::throughoutAQuery),
+          new Drill(
+              "RUN_OF_CRASHES_SHORT_OF_MEMORY",
+              DrillSettings.slow(5).shortOfMemory(),
+              CrashDrills::throughoutAQuery),
+          new Drill(
+              "RUN_OF_CRASHES_AMONG_QUERIES",
+              DrillSettings.slow(12),
+              CrashDrills::throughoutThreeQueries),
+          new Drill(
+              "RUN_OF_CRASHES_ON_24_NODES",
+              DrillSettings.slow(24),
+              CrashDrills::throughoutALargerQuery),
+          new Drill(
+              "CRASH_WITH_MANY_SYMBOLS",
+              DrillSettings.slow(4).withHeapOf(12 << 20),
+              CrashDrills::whileSymbolsFillTheHeaps),
+          new Drill(
+              "CRASH_BEFORE_MANY_SYMBOLS",
+              DrillSettings.slow(4).withHeapOf(12 << 20),
+              CrashDrills::beforeSymbolsFillTheHeaps),
+          new Drill("LONG_FIRING", DrillSettings.slow(5), CrashDrills::throughoutALongFiring),
+          new Drill("LONG_RANGE", DrillSettings.slow(5), CrashDrills::duringALongRange),
+          new Drill("STAGE_GIVEN_UP", DrillSettings.slow(6), CrashDrills::ofBothHolders),
+          new Drill(
+              "HOLDERS_BACK_AT_ONCE", DrillSettings.slow(6), CrashDrills::ofBothHoldersForAMoment),
+          new Drill(
+              "OWNER_AND_BACKUP_EMPTIED",
+              DrillSettings.slow(6),
+              CrashDrills::ofAnOwnerAndItsBackup));
 
   private CrashDrills() {}
 

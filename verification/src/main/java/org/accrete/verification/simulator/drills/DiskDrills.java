@@ -18,11 +18,25 @@ import org.accrete.verification.programs.ExampleSize;
 import org.accrete.verification.reference.Outcome;
 import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 
 /** Equal disks that are too small for all that is asked of them. */
 final class DiskDrills {
   private static final String ENDLESS =
       ".decl n(x: number) .output n  n(range(0, 50)).  n(x * 3 + k) :- n(x), k = range(1, 4).";
+
+  static final List<Drill> ALL =
+      List.of(
+          new Drill(
+              "DISKS_FILLED_BY_ONE_QUERY", DrillSettings.slow(8), DiskDrills::filledByOneQuery),
+          new Drill("DISKS_FILLED_BY_INDEXES", DrillSettings.slow(4), DiskDrills::filledByIndexes),
+          new Drill(
+              "DISKS_SHARED_BY_EIGHT", DrillSettings.slow(4), DiskDrills::sharedByEightQueries),
+          new Drill("DISKS_TOO_SMALL", DrillSettings.of(4), DiskDrills::tooSmallForAnIndex),
+          new Drill(
+              "DISKS_TOO_SMALL_FOR_COMPONENTS",
+              DrillSettings.of(4),
+              DiskDrills::tooSmallForComponents));
 
   private DiskDrills() {}
 

@@ -13,11 +13,32 @@ import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.ExampleSize;
 import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 import org.accrete.verification.simulator.world.Bottleneck;
+import org.accrete.verification.simulator.world.LatencyModel;
 
 /** Work, queues and packets that must stay in proportion to what a query needs. */
 final class EfficiencyDrills {
+  static final List<Drill> ALL =
+      List.of(
+          new Drill("RISING_COUNT", DrillSettings.of(3), EfficiencyDrills::joinsBehindACount),
+          new Drill(
+              "RISING_COUNT_OF_A_COMPUTED_GROUP",
+              DrillSettings.of(3),
+              EfficiencyDrills::joinsBehindACountOfAComputedGroup),
+          new Drill(
+              "REPLANNED_RECURSION",
+              DrillSettings.slow(5).withLargeRows(500),
+              EfficiencyDrills::joinsOfAMisestimatedRecursion),
+          new Drill("UNEVEN_FACTS", DrillSettings.slow(3), EfficiencyDrills::joinsOfUnevenFacts),
+          new Drill(
+              "SLOW_BACKUP", DrillSettings.slow(4), EfficiencyDrills::checkpointsForASlowBackup),
+          new Drill(
+              "MANY_LINKS",
+              DrillSettings.of(24).at(LatencyModel.SLOW_WAVES),
+              EfficiencyDrills::packetsAmongManyNodes));
+
   private EfficiencyDrills() {}
 
   /** One count rises once for each step along a path, and a rule only tests it. */

@@ -15,11 +15,48 @@ import org.accrete.verification.programs.ExampleSize;
 import org.accrete.verification.reference.Outcome;
 import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 
 /** Promise 4, where the firing of a few facts lasts minutes. */
 final class FiringDrills {
   private static final double MINUTE = 60;
+
+  static final List<Drill> ALL =
+      List.of(
+          new Drill(
+              "CRASH_IN_A_RANGE_OF_FLOATS", DrillSettings.slow(5), FiringDrills::inARangeOfFloats),
+          new Drill("LONG_FIRING_OF_MANY_RULES", DrillSettings.slow(3), FiringDrills::ofManyRules),
+          new Drill(
+              "CRASH_IN_THE_RANGE_OF_A_LONG_SYMBOL",
+              DrillSettings.slow(5),
+              FiringDrills::inTheRangeOfALongSymbol),
+          new Drill(
+              "CRASH_IN_A_JOIN_WITH_A_HUB", DrillSettings.slow(5), FiringDrills::inAJoinWithAHub),
+          new Drill(
+              "CRASH_IN_ONE_GROUPS_AGGREGATE",
+              DrillSettings.slow(5),
+              FiringDrills::inOneGroupsAggregate),
+          new Drill(
+              "CRASH_IN_A_VECTOR_OF_SLOW_FACTS",
+              DrillSettings.slow(5).withVectorsOf(32),
+              FiringDrills::inAVectorOfSlowFacts),
+          new Drill(
+              "CRASH_IN_A_JOIN_WITH_A_SET",
+              DrillSettings.slow(5),
+              FiringDrills::inOneFactsJoinWithASet),
+          new Drill(
+              "CRASH_IN_A_JOIN_WITH_A_MINIMUM",
+              DrillSettings.slow(5),
+              FiringDrills::inOneFactsJoinWithAMinimum),
+          new Drill("RESUMED_FIRINGS", DrillSettings.slow(5), FiringDrills::resumedAgainAndAgain),
+          new Drill("LONG_JOIN_WITH_A_SET", DrillSettings.slow(5), FiringDrills::inAJoinWithASet),
+          new Drill(
+              "LONG_JOIN_WITH_A_MINIMUM", DrillSettings.slow(5), FiringDrills::inAJoinWithAMinimum),
+          new Drill(
+              "RESUMED_JOIN_WITH_IMPROVING_VALUES",
+              DrillSettings.slow(5),
+              FiringDrills::resumedInAJoinWithImprovingValues));
 
   private FiringDrills() {}
 

@@ -11,11 +11,19 @@ import org.accrete.control.api.QueryRequest;
 import org.accrete.control.state.RunningStage;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 
 /** One analyst asks for too much, while another's query must go on. */
 final class HostileDrills {
   private static final Caller HOSTILE = new Caller("eve", false);
+
+  static final List<Drill> ALL =
+      List.of(
+          new Drill(
+              "ENDLESS_QUERIES",
+              DrillSettings.slow(4),
+              HostileDrills::endlessQueriesTakeEveryPlace));
 
   private HostileDrills() {}
 

@@ -9,6 +9,7 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 
 /** A partition loses its owner and its backup together. */
@@ -30,6 +31,34 @@ final class LostHolderDrills {
       depth(0, 0).
       depth(y, d + 1 + k) :- depth(x, d), y = range(1, 400), x = y / 2, k = range(0, TRIES).
       """;
+
+  static final List<Drill> ALL =
+      List.of(
+          new Drill(
+              "BOTH_EMPTIED_WITH_DERIVED_EDGES",
+              DrillSettings.slow(6),
+              LostHolderDrills::bothEmptiedWithDerivedEdges),
+          new Drill(
+              "BOTH_EMPTIED_AND_ALL_IS_REPORTED",
+              DrillSettings.slow(6),
+              LostHolderDrills::bothEmptiedAndAllIsReported),
+          new Drill(
+              "BOTH_HOLDERS_RESTARTED",
+              DrillSettings.slow(6),
+              LostHolderDrills::bothHoldersRestarted),
+          new Drill(
+              "BACKUP_FOLLOWS_ITS_OWNER",
+              DrillSettings.slow(6),
+              LostHolderDrills::backupFollowsItsOwner),
+          new Drill(
+              "BOTH_HOLDERS_RESTARTED_AMONG_QUERIES",
+              DrillSettings.slow(6),
+              LostHolderDrills::bothHoldersRestartedAmongQueries),
+          new Drill("BOTH_EMPTIED_LATE", DrillSettings.slow(6), LostHolderDrills::bothEmptiedLate),
+          new Drill(
+              "BOTH_EMPTIED_LATE_COSTS_ONLY_THE_STAGE",
+              DrillSettings.slow(6),
+              LostHolderDrills::bothEmptiedLateCostsOnlyTheStage));
 
   private LostHolderDrills() {}
 

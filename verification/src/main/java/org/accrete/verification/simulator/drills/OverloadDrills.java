@@ -7,11 +7,36 @@ import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
+import org.accrete.verification.simulator.world.LatencyModel;
 
 /** Crashes on a cluster that has too little memory, or too little of its processors. */
 final class OverloadDrills {
   private static final double MINUTE = 60;
+
+  static final List<Drill> ALL =
+      List.of(
+          new Drill(
+              "RUN_OF_CRASHES_WITH_SPILLED_STATE",
+              DrillSettings.slow(5).shortOfMemory(),
+              OverloadDrills::crashesWhileStateIsSpilled),
+          new Drill(
+              "CRASH_ON_STARVED_PROCESSORS",
+              DrillSettings.of(5).at(LatencyModel.STARVED),
+              OverloadDrills::crashAmongQueries),
+          new Drill(
+              "ALL_KILLED_ON_STARVED_PROCESSORS",
+              DrillSettings.of(6).at(LatencyModel.STARVED),
+              OverloadDrills::allKilledAndOneEmptied),
+          new Drill(
+              "ALL_KILLED_AND_BACK_ONE_BY_ONE",
+              DrillSettings.of(6).at(LatencyModel.STARVED),
+              OverloadDrills::allKilledAndBackOneByOne),
+          new Drill(
+              "ALL_KILLED_WITH_RIGHT_CLOCKS",
+              DrillSettings.of(6).at(LatencyModel.STARVED),
+              OverloadDrills::allKilledWithRightClocks));
 
   private OverloadDrills() {}
 

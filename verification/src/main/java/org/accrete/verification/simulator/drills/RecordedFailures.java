@@ -40,7 +40,7 @@ import org.accrete.verification.simulator.world.LatencyModel;
  */
 final class RecordedFailures {
   /** The slow workers and narrow windows of seed 344. */
-  static final DrillSettings SLOW_WORKERS =
+  private static final DrillSettings SLOW_WORKERS =
       new DrillSettings(
           new ClusterShape(5, 2, 3, 1, 8),
           new LatencyModel(138_437, 361_089, 852_634, 687_632, 229_224, 207_556, 470_364, 0.02),
@@ -52,7 +52,7 @@ final class RecordedFailures {
           Long.MAX_VALUE);
 
   /** The slow waves and commits of ambush seed 845, which make every stage cost about a second. */
-  static final DrillSettings SLOW_STAGES =
+  private static final DrillSettings SLOW_STAGES =
       new DrillSettings(
           new ClusterShape(4, 1, 3, 2, 5),
           new LatencyModel(
@@ -65,7 +65,7 @@ final class RecordedFailures {
           Long.MAX_VALUE);
 
   /** The slow frames and narrow windows of ambush seed 8,685. */
-  static final DrillSettings SLOW_EXCHANGES =
+  private static final DrillSettings SLOW_EXCHANGES =
       new DrillSettings(
           new ClusterShape(5, 2, 3, 1, 11),
           new LatencyModel(
@@ -76,6 +76,15 @@ final class RecordedFailures {
               RoutingPolicy.DEFAULT,
               new RuntimeLimits(2, 939, 278, 25, 1 << 20, 21_145, 33_588_311, SECOND, 1 << 30)),
           Long.MAX_VALUE);
+
+  static final List<Drill> ALL =
+      List.of(
+          new Drill("ROUNDS_WITH_A_HUB", SLOW_WORKERS, RecordedFailures::roundsWithAHub),
+          new Drill("AGGREGATES_IN_ROUNDS", SLOW_STAGES, RecordedFailures::aggregatesInRounds),
+          new Drill(
+              "EMPTY_RANGE_BESIDE_A_JOIN",
+              SLOW_EXCHANGES,
+              RecordedFailures::emptyRangeBesideAJoin));
 
   private RecordedFailures() {}
 

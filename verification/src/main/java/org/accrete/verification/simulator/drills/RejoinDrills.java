@@ -14,11 +14,42 @@ import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 import org.accrete.verification.simulator.world.Bottleneck;
 
 /** Nodes that come back. */
 final class RejoinDrills {
+  static final List<Drill> ALL =
+      List.of(
+          new Drill("POWER_RETURNS", DrillSettings.of(6), RejoinDrills::afterAPowerCut),
+          new Drill("BRIEF_EVICTION", DrillSettings.slow(5), RejoinDrills::beforeItsWorkerNotices),
+          new Drill("PARTITIONS_RETURN", DrillSettings.of(8), RejoinDrills::besideASlowNode),
+          new Drill(
+              "PARTITIONS_RETURN_UNDER_LOAD", DrillSettings.slow(10), RejoinDrills::afterACollapse),
+          new Drill("RETURN_WITH_MUCH_TO_COPY", DrillSettings.of(6), RejoinDrills::withMuchToCopy),
+          new Drill("CRASH_IN_AN_INDEX_BUILD", DrillSettings.slow(5), RejoinDrills::inAnIndexBuild),
+          new Drill(
+              "RESTART_ON_TWO_HOSTS",
+              DrillSettings.slow(2).withOneCoordinator(),
+              RejoinDrills::restartOnTwoHosts),
+          new Drill(
+              "RETURN_AFTER_A_FULL_DISK", DrillSettings.slow(4), RejoinDrills::afterAFullDisk),
+          new Drill(
+              "RETURN_BESIDE_TWO_ANALYSTS",
+              DrillSettings.slow(5),
+              RejoinDrills::returnBesideTwoAnalysts),
+          new Drill(
+              "CRASH_AFTER_A_SWAP",
+              DrillSettings.slow(2).withOneCoordinator(),
+              RejoinDrills::crashAfterASwap),
+          new Drill(
+              "CRASH_LATE_IN_A_VERY_LONG_BUILD",
+              DrillSettings.slow(5),
+              RejoinDrills::lateInAVeryLongIndexBuild),
+          new Drill(
+              "DRAIN_IN_AN_INDEX_BUILD", DrillSettings.slow(5), RejoinDrills::drainInAnIndexBuild));
+
   private RejoinDrills() {}
 
   /** Its peers' connections to its last process must not trouble a later query. */

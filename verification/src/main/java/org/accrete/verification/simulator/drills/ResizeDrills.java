@@ -6,10 +6,18 @@ import java.util.List;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 
 /** Clusters whose number of partitions has to follow their size. */
 final class ResizeDrills {
+  static final List<Drill> ALL =
+      List.of(
+          new Drill(
+              "GROWN_AND_SHRUNK",
+              DrillSettings.of(3).withPartitionsFollowingSize(),
+              ResizeDrills::grownAndShrunk));
+
   private ResizeDrills() {}
 
   /** A disk is lost while the files are on their way to their new partitions. */

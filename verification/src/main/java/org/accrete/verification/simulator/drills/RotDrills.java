@@ -2,13 +2,32 @@ package org.accrete.verification.simulator.drills;
 
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
+import java.util.List;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 
 /** Bits that flip in a running node's files, with their times and sizes unchanged. */
 final class RotDrills {
+  static final List<Drill> ALL =
+      List.of(
+          new Drill(
+              "ROT_BETWEEN_QUERIES",
+              DrillSettings.of(4).withLateScrubbing(),
+              RotDrills::betweenQueries),
+          new Drill(
+              "ROT_UNDER_A_RECURSION",
+              DrillSettings.slow(4).withLateScrubbing(),
+              RotDrills::underARecursion),
+          new Drill(
+              "ROT_AND_THEN_A_CRASH",
+              DrillSettings.slow(4).withLateScrubbing(),
+              RotDrills::onANodeThatThenDies),
+          new Drill("ROT_IN_SPILLS", DrillSettings.slow(4), RotDrills::inSpills),
+          new Drill("ENDLESS_ROT_IN_SPILLS", DrillSettings.slow(4), RotDrills::inSpillsForEver));
+
   private RotDrills() {}
 
   /** Input, kept indexes and the first answer all rot, and are all used again. */

@@ -12,12 +12,39 @@ import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 import org.accrete.verification.simulator.world.SimulatedNetwork.BlockedFrames;
 
 /** Ways in which a snapshot could be gone before its two minutes are up. */
 final class SnapshotDrills {
   private static final int REPEATS = 30;
+
+  static final List<Drill> ALL =
+      List.of(
+          new Drill(
+              "SNAPSHOT_ASKED_AT_ONCE",
+              DrillSettings.slow(4),
+              SnapshotDrills::askedManyTimesAtOnce),
+          new Drill(
+              "SNAPSHOT_OF_NOTHING_NEW",
+              DrillSettings.slow(4),
+              SnapshotDrills::askedWhileNothingIsNew),
+          new Drill(
+              "SNAPSHOT_AT_A_DEAF_NODE", DrillSettings.slow(5), SnapshotDrills::askedAtADeafNode),
+          new Drill(
+              "SNAPSHOT_AND_WRONG_CLOCKS",
+              DrillSettings.slow(4),
+              SnapshotDrills::keptByLeadersWithWrongClocks),
+          new Drill(
+              "SNAPSHOT_AND_A_LONE_WRONG_CLOCK",
+              DrillSettings.slow(1).withOneCoordinator(),
+              SnapshotDrills::keptByLeadersWithWrongClocks),
+          new Drill("LISTING", DrillSettings.of(3), SnapshotDrills::listedWithACountedRelation),
+          new Drill(
+              "SNAPSHOT_WITHOUT_HOLDERS",
+              DrillSettings.slow(6),
+              SnapshotDrills::whoseHoldersAreAway));
 
   private SnapshotDrills() {}
 

@@ -10,6 +10,7 @@ import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.SeededRandom;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 
 /** The leader or a whole host is lost late in a long stage of each kind. */
@@ -18,6 +19,37 @@ final class StageKindDrills {
 
   /** What a crash cost by the client's clock, and by the query's own report. */
   private record Cost(double seconds, double reported) {}
+
+  static final List<Drill> ALL =
+      List.of(
+          new Drill(
+              "HOST_LOST_IN_A_RECURSION",
+              DrillSettings.slow(8).withTwoNodesPerHost(),
+              StageKindDrills::inARecursion),
+          new Drill(
+              "HOST_LOST_IN_AN_EXCHANGE",
+              DrillSettings.slow(8).withTwoNodesPerHost(),
+              StageKindDrills::inAnExchange),
+          new Drill(
+              "HOST_LOST_IN_A_SINGLE_PASS",
+              DrillSettings.slow(8).withTwoNodesPerHost(),
+              StageKindDrills::inASinglePass),
+          new Drill(
+              "HOST_LOST_IN_AN_AGGREGATE",
+              DrillSettings.slow(8).withTwoNodesPerHost(),
+              StageKindDrills::inAnAggregate),
+          new Drill(
+              "HOST_LOST_IN_A_RECURSIVE_COUNT",
+              DrillSettings.slow(8).withTwoNodesPerHost(),
+              StageKindDrills::inARecursiveCount),
+          new Drill(
+              "HOST_LOST_IN_COMPONENTS",
+              DrillSettings.slow(8).withTwoNodesPerHost(),
+              StageKindDrills::inComponents),
+          new Drill(
+              "HOST_LOST_IN_COMPONENTS_AND_ALL_IS_REPORTED",
+              DrillSettings.slow(8).withTwoNodesPerHost(),
+              StageKindDrills::inComponentsAndAllIsReported));
 
   private StageKindDrills() {}
 

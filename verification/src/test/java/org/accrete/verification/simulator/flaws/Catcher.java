@@ -2,6 +2,7 @@ package org.accrete.verification.simulator.flaws;
 
 import java.util.function.LongFunction;
 import org.accrete.verification.simulator.Scenario;
+import org.accrete.verification.simulator.drills.Drill;
 
 /** The check that must notice a {@link Flaw}. */
 sealed interface Catcher {
@@ -13,4 +14,20 @@ sealed interface Catcher {
 
   /** One of the runtime's transcripts must print something else. */
   record Transcript(String name) implements Catcher {}
+
+  static Catcher drill(String name) {
+    return seeds(Drill.named(name)::seeded);
+  }
+
+  static Catcher seeds(LongFunction<Scenario> nth) {
+    return new Simulated(nth);
+  }
+
+  static Catcher transcript(String name) {
+    return new Transcript(name);
+  }
+
+  static Catcher test(String type, String method) {
+    return new UnitTest(type, method);
+  }
 }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Each {@link Flaw} is caught by the check that it names. Any change to the code moves every
@@ -23,7 +23,7 @@ final class PlantedFlawsTest {
   private static final int MOST_SEEDS = 300;
 
   @ParameterizedTest
-  @EnumSource
+  @MethodSource("org.accrete.verification.simulator.flaws.Flaw#all")
   @Execution(ExecutionMode.CONCURRENT)
   void isCaught(Flaw flaw, @TempDir Path scratch) throws IOException, ReflectiveOperationException {
     ScenarioBatch.silenceNodes();

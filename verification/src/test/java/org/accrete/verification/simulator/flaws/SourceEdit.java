@@ -17,6 +17,10 @@ record SourceEdit(String type, String sound, String flawed) {
 
   private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
 
+  static SourceEdit edit(String type, String sound, String flawed) {
+    return new SourceEdit(type, sound, flawed);
+  }
+
   /** The class's source file. */
   Path file() throws IOException {
     return SourceFiles.find("main", type);

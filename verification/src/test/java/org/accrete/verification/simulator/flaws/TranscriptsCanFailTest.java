@@ -30,7 +30,7 @@ final class TranscriptsCanFailTest {
         assertTrue(claim.find(), file + " should have a line `# Catches: SOME_FLAW`");
         String name = file.getFileName().toString().replace(".txt", "");
         Stream.of(claim.group(1).split(", ", -1))
-            .forEach(flaw -> claims.add(Arguments.of(name, Flaw.valueOf(flaw))));
+            .forEach(flaw -> claims.add(Arguments.of(name, Flaw.named(flaw))));
       }
     }
     return claims;

@@ -1,0 +1,68 @@
+package org.accrete.verification.simulator.flaws;
+
+import static org.accrete.verification.simulator.flaws.Catcher.drill;
+import static org.accrete.verification.simulator.flaws.Catcher.test;
+import static org.accrete.verification.simulator.flaws.SourceEdit.edit;
+
+import java.util.List;
+
+/** Flaws in the leader's handling of nodes, copies, requests and time. */
+final class MembershipFlaws {
+  static final List<Flaw> ALL =
+      List.of(
+          new Flaw(
+              "OWNER_AND_BACKUP_NEVER_SWAP",
+              drill("INSTANT_RESTART"),
+              edit("HandoverScheduler", "} else if (!sealing) {", "} else if (false) {")),
+          new Flaw(
+              "LOST_BLOCKS_ARE_NOT_ASKED_FOR",
+              drill("FAULT_IN_A_CLUSTERED_LOAD"),
+              edit("ReplicaTracker", "!unavailable().contains(table)", "true")),
+          new Flaw(
+              "OWNERS_CHANGE_WITHIN_AN_EPOCH",
+              drill("DRAIN_UNDONE"),
+              edit("Rebalancer", "!owners().equals(before)", "false")),
+          new Flaw(
+              "STUTTERING_IS_TOLERATED",
+              test("FailureDetectorTest", "aNodeWhosePausesGrowWithItsTimeoutIsLost"),
+              edit("StutterDetector", "return stutteredAt.containsKey(node)", "return false")),
+          new Flaw(
+              "YOUNG_STAGES_HOLD_UP_HANDOVERS",
+              test(
+                  "RebalancingTest",
+                  "aHandoverDoesNotWaitForCheckpointsOfShortStagesBesideALongOne"),
+              edit(
+                  "HandoverScheduler",
+                  "aim -> isReady(aim, lastStage)",
+                  "aim -> isReady(aim, EVERY_STAGE)")),
+          new Flaw(
+              "ANOTHER_CLUSTER_IS_ANSWERED",
+              drill("REQUEST_AFTER_WRONG_START"),
+              edit("Leader", "refusal.isPresent()", "false")),
+          new Flaw(
+              "NOBODY_HANGS_UP",
+              drill("POWER_RETURNS"),
+              edit("StateDispatcher", ".forEach(departed);", ".forEach(_ -> {});")),
+          new Flaw(
+              "HANDOVERS_WAIT_FOR_EACH_OTHER",
+              test("LeaderTermTest", "aHandoverThatIsReadyDoesNotWaitForOneThatNeverIs"),
+              edit("HandoverScheduler", "!ready.isEmpty() &&", "ready.equals(moving) &&")),
+          new Flaw(
+              "WALL_CLOCK_EXPIRES_SNAPSHOTS",
+              drill("SNAPSHOT_AND_A_LONE_WRONG_CLOCK"),
+              edit("WorkingState", "published.atMillis() + skipped", "published.atMillis()")),
+          new Flaw(
+              "WALL_CLOCKS_MEASURE_A_LONE_RESTART",
+              test("OutageTest", "nodesThatKeptRunningCorrectAClockThatIsALittleOff"),
+              edit("WorkingState", "time.boundOutage(idleNanos);", "")),
+          new Flaw(
+              "UNHEARD_SNAPSHOTS_ARE_TAKEN_AGAIN",
+              drill("SNAPSHOT_AT_A_DEAF_NODE"),
+              edit("PendingRequests", "snapshots.putLast(key, reply);", "")),
+          new Flaw(
+              "HANDOVERS_WAIT_FOR_EVERY_CHECKPOINT",
+              test("RebalancingTest", "aYoungStageIsBegunAgainRatherThanWaitForItsCheckpoints"),
+              edit("HandoverScheduler", "costOfRedoing(stage) > policy.gainOfSome(1)", "true")));
+
+  private MembershipFlaws() {}
+}

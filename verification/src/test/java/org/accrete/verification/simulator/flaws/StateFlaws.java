@@ -1,0 +1,95 @@
+package org.accrete.verification.simulator.flaws;
+
+import static org.accrete.verification.simulator.flaws.Catcher.drill;
+import static org.accrete.verification.simulator.flaws.Catcher.seeds;
+import static org.accrete.verification.simulator.flaws.Catcher.test;
+import static org.accrete.verification.simulator.flaws.Catcher.transcript;
+import static org.accrete.verification.simulator.flaws.SourceEdit.edit;
+
+import java.util.List;
+import org.accrete.verification.simulator.WideScenario;
+
+/** Flaws in stores, operators, spills and sealing. */
+final class StateFlaws {
+  static final List<Flaw> ALL =
+      List.of(
+          new Flaw(
+              "PENDING_AGAIN_NOT_CHECKPOINTED",
+              test("StoreStateTest", "aRewindReachesTheBackup"),
+              edit("FiringQueue", "dirty.mark(fact);", "")),
+          new Flaw(
+              "A_RESUMED_JOIN_READS_NEW_VALUES",
+              test("StoreJoinTest", "aResumedJoinGivesTheRestOfItsVectorAsIfNothingHadImproved"),
+              edit("StoreJoin", "values[row] = in.next();", "in.next();")),
+          new Flaw(
+              "BACKLOGS_ARE_NOT_CHECKPOINTED",
+              test(
+                  "IncrementalCheckpointTest",
+                  "everyPrefixOfAStreamHoldsAllThatArrivedBeforeItsLastWholeCheckpointBegan"),
+              edit("Backlog", "checkpointEnd = size;", "")),
+          // Something like it was made: a vertex with a self-loop came back from a crash as a root.
+          new Flaw(
+              "A_FORMER_ROOT_IS_NOT_SAVED_AGAIN",
+              seeds(n -> new WideScenario(3 * n)),
+              edit("UnionFindStore", "later); dirty.mark(row);", "later);")),
+          new Flaw(
+              "SNAPSHOT_IGNORES_ITS_PREDECESSOR",
+              drill("SNAPSHOT_AFTER_A_REWIND"),
+              edit(
+                  "PartBuilder",
+                  "for (TableFile file : previous)",
+                  "for (TableFile file : List.<TableFile>of())")),
+          new Flaw(
+              "MOVED_ROWS_ARE_NOT_CHECKPOINTED",
+              test(
+                  "StoreStateTest",
+                  "anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne"),
+              edit("SuffixStore", "start = Math.min(start, from);", "")),
+          new Flaw(
+              "CHECKPOINT_ENDS_AMONG_MOVED_ROWS",
+              test(
+                  "StoreStateTest",
+                  "anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne"),
+              edit("SuffixStore", "checkpointEnd = to;", "")),
+          new Flaw(
+              "A_RESUMED_SUM_STARTS_FROM_NOTHING",
+              drill("RESUMED_FIRINGS"),
+              edit("AggregateOperator", "sum.addLimb(limb, in.next());", "in.next();")),
+          new Flaw(
+              "A_RESUMED_JOIN_SKIPS_A_FACT",
+              drill("LONG_JOIN_WITH_A_SET"),
+              edit(
+                  "StoreJoin",
+                  "int resumeAt = in.nextInt();",
+                  "int resumeAt = in.nextInt(); resumeAt = resumeAt < 0 ? resumeAt :"
+                      + " chains.next(resumeAt);")),
+          new Flaw(
+              "A_RESUMED_JOIN_SKIPS_THE_REST",
+              drill("RESUMED_JOIN_WITH_IMPROVING_VALUES"),
+              edit(
+                  "StoreJoin",
+                  "resumeAt = in.nextInt();",
+                  "resumeAt = Math.min(in.nextInt(), -1);")),
+          new Flaw(
+              "A_HALF_SAVED_BATCH_COUNTS_AS_SAVED",
+              test(
+                  "IncrementalCheckpointTest",
+                  "aBatchThatIsMergedWhileHalfSavedCostsNoOtherRowsTheirPlace"),
+              edit("Backlog", "Math.min(rows, saved - taken)", "taken < saved ? rows : 0")),
+          new Flaw(
+              "ANY_SPILL_BEGINS_TURNS",
+              transcript("spills-of-the-stage-before"),
+              edit(
+                  "OutOfCoreRecovery",
+                  "pager.isThrashing() || hasMuchToWrite(pager, sets)",
+                  "true")),
+          new Flaw(
+              "DENSE_FACTS_ARE_LEFT_OUT_OF_A_FULL_CHECKPOINT",
+              transcript("memory-dense-state-restored"),
+              edit(
+                  "KeyedFacts",
+                  "!isDense(fact) || dense.contains(fact - denseStart)",
+                  "!isDense(fact)")));
+
+  private StateFlaws() {}
+}

@@ -1,0 +1,32 @@
+package org.accrete.verification.simulator.flaws;
+
+import static org.accrete.verification.simulator.flaws.Catcher.drill;
+import static org.accrete.verification.simulator.flaws.Catcher.transcript;
+import static org.accrete.verification.simulator.flaws.SourceEdit.edit;
+
+import java.util.List;
+
+/** Flaws in {@code storage}, and in the tables and memory of {@code core}. */
+final class StorageFlaws {
+  static final List<Flaw> ALL =
+      List.of(
+          new Flaw(
+              "PARTS_ARE_NOT_SYNCED",
+              drill("BLACKOUT_AFTER_A_LOAD"),
+              edit("PartFiles", "disk.sync(name(part));", "")),
+          new Flaw(
+              "NOTHING_IS_WRITTEN_BACK",
+              drill("BLACKOUT"),
+              edit("StorageAgent", "backgroundSync.advance();", "")),
+          new Flaw(
+              "DAMAGED_BLOCKS_ARE_READ",
+              transcript("input-damaged-while-it-is-read"),
+              edit("BlockVerifier", "throw new CorruptBlock(part, block << BLOCK_BITS);", "")),
+          // This one was made.
+          new Flaw(
+              "DAMAGED_SPILLS_ARE_READ",
+              drill("ROT_IN_SPILLS"),
+              edit("LineChecksums", "sums.getLong(line * Long.BYTES) != sum", "false")));
+
+  private StorageFlaws() {}
+}
