@@ -382,6 +382,13 @@ paths:
       responses:
         "200": {description: The program, content: {application/json: {schema: *program}}}
         default: *problem
+  /api/v1/queries/{query}/submission:
+    parameters: [*query]
+    get:
+      summary: The program, data sets, parameters and facts that a query was given
+      responses:
+        "200": {description: The submission, content: {application/json: {schema: {$ref: "#/components/schemas/SubmissionInfo"}}}}
+        default: *problem
   /api/v1/queries/{query}/profile:
     parameters: [*query]
     get:
@@ -550,6 +557,19 @@ components:
         replace: {type: boolean, description: Saved outputs take the place of relations of the same names. Needs a request_id}
         time_limit_seconds: *number
         memory_limit_bytes: *integer
+    SubmissionInfo:
+      type: object
+      properties:
+        program: *program
+        library: {type: [string, "null"], description: The program's name in the library}
+        source: {type: [string, "null"], description: "The text before it was linked, if it is the user's own and has at most 8,192 characters"}
+        datasets: *names
+        use: *byName
+        parameters: *byName
+        only: *names
+        facts: {type: array, items: *string, description: "Facts and blocks, as a program would write them. Empty beyond 4,000 values or 32 KiB"}
+        fact_rows: {type: object, additionalProperties: *integer, description: "By relation, how many rows came with the query"}
+        all_facts: {type: boolean, description: Whether `facts` says everything that came with the query}
     Output:
       type: object
       properties:

@@ -90,7 +90,8 @@ public final class Linker {
     return new String(text);
   }
 
-  static String quoted(String text) {
+  /** A symbol, as a program writes it. */
+  public static String quoted(String text) {
     return '"' + text.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n") + '"';
   }
 

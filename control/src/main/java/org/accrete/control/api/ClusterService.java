@@ -116,8 +116,8 @@ public interface ClusterService {
 
   CompletableFuture<Timeline> timeline(long query);
 
-  /** A query's text, whatever its state. */
-  CompletableFuture<String> program(long query);
+  /** A query as it was submitted, whatever its state, without its blocks of facts. */
+  CompletableFuture<QueryRequest> submission(long query);
 
   /** Oldest first, without the details of their stages. */
   CompletableFuture<List<QueryReport>> queries(LongConsumer reserve);

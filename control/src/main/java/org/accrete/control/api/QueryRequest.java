@@ -31,7 +31,8 @@ public record QueryRequest(
     @Tag(7) long timeLimitMillis,
     @Tag(8) long quotaBytes,
     @Tag(9) boolean replace,
-    @Tag(10) Map<String, Integer> clusterKeys) {
+    @Tag(10) Map<String, Integer> clusterKeys,
+    @Tag(11) Invocation invocation) {
 
   /** The most that the program and its facts may take together. */
   public static final int MAX_BYTES = 8 << 20;
@@ -59,7 +60,8 @@ public record QueryRequest(
         timeLimitMillis,
         quotaBytes,
         false,
-        Map.of());
+        Map.of(),
+        Invocation.NONE);
   }
 
   /** The query with which a load clusters its relations. */
@@ -74,7 +76,8 @@ public record QueryRequest(
         0,
         0,
         false,
-        load.clusterKeys());
+        load.clusterKeys(),
+        Invocation.NONE);
   }
 
   /** Refuses a program that is too long, before any time is spent on it. */
@@ -110,6 +113,7 @@ public record QueryRequest(
         timeLimitMillis,
         quotaBytes,
         replace,
-        clusterKeys);
+        clusterKeys,
+        invocation);
   }
 }

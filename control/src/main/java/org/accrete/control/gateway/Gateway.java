@@ -259,9 +259,11 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<String> program(long query) {
+  public CompletableFuture<QueryRequest> submission(long query) {
     return ask(
-        new LeaderRequest.FindProgram(query), LeaderReply.Text.class, LeaderReply.Text::text);
+        new LeaderRequest.FindSubmission(query),
+        LeaderReply.Submitted.class,
+        LeaderReply.Submitted::request);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.accrete.control.gateway;
 
+import org.accrete.control.api.Invocation;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryRequest;
@@ -46,7 +47,10 @@ final class RequestLimits {
           "a query's program and facts may take %d MiB; load larger relations into a data set"
               .formatted(QueryRequest.MAX_BYTES >> 20));
     }
-    return checkId(query.requestId()) + query.bytes();
+    int optionBytes = Codec.encode(Invocation.class, query.invocation()).length;
+    return checkId(query.requestId())
+        + query.bytes()
+        + Math.min(optionBytes, QueryRequest.MAX_PROGRAM_BYTES);
   }
 
   /**

@@ -239,7 +239,7 @@ public final class Leader {
       case LeaderRequest.RefuseSubmission r -> throw r.reason().toRefusal();
       case LeaderRequest.Explain r -> queries.explain(r.caller(), r.query());
       case LeaderRequest.Await r -> queries.await(r.query(), r.timeoutNanos());
-      case LeaderRequest.FindProgram r -> DeferredReply.of(queries.program(r.query()));
+      case LeaderRequest.FindSubmission r -> DeferredReply.of(queries.request(r.query()));
       case LeaderRequest.FindProfile r -> DeferredReply.of(queries.profile(r.query()));
       case LeaderRequest.FindTimeline r -> DeferredReply.of(queries.timeline(r.query()));
       case LeaderRequest.FindPolicy _ ->

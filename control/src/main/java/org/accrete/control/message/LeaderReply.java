@@ -8,6 +8,7 @@ import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
+import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Ticket;
@@ -64,6 +65,8 @@ public sealed interface LeaderReply {
   }
 
   record Text(String text) implements LeaderReply {}
+
+  record Submitted(QueryRequest request) implements LeaderReply {}
 
   /** Only a snapshot that was taken earlier has an age. */
   record Outputs(QueryResult result, long ageMillis) implements LeaderReply {

@@ -73,7 +73,7 @@ public sealed interface LeaderRequest {
 
   record Await(long query, long timeoutNanos) implements LeaderRequest {}
 
-  record FindProgram(long query) implements LeaderRequest {}
+  record FindSubmission(long query) implements LeaderRequest {}
 
   /** Asks for a page of the queries with higher ids. */
   record ListQueries(long after, long mostBytes) implements LeaderRequest {}

@@ -205,8 +205,8 @@ public final class QueryManager implements ClusteringQueries {
     return state.find(QueryOutcome.class, query);
   }
 
-  public LeaderReply program(long query) {
-    return new LeaderReply.Text(submission(query).request().program());
+  public LeaderReply request(long query) {
+    return new LeaderReply.Submitted(submission(query).request().withoutFacts());
   }
 
   public LeaderReply profile(long query) {

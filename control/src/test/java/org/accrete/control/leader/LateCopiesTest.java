@@ -14,6 +14,7 @@ import java.util.UUID;
 import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterPolicy;
+import org.accrete.control.api.Invocation;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.QueryRequest;
@@ -356,7 +357,8 @@ class LateCopiesTest extends QueryScenario {
             0,
             0,
             true,
-            Map.of());
+            Map.of(),
+            Invocation.NONE);
     long query = submit(ADA, replacement);
     finish(query);
     cluster.ask(new LeaderRequest.Forget(ADA, query), LeaderReply.Done.class);

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.Invocation;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
@@ -217,7 +218,8 @@ class QueryingTest extends QueryScenario {
                 0,
                 0,
                 replace,
-                Map.of());
+                Map.of(),
+                Invocation.NONE);
     assertTrue(refusal(save.apply(false)).contains("--replace"));
     assertEquals(
         Refusal.Kind.FORBIDDEN,

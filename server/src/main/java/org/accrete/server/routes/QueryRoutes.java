@@ -18,6 +18,7 @@ import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
 import org.accrete.client.api.SnapshotInfo;
+import org.accrete.client.api.SubmissionInfo;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Program;
@@ -64,6 +65,7 @@ final class QueryRoutes {
     routeTable.add("DELETE", "/api/v1/queries/{query}", this::forget);
     routeTable.add("POST", "/api/v1/queries/{query}/cancel", this::cancel);
     routeTable.add("GET", "/api/v1/queries/{query}/program", this::program);
+    routeTable.add("GET", "/api/v1/queries/{query}/submission", this::submission);
     routeTable.add("POST", "/api/v1/queries/{query}/snapshots", this::snapshot);
   }
 
@@ -158,9 +160,11 @@ final class QueryRoutes {
   }
 
   private ProgramText program(RouteRequest request) {
-    long query = request.id("query");
-    return new ProgramText(
-        await(service.status(query)).programName(), await(service.program(query)));
+    return submission(request).program();
+  }
+
+  private SubmissionInfo submission(RouteRequest request) {
+    return Invocations.info(await(service.submission(request.id("query"))));
   }
 
   private SnapshotInfo snapshot(RouteRequest request) {
@@ -203,17 +207,19 @@ final class QueryRoutes {
       throw Refusal.badRequest(
           "there is nothing to replace unless the outputs are saved (--save-as)");
     }
+    Map<String, List<byte[]>> facts = facts(given, linked.program());
     return new QueryRequest(
         requestId,
         given.program().name(),
         linked.text(),
         ProgramLinker.datasets(given).stream().findFirst(),
-        facts(given, linked.program()),
+        facts,
         Optional.ofNullable(given.saveAs()),
         (long) Math.ceil(1000 * Objects.requireNonNullElse(given.timeLimitSeconds(), 0.0)),
         Objects.requireNonNullElse(given.memoryLimitBytes(), 0L),
         given.replace(),
-        Map.of());
+        Map.of(),
+        Invocations.of(given, linked.program(), facts));
   }
 
   private static Map<String, List<byte[]>> facts(QuerySubmission given, Program program) {

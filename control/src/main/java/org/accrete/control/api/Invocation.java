@@ -1,0 +1,34 @@
+package org.accrete.control.api;
+
+import java.util.List;
+import java.util.Map;
+import org.accrete.core.wire.Tag;
+
+/**
+ * A query's options as its user gave them. Linking has already written them into the program, so no
+ * answer depends on these. They are kept to be shown, and to run the query again.
+ *
+ * @param library the program's name in the library, or empty if it is the user's own
+ * @param source the text before it was linked, or empty if it is long or the library's
+ * @param facts all that came with the query, as a program would write them; none if they are many
+ * @param factRows by relation, how many rows came with the query
+ */
+public record Invocation(
+    @Tag(1) String library,
+    @Tag(2) String source,
+    @Tag(3) List<String> datasets,
+    @Tag(4) Map<String, String> use,
+    @Tag(5) Map<String, String> parameters,
+    @Tag(6) List<String> only,
+    @Tag(7) List<String> facts,
+    @Tag(8) Map<String, Long> factRows) {
+
+  public static final Invocation NONE =
+      new Invocation("", "", List.of(), Map.of(), Map.of(), List.of(), List.of(), Map.of());
+
+  /** Whether {@link #facts} says everything that came with the query. */
+  public boolean listsEveryFact() {
+    return !factRows.containsValue(0L)
+        && factRows.values().stream().mapToLong(Long::longValue).sum() == facts.size();
+  }
+}
