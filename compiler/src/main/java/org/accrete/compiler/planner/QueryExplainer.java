@@ -11,7 +11,6 @@ import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Route;
-import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Statistics;
@@ -47,7 +46,10 @@ final class QueryExplainer {
       if (!stored.containsKey(name)
           && !context.supplied().containsKey(name)
           && program.factsOf(name).isEmpty()) {
-        stored.put(name, List.of(imagine(input.types(), new Route.Anywhere(), List.of(), rows)));
+        Statistics size = imagine(input.types(), rows);
+        stored.put(
+            name,
+            List.of(new Table(nextTable++, input.types(), new Route.Anywhere(), List.of(), size)));
         text.append("%s was not given, so it is taken to have %d rows.\n".formatted(name, rows));
       }
     }
@@ -92,20 +94,16 @@ final class QueryExplainer {
     for (int index = 0; index < stores.size(); index++) {
       Store store = stores.get(index);
       if (store.seal().isPresent()) {
-        Seal seal = store.seal().get();
-
-        sealed.put(
-            seal.name(),
-            imagine(store.sealedTypes(), store.route(), seal.key(), stage.expectedRows(index)));
+        Statistics size = imagine(store.sealedTypes(), stage.expectedRows(index));
+        sealed.put(store.seal().get().name(), Table.sealed(nextTable++, store, size));
       }
     }
   }
 
-  private Table imagine(List<Type> types, Route route, List<Integer> key, long rows) {
+  private static Statistics imagine(List<Type> types, long rows) {
     List<Statistics.ColumnBounds> bounds =
         types.stream().map(type -> imaginedBounds(type, rows)).toList();
-    return new Table(
-        nextTable++, types, route, key, new Statistics(rows, 0, List.of(), List.of(), bounds));
+    return new Statistics(rows, 0, List.of(), List.of(), bounds);
   }
 
   /** Values are taken to be ordinary ones, from 0 to the number of rows. */

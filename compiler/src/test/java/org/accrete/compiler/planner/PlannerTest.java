@@ -492,10 +492,7 @@ final class PlannerTest {
       Statistics size = Statistics.counted(rows);
       store
           .seal()
-          .ifPresent(seal ->
-              sealed.put(
-                  seal.name(),
-                  new Table(nextTable++, store.sealedTypes(), store.route(), seal.key(), size)));
+          .ifPresent(seal -> sealed.put(seal.name(), Table.sealed(nextTable++, store, size)));
     }
   }
 

@@ -331,7 +331,7 @@ public final class DatasetManager {
     boolean isCopied = table.route() instanceof Route.Everywhere;
     return new DatasetStatus.View(
         cached.table(),
-        StageBuilder.describeCached(cached.name()) + (isCopied ? ", in every partition" : ""),
+        StageBuilder.describeCached(table) + (isCopied ? ", in every partition" : ""),
         relations,
         table.statistics().rows(),
         total(List.of(table.id()), Part::bytes));

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlanningContext;
-import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
@@ -19,7 +18,6 @@ import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.core.plan.EvaluationError;
-import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
@@ -142,9 +140,7 @@ final class StageLifecycle {
     planned
         .sealed()
         .forEach((name, table) -> {
-          if (name.startsWith(RelationStats.CACHED_PREFIX)
-              && used.contains(table.id())
-              && state.hasTable(table.id())) {
+          if (table.isCached() && used.contains(table.id()) && state.hasTable(table.id())) {
             cached.put(name, table.id());
           }
         });
@@ -212,9 +208,9 @@ final class StageLifecycle {
 
     boolean isSealed = table == stage.id() + index;
     boolean isGathered = isSealed && store.mayBeGathered() && written.parts().size() == 1;
-    Route route = isGathered ? new Route.Anywhere() : store.route();
+    Table made = Table.sealed(table, store, kept);
     workingState.putTable(
-        new Table(table, store.sealedTypes(), route, seal.key(), kept),
+        isGathered ? made.unrouted() : made,
         written.parts().stream().map(DurablePart::part).toList());
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, stage.query());
     // A sealed preview was not merged with its snapshots, and may be behind them.

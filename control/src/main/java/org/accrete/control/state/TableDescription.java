@@ -10,7 +10,7 @@ import org.accrete.core.wire.Tag;
 public record TableDescription(@Tag(1) Table table) implements CatalogueEntry {
   @Override
   public long heapBytes() {
-    return Footprint.of(List.of(table.types(), table.route(), table.key()))
+    return Footprint.of(List.of(table.types(), table.route(), table.key(), table.derivation()))
         + table.statistics().heapBytes();
   }
 

@@ -6,13 +6,23 @@ import java.util.Optional;
 /**
  * How a finished store becomes a {@link Table}, partition by partition.
  *
- * @param name by which the planner will find the table again
+ * @param name by which the planner will find the table again; it is compared, and never parsed
  * @param key the columns by which the table can be probed
  * @param role how long the table lives
  * @param reduction if present, the table holds one of these for each distinct {@code key}, which
  *     must then be the store's leading columns
  */
-public record Seal(String name, List<Integer> key, Role role, Optional<Reduction> reduction) {
+public record Seal(
+    String name,
+    List<Integer> key,
+    Role role,
+    Optional<Reduction> reduction,
+    Derivation derivation) {
+  /** Seals the relation of this name. */
+  public Seal(String name, List<Integer> key, Role role, Optional<Reduction> reduction) {
+    this(name, key, role, reduction, new Derivation.ByRules(name, role instanceof Cached));
+  }
+
   /** What the table is for. */
   public sealed interface Role {}
 

@@ -1,6 +1,7 @@
 package org.accrete.core.plan;
 
 import java.util.List;
+import java.util.Optional;
 import org.accrete.core.columns.Type;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.wire.Tag;
@@ -11,15 +12,45 @@ import org.accrete.core.wire.Tag;
  *
  * @param id never used again, so it also names this version of the contents
  * @param key the columns by which a partition can be probed; empty for loaded tables
+ * @param derivation how a stage made it. It means nothing once the table belongs to a data set or
+ *     an answer, which outlive the build that wrote it.
  */
 public record Table(
     @Tag(1) long id,
     @Tag(2) List<Type> types,
     @Tag(3) Route route,
     @Tag(4) List<Integer> key,
-    @Tag(5) Statistics statistics) {
+    @Tag(5) Statistics statistics,
+    @Tag(value = 6, buildSpecific = true) Optional<Derivation> derivation) {
+  /** A table that no stage made. */
+  public Table(long id, List<Type> types, Route route, List<Integer> key, Statistics statistics) {
+    this(id, types, route, key, statistics, Optional.empty());
+  }
+
+  /** The table that a store becomes when it is sealed. */
+  public static Table sealed(long id, Store store, Statistics statistics) {
+    Seal seal = store.seal().orElseThrow();
+    return new Table(
+        id,
+        store.sealedTypes(),
+        store.route(),
+        seal.key(),
+        statistics,
+        Optional.of(seal.derivation()));
+  }
+
+  /** Whether any query may use it, though one query derived it. */
+  public boolean isCached() {
+    return derivation.filter(Derivation::cached).isPresent();
+  }
+
+  /** The same rows, without the promise that each lies where the route would send it. */
+  public Table unrouted() {
+    return new Table(id, types, new Route.Anywhere(), key, statistics, derivation);
+  }
+
   /** With a sample of at most so many bytes. */
   public Table withSampleOf(long bytes) {
-    return new Table(id, types, route, key, statistics.withSampleOf(bytes));
+    return new Table(id, types, route, key, statistics.withSampleOf(bytes), derivation);
   }
 }

@@ -97,9 +97,7 @@ final class PlannedQuery {
           Store store = result.stage().plan().stores().get(number);
           Seal seal = store.seal().orElseThrow();
           long id = result.stage().firstTable() + number;
-          sealed.put(
-              seal.name(),
-              new Table(id, store.sealedTypes(), store.route(), seal.key(), written.statistics()));
+          sealed.put(seal.name(), Table.sealed(id, store, written.statistics()));
         });
   }
 

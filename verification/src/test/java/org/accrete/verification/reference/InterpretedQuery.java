@@ -146,7 +146,8 @@ final class InterpretedQuery {
     sealed.put(
         name,
         register(
-            InterpretedTable.of(tables.size(), table.types(), table.route(), table.key(), parts)));
+            InterpretedTable.of(tables.size(), table.types(), table.route(), table.key(), parts)
+                .madeBy(old.table().derivation().orElseThrow())));
   }
 
   void drop(String name) {

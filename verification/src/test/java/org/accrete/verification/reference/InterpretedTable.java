@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.compiler.program.Literal.Aggregate.Function;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
@@ -47,7 +49,7 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
 
   static InterpretedTable seal(long id, Store store, Seal seal, List<List<List<Value>>> parts) {
     if (seal.reduction().isEmpty()) {
-      return of(id, store.readTypes(), store.route(), seal.key(), parts);
+      return of(id, store.readTypes(), store.route(), seal.key(), parts).madeBy(seal.derivation());
     }
     Reduction reduction = seal.reduction().get();
     List<List<List<Value>>> reduced = new ArrayList<>();
@@ -58,7 +60,19 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
       reduced.add(rows);
     }
     List<Type> types = reduction.reducedTypes(pick(store.types(), seal.key()));
-    return of(id, types, store.route(), seal.key(), reduced);
+    return of(id, types, store.route(), seal.key(), reduced).madeBy(seal.derivation());
+  }
+
+  InterpretedTable madeBy(Derivation derivation) {
+    return new InterpretedTable(
+        new Table(
+            table.id(),
+            table.types(),
+            table.route(),
+            table.key(),
+            table.statistics(),
+            Optional.of(derivation)),
+        partitions);
   }
 
   /** A part is not reduced at all here: it is the values themselves, numbered. */

@@ -21,6 +21,7 @@ import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Source;
@@ -59,15 +60,16 @@ public final class StageBuilder {
         VERSION + "[\\w-]+|^" + RelationStats.CACHED_PREFIX + "(.*\\)|[^.]*)\\.", "");
   }
 
-  /** What a cached table of this name holds, in a few words. */
-  public static String describeCached(String name) {
-    return Index.keyIn(name)
-        .map(key ->
-            key.isEmpty()
-                ? "index"
-                : "index by column "
-                    + key.stream().map(column -> "" + (column + 1)).collect(joining(", ")))
-        .orElseGet(() -> displayName(name));
+  /** What a cached table holds, in a few words. */
+  public static String describeCached(Table table) {
+    return switch (table.derivation().orElseThrow()) {
+      case Derivation.ByRules rules -> displayName(rules.relation());
+      case Derivation.ByIndexing _ when table.key().isEmpty() -> "index";
+      case Derivation.ByIndexing index ->
+          Lists.pick(index.columns(), table.key()).stream()
+              .map(column -> Integer.toString(column + 1))
+              .collect(joining(", ", "index by column ", ""));
+    };
   }
 
   int nextStore() {
@@ -168,7 +170,8 @@ public final class StageBuilder {
         index.rows() * AccessPathEnumerator.MANY_REPEATS < stats.rows() ? Merge.SET : Merge.COLLECT,
         table.route(),
         List.of(),
-        Optional.of(new Seal(index.name(), table.key(), role, Optional.empty())));
+        Optional.of(
+            new Seal(index.name(), table.key(), role, Optional.empty(), index.derivation())));
   }
 
   public StagePlan plan() {

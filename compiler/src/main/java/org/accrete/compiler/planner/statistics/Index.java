@@ -1,15 +1,13 @@
 package org.accrete.compiler.planner.statistics;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Statistics;
@@ -23,8 +21,6 @@ import org.accrete.core.table.Statistics;
 public record Index(RelationStats stats, List<Integer> columns, Table table, Optional<Base> base) {
   /** An index of the relation as it was before some appends, which had so many row sources. */
   public record Base(Table table, int rowSources) {}
-
-  private static final String AFTER = " after ";
 
   private static final long UNBUILT = -1;
 
@@ -48,11 +44,6 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
     return new Index(stats, columns, built, base);
   }
 
-  /** Whether a table of this name holds only appended rows. No program can write past the slash. */
-  static boolean isIncrement(String name) {
-    return name.indexOf(AFTER, owner(name).length()) >= 0;
-  }
-
   /** One that has yet to be built. The key and the route name the relation's columns. */
   static Index unbuilt(
       RelationStats stats,
@@ -66,32 +57,9 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
         stats, columns, new Table(UNBUILT, types, route.apply(inTable), inTable.apply(key), size));
   }
 
-  /**
-   * The columns of the index that has this name, if it is one of the relation with the identity.
-   */
-  static Optional<List<Integer>> columnsIn(String name, String identity) {
-    if (!name.startsWith(identity + "/")) {
-      return Optional.empty();
-    }
-    String columns = name.substring(identity.length() + 1, name.indexOf(' ', identity.length()));
-    return Optional.of(Arrays.stream(columns.split(",")).map(Integer::valueOf).toList());
-  }
-
-  /** The relation's columns by which the table of this name is probed, if it is an index. */
-  public static Optional<List<Integer>> keyIn(String name) {
-    Matcher key = Pattern.compile("/[\\d,]* by ([\\d,]*) ").matcher(name);
-    return key.find()
-        ? Optional.of(
-            Arrays.stream(key.group(1).split(","))
-                .filter(each -> !each.isEmpty())
-                .map(Integer::valueOf)
-                .toList())
-        : Optional.empty();
-  }
-
-  /** The relation that a table of this name belongs to. */
-  public static String owner(String name) {
-    return name.contains("/") ? name.substring(0, name.indexOf('/')) : name;
+  /** What its table will record of it. */
+  public Derivation derivation() {
+    return new Derivation.ByIndexing(stats.identity(), stats.isShared(), columns, base.isPresent());
   }
 
   public String name() {
@@ -104,7 +72,7 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
         };
     return stats.identity()
         + ("/" + Lists.commas(columns) + " by " + Lists.commas(key()) + " " + placement)
-        + base.map(earlier -> AFTER + earlier.table().id()).orElse("");
+        + base.map(earlier -> " after " + earlier.table().id()).orElse("");
   }
 
   /** The rows that go into its own table. */

@@ -8,10 +8,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 
@@ -63,9 +65,9 @@ public final class IndexCatalogue {
 
   private static long derivedRows(PlanningContext context) {
     long most =
-        context.sealed().entrySet().stream()
-            .filter(table -> !table.getKey().startsWith(RelationStats.CACHED_PREFIX))
-            .mapToLong(table -> table.getValue().statistics().rows())
+        context.sealed().values().stream()
+            .filter(table -> !table.isCached())
+            .mapToLong(table -> table.statistics().rows())
             .reduce(context.mostDerivedRows(), Math::max);
     return most > context.thresholds().broadcastRows() ? most : 0;
   }
@@ -182,11 +184,12 @@ public final class IndexCatalogue {
         found.add(built == null ? extended : extended.builtAs(built));
       }
     }
-    requested.forEach((name, index) -> {
-      if (Index.owner(name).equals(stats.identity()) && index.base().isEmpty()) {
+    String identity = stats.identity();
+    for (Index index : requested.values()) {
+      if (index.base().isEmpty() && index.stats().identity().equals(identity)) {
         found.add(new Index(stats, index.columns(), index.table()));
       }
-    });
+    }
     return found;
   }
 
@@ -202,9 +205,9 @@ public final class IndexCatalogue {
     }
     long ratio = context.thresholds().requiredRatio(BASE_TO_APPENDED);
     Stream<Integer> indexed =
-        context.sealed().entrySet().stream()
-            .filter(each -> each.getKey().startsWith(RelationStats.CACHED_PREFIX))
-            .map(each -> (int) ids.stream().takeWhile(id -> id < each.getValue().id()).count());
+        context.sealed().values().stream()
+            .filter(Table::isCached)
+            .map(each -> (int) ids.stream().takeWhile(id -> id < each.id()).count());
     boolean isClustered = !stats.tables().getFirst().key().isEmpty();
     return Stream.concat(indexed, isClustered ? Stream.of(1) : Stream.empty())
         .filter(count -> count > 0 && count < ids.size())
@@ -233,14 +236,17 @@ public final class IndexCatalogue {
       }
     }
     String identity = stats.identity();
-    context.sealed().keySet().stream()
-        .filter(name -> name.startsWith(identity) && !Index.isIncrement(name))
-        .sorted()
-        .forEach(name ->
-            Index.columnsIn(name, identity)
-                .map(columns -> new Index(stats, columns, context.table(name)))
-                .ifPresent(found::add));
-
+    Map<String, Index> byName = new TreeMap<>();
+    context
+        .sealed()
+        .forEach((name, table) -> {
+          if (table.derivation().orElse(null) instanceof Derivation.ByIndexing made
+              && !made.isIncrement()
+              && made.relation().equals(identity)) {
+            byName.put(name, new Index(stats, made.columns(), table));
+          }
+        });
+    found.addAll(byName.values());
     return found;
   }
 }

@@ -39,6 +39,7 @@ public final class RelationStats {
   private final Statistics sketches;
   private final Map<Integer, Long> distinct = new HashMap<>();
   private @Nullable SkewEstimator skew;
+  private @Nullable String identity;
 
   public RelationStats(
       String name,
@@ -186,9 +187,13 @@ public final class RelationStats {
 
   /** What its indexes are named after: for a shared relation, nothing that a program chose. */
   public String identity() {
-    if (!isShared()) {
-      return name;
+    if (identity == null) {
+      identity = isShared() ? sharedIdentity() : name;
     }
+    return identity;
+  }
+
+  private String sharedIdentity() {
     String structure =
         Lists.ofKind(RelationSource.OfTable.class, rowSources).stream()
             .map(source ->
@@ -201,7 +206,7 @@ public final class RelationStats {
     return cachedName(structure);
   }
 
-  public static String cachedName(String structure) {
+  private static String cachedName(String structure) {
     return CACHED_PREFIX
         + (structure.length() <= LONGEST_NAME
             ? structure

@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
@@ -27,8 +26,8 @@ import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.Reduction;
-import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Table;
 
@@ -188,11 +187,21 @@ public final class Worklist {
 
   /** The cached tables that were needed and are there, whether or not the stage reads them. */
   public List<String> neededCachedTables() {
-    return neededCached().filter(context.sealed()::containsKey).sorted().toList();
+    return needed.keySet().stream()
+        .filter(name -> context.sealed().containsKey(name) && context.table(name).isCached())
+        .sorted()
+        .toList();
   }
 
-  private Stream<String> neededCached() {
-    return needed.keySet().stream().filter(name -> name.startsWith(RelationStats.CACHED_PREFIX));
+  /** The data sets' tables that a relation is made of, if it is defined to be cached. */
+  private Optional<List<Long>> sourcesIfCached(String name) {
+    for (Definition definition : groups.getOrDefault(name, List.of())) {
+      if (definition.name().equals(name)
+          && definition.role() instanceof Seal.Cached(List<Long> sources, _)) {
+        return Optional.of(sources);
+      }
+    }
+    return Optional.ofNullable(cachedSources.get(name));
   }
 
   /**
@@ -200,14 +209,18 @@ public final class Worklist {
    * missing that cannot be told: it may have been evicted, and what follows it may be finished.
    */
   public List<String> unneededTables() {
-    if (neededCached().anyMatch(name -> known(name).isEmpty())) {
+    if (needed.keySet().stream()
+        .anyMatch(name -> known(name).isEmpty() && sourcesIfCached(name).isPresent())) {
       return List.of();
     }
     return context.sealed().keySet().stream()
-        .filter(name ->
-            !name.startsWith(RelationStats.CACHED_PREFIX) && !needed.containsKey(Index.owner(name)))
+        .filter(name -> isUnneeded(context.table(name).derivation().orElseThrow()))
         .sorted()
         .toList();
+  }
+
+  private boolean isUnneeded(Derivation table) {
+    return !table.cached() && !needed.containsKey(table.relation());
   }
 
   /** Of the recursions that the stage would derive, if their stores have these rows. */
@@ -317,23 +330,16 @@ public final class Worklist {
 
   private RelationStats statsOf(String name, Table table) {
     Optional<RelationSource.Shared> shared =
-        Optional.ofNullable(cachedSources.get(name))
-            .map(sources -> new RelationSource.Shared(name, sources));
+        sourcesIfCached(name).map(sources -> new RelationSource.Shared(name, sources));
     Table placed = table;
     for (Definition definition : groups.getOrDefault(name, List.of())) {
-      if (definition.name().equals(name)
-          && definition.role() instanceof Seal.Cached(List<Long> sources, _)) {
-        shared = Optional.of(new RelationSource.Shared(name, sources));
-      }
       // Parts of a reduction have the route of the rows that went in, not of those that came out.
       if (definition.form() instanceof Definition.Keyed keyed
           && keyed
               .reduction()
               .filter(each -> each.phase() == Reduction.Phase.PARTIAL)
               .isPresent()) {
-        placed =
-            new Table(
-                table.id(), table.types(), new Route.Anywhere(), table.key(), table.statistics());
+        placed = table.unrouted();
       }
     }
     return new RelationStats(
