@@ -48,7 +48,7 @@ def test_a_saved_relation_is_joined_replaced_and_dropped(cluster):
     with pytest.raises(accrete.InputError, match="replace"):
         cluster.query(HEAVY, "finder", save_as="picked")
     cluster.query(HEAVY, "finder", params={"least": 4.5}, save_as="picked", replace=True)
-    assert cluster.preview("picked", "heavy")["id"].tolist() == [3]
+    assert cluster.query("?- heavy(h).", "picked")["answer"].tolist() == [(3,)]
 
     question = "?- heavy(h), halo(h, m)."
     assert cluster.query(question, ["finder", "picked"])["answer"].tolist() == [(3, 8.0)]
@@ -56,7 +56,17 @@ def test_a_saved_relation_is_joined_replaced_and_dropped(cluster):
     assert supplied["answer"].tolist() == [(1, 0.5)]
     cluster.drop("picked", "heavy")
     with pytest.raises(accrete.NotFound):
-        cluster.preview("picked", "heavy")
+        cluster.drop("picked", "heavy")
+
+
+def test_a_saved_relation_is_previewed_until_it_is_dropped(cluster):
+    pytest.importorskip("pandas")
+    cluster.load("previewed", {"halo": {"id": [1, 2, 3], "mass": [0.5, 2.0, 8.0]}})
+    cluster.query(HEAVY, "previewed", params={"least": 4.5}, save_as="previewed")
+    assert cluster.preview("previewed", "heavy")["id"].tolist() == [3]
+    cluster.drop("previewed", "heavy")
+    with pytest.raises(accrete.NotFound):
+        cluster.preview("previewed", "heavy")
 
 
 def test_included_files_travel_with_the_program(cluster, tmp_path):
