@@ -404,6 +404,7 @@ paths:
                   id: *string
                   seconds: {type: number}
                   busy_seconds: {type: number}
+                  stages: {type: array, items: {type: object}, description: "As in the status of a query"}
                   rules:
                     type: array
                     items:
@@ -506,6 +507,9 @@ components:
         relations: {type: array, items: {type: object, properties: {name: *string, columns: *columns, rows: *integer, bytes: *integer}}}
         indexes: *integer
         index_bytes: *integer
+        network_bytes: {type: integer, description: "With the next two, what a load cost; only in the answer to its commit"}
+        disk_bytes: *integer
+        cpu_seconds: *number
     ClusterStatus:
       type: object
       properties:
@@ -587,7 +591,10 @@ components:
         reason: {type: [string, "null"]}
         seconds: *number
         tuples_joined: *integer
-        bytes_sent: *integer
+        bytes_sent: {type: integer, description: Only the rows that workers exchanged}
+        network_bytes: {type: integer, description: All that nodes sent each other for it}
+        disk_bytes: {type: integer, description: All that nodes wrote for it}
+        cpu_seconds: *number
         recoveries: {type: array, items: {type: object, properties: {cause: *string, lost_seconds: *number, at_seconds: *number}}}
         outputs: *outputs
         sizes: {type: object, additionalProperties: *integer}
@@ -613,4 +620,4 @@ components:
               items: {type: object, properties: {node: *string, joined: *integer, merged: *integer, busy_seconds: *number, pending: *integer}}
         stages:
           type: array
-          items: {type: object, properties: {title: *string, at_seconds: *number, seconds: *number, sealed: *boolean, rules: *rules}}
+          items: {type: object, properties: {title: *string, at_seconds: *number, seconds: *number, sealed: *boolean, network_bytes: *integer, disk_bytes: *integer, cpu_seconds: *number, hops: *integer, rules: *rules}}

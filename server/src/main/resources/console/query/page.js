@@ -73,7 +73,7 @@ function figures(query) {
     "div.figures",
     figure("since submission", seconds(query.seconds)),
     figure("tuples joined", count(query.tuples_joined)),
-    figure("sent", bytes(query.bytes_sent)),
+    figure("sent", bytes(query.network_bytes)),
     figure(query.recoveries.length === 1 ? "recovery" : "recoveries", query.recoveries.length),
     query.progress && figure("in memory", bytes(query.progress.memory_bytes)),
   );

@@ -1,5 +1,8 @@
 package org.accrete.control;
 
+import java.util.function.Supplier;
+import org.accrete.core.usage.UsageMeter;
+import org.accrete.core.usage.ResourceUsage;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -79,6 +82,7 @@ public final class Node implements Network.Receiver {
   /**
    * Starts a node. Its consensus may start later, with {@link #stateMachine}.
    *
+   * @param totals what the process has used since it started
    * @param log takes a line for each thing of note that this node commits as leader, or is kept out
    *     by
    */
@@ -89,6 +93,7 @@ public final class Node implements Network.Receiver {
       Network network,
       Disk disk,
       Memory memory,
+ Supplier<ResourceUsage> totals,
       FolderIdentity folder,
       Consensus consensus,
       Consumer<String> log) {
@@ -120,6 +125,7 @@ public final class Node implements Network.Receiver {
             settings.tuning().storage());
     router = new Router(self.id(), settings.tuning().routing(), watched, this::dispatch);
     heap = new HeapBudget(settings.tuning().limits().heapBytes());
+    UsageMeter meter = new UsageMeter(totals);
     engine =
         new Engine(
             self.id(),
@@ -132,7 +138,7 @@ public final class Node implements Network.Receiver {
             storage,
             storage.checkpoints(),
             new DeferredDecisions(
-                decision -> mailbox.execute(() -> ifLeading(leader -> leader.decide(decision)))));
+                decision -> mailbox.execute(() -> ifLeading(leader -> leader.decide(decision)))), meter);
     heap.countArrivals(engine::arrivedBytes);
     treeNode =
         new TreeNode(
@@ -144,7 +150,7 @@ public final class Node implements Network.Receiver {
             sender,
             peerMonitor,
             report -> ifLeading(leader -> leader.report(report)));
-    dispatcher = new StateDispatcher(self, treeNode, engine, storage, router);
+    dispatcher = new StateDispatcher(self, treeNode, engine, storage, router, new UsageReporter(meter, scheduler, timings));
     leaderClient =
         new LeaderClient(
             self.incarnation(),
@@ -156,7 +162,7 @@ public final class Node implements Network.Receiver {
     service =
         new Gateway(
             leaderClient,
-            new BlockUploader(leaderClient, scheduler, memory, storage),
+            new BlockUploader(leaderClient, scheduler, memory, storage, meter),
             new DistinctRowCounter(leaderClient, scheduler, memory, heap, storage),
             storage,
             dispatcher::manifest,

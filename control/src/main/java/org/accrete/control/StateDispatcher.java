@@ -42,6 +42,7 @@ final class StateDispatcher {
   private final Engine engine;
   private final Storage storage;
   private final Router router;
+  private final UsageReporter usage;
   private OrdersBuilder ordersBuilder = new OrdersBuilder(new Catalogue().view());
   private ClusterView view = ordersBuilder.view();
   private volatile Manifest manifest = Manifest.UNKNOWN;
@@ -56,12 +57,13 @@ final class StateDispatcher {
   private @Nullable FileReport reported;
 
   StateDispatcher(
-      NodeIdentity self, TreeNode treeNode, Engine engine, Storage storage, Router router) {
+      NodeIdentity self, TreeNode treeNode, Engine engine, Storage storage, Router router, UsageReporter usage) {
     this.self = self;
     this.treeNode = treeNode;
     this.engine = engine;
     this.storage = storage;
     this.router = router;
+    this.usage = usage;
   }
 
   /** Safe for any thread. */
@@ -138,6 +140,7 @@ final class StateDispatcher {
     running = state.all(RunningStage.class).stream().map(RunningStage::query).toList();
     crowded = running.size() > 1 && !ClusterSize.isSmall(next.live().size());
     manifest = ordersBuilder.manifest(state, dispatchedVersion);
+    usage.follow(state);
     storage.update(manifest);
     storage.identifyStages(
         state.all(RunningStage.class).stream()
@@ -172,9 +175,10 @@ final class StateDispatcher {
             new TreeSet<>(holdings.incompleteTables()),
             unavailable,
             uncheckpointed,
-            holdings.disk());
-    if (!report.equals(reported)) {
-      reported = report.numbered(serial + 1);
+            holdings.disk(),
+ reported == null ? Map.of() : reported.usageOfLoads());
+    if (usage.hasNews() || !report.equals(reported)) {
+      reported = report.numbered(serial + 1, usage.takeUsageOfLoads());
       treeNode.report(reported);
     }
   }

@@ -1,5 +1,6 @@
 package org.accrete.runtime;
 
+import org.accrete.core.usage.UsageMeter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -100,7 +101,8 @@ public final class Engine implements Network.Receiver {
       Memory memory,
       PartStorage parts,
       CheckpointStorage checkpoints,
-      StageDecisions decisions) {
+      StageDecisions decisions,
+ UsageMeter meter) {
     this.self = self;
     this.scheduler = scheduler;
     this.heapBudget = heapBudget;
@@ -118,7 +120,7 @@ public final class Engine implements Network.Receiver {
             new MemoryAdmission(memory.pager()),
             new SealQueue(memory.pager()::capacityBytes),
             parts,
-            checkpoints);
+            checkpoints, meter);
     List<Consumer<WaveMessage.Wave>> listeners = new ArrayList<>();
     for (int number = 0; number < workerCount; number++) {
       Worker worker = new Worker(context, number, this::toWaves);
@@ -139,7 +141,7 @@ public final class Engine implements Network.Receiver {
             decisions,
             new SmallResultCollector(parts, memory, limits.fewRows()),
             scheduler::nanos,
-            limits);
+ limits, meter);
     wavesWaker = scheduler.start("waves", waves);
     checkpointReceiver =
         new CheckpointReceiver(

@@ -1,5 +1,9 @@
 package org.accrete.server;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
+import java.util.function.LongSupplier;
+import org.accrete.core.usage.ResourceUsage;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -34,6 +38,7 @@ record NodeRuntime(
       ServerSettings settings,
       DataFolder folder,
       Network network,
+ LongSupplier networkBytes,
       FolderIdentity identity,
       Consensus consensus)
       throws IOException {
@@ -46,6 +51,7 @@ record NodeRuntime(
             FatalExit::withoutDisk);
     BudgetedMemory memory =
         new BudgetedMemory(MemoryPlan.of(settings.memoryBytes()).budgetBytes(), disk);
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     Node node =
         new Node(
             new org.accrete.control.ControlSettings(
@@ -67,6 +73,7 @@ record NodeRuntime(
             network,
             disk,
             memory,
+ () -> new ResourceUsage(networkBytes.getAsLong(), disk.writtenBytes(), system.getProcessCpuTime()),
             identity,
             consensus,
             Logger.getLogger(Node.class.getName())::info);

@@ -1,5 +1,6 @@
 package org.accrete.cli.terminal;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
@@ -139,7 +140,7 @@ public final class TextReports {
     }
     line += ": " + Units.count(query.tuplesJoined()) + " tuples joined, ";
     return stage == null
-        ? line + Units.bytes(query.bytesSent()) + " sent"
+        ? line + cost(query.cpuSeconds(), query.diskBytes(), query.networkBytes())
         : line
             + Units.count(stage.facts())
             + " facts, "
@@ -150,6 +151,16 @@ public final class TextReports {
                 : ", about "
                     + Math.round(Math.ceil(stage.secondsLeft()))
                     + (stage.sealing() ? " s left" : " s before storing"));
+  }
+
+  /** What a load cost, from the answer to its commit. */
+  public static String cost(DatasetInfo loaded) {
+    return cost(requireNonNull(loaded.cpuSeconds()), requireNonNull(loaded.diskBytes()), requireNonNull(loaded.networkBytes()));
+  }
+
+  private static String cost(double cpuSeconds, long diskBytes, long networkBytes) {
+    return "%s of CPU, %s written, %s sent"
+        .formatted(Units.seconds(cpuSeconds), Units.bytes(diskBytes), Units.bytes(networkBytes));
   }
 
   public static String outputs(Map<String, OutputInfo> outputs) {

@@ -1,14 +1,21 @@
 package org.accrete.client.api;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
+
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 
 /**
  * {@code GET /api/v1/datasets/NAME}: loaded or saved relations under one name.
  *
  * @param indexes how many tables are kept for queries over it
+ * @param networkBytes with {@code diskBytes} and {@code cpuSeconds}, what a load cost until it was
+ *     acknowledged; only in the answer to its commit
  */
 public record DatasetInfo(
-    String name, String owner, List<Stored> relations, int indexes, long indexBytes) {
+    String name, String owner, List<Stored> relations, int indexes, long indexBytes,
+ @JsonInclude(NON_NULL) @Nullable Long networkBytes, @JsonInclude(NON_NULL) @Nullable Long diskBytes, @JsonInclude(NON_NULL) @Nullable Double cpuSeconds) {
 
   /**
    * One relation of a data set.

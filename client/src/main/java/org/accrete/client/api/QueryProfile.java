@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param seconds since submission
  * @param busySeconds of all workers together
  * @param rules the costliest first
+ * @param stages in the order in which they ran
  */
-public record QueryProfile(String id, double seconds, double busySeconds, List<Line> rules) {
+public record QueryProfile(String id, double seconds, double busySeconds, List<Line> rules, List<QueryStatus.Stage> stages) {
   /**
    * One rule as it was written, or work that belongs to no rule.
    *

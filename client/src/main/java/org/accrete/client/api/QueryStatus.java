@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
  * {@code GET /api/v1/queries/ID}.
  *
  * @param reason why it is queued, stalled, failed or cancelled
+ * @param bytesSent only the rows that workers exchanged
+ * @param networkBytes all that nodes sent each other for it: rows, relays, copies and checkpoints
+ * @param diskBytes all that they wrote: tables, copies, parity, checkpoints and spills
+ * @param cpuSeconds of all their threads
  * @param outputs by relation; empty until the query is complete
  * @param sizes the rows of each {@code .printsize} relation, once complete
  * @param progress absent unless a stage is running
@@ -22,7 +26,7 @@ public record QueryStatus(
     @Nullable String reason,
     double seconds,
     long tuplesJoined,
-    long bytesSent,
+    long bytesSent, long networkBytes, long diskBytes, double cpuSeconds,
     List<Recovery> recoveries,
     Map<String, OutputInfo> outputs,
     Map<String, Long> sizes,
@@ -45,6 +49,7 @@ public record QueryStatus(
    * @param work rows joined and merged by all workers
    * @param busiestWork those of the worker that had most
    * @param peakMemoryBytes the most that it held, on all nodes together
+   * @param hops the longest chain of batches between workers in which each receiver was waiting
    */
   public record Stage(
       String title,
@@ -54,7 +59,7 @@ public record QueryStatus(
       int hubs,
       long work,
       long busiestWork,
-      long peakMemoryBytes,
+      long peakMemoryBytes, long networkBytes, long diskBytes, double cpuSeconds, int hops,
       List<RuleLoad> rules) {}
 
   /**

@@ -1,5 +1,7 @@
 package org.accrete.control.api;
 
+import java.util.Optional;
+import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
@@ -8,8 +10,9 @@ import org.accrete.core.table.Part;
  * A data set.
  *
  * @param views the tables that are cached for queries over it
+ * @param loadUsage in the answer to a load's commit, what that load cost
  */
-public record DatasetStatus(String name, String owner, List<Relation> relations, List<View> views) {
+public record DatasetStatus(String name, String owner, List<Relation> relations, List<View> views, Optional<ResourceUsage> loadUsage) {
   /** A materialised view or an index, by its table's id. */
   public record View(long id, String description, List<String> relations, long rows, long bytes) {}
 
@@ -42,6 +45,10 @@ public record DatasetStatus(String name, String owner, List<Relation> relations,
   }
 
   public DatasetStatus with(List<Relation> others) {
-    return new DatasetStatus(name, owner, others, views);
+    return new DatasetStatus(name, owner, others, views, loadUsage);
+  }
+
+  public DatasetStatus afterLoad(ResourceUsage cost) {
+    return new DatasetStatus(name, owner, relations, views, Optional.of(cost));
   }
 }

@@ -1,5 +1,6 @@
 package org.accrete.control.api;
 
+import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.core.query.QueryState;
@@ -14,6 +15,7 @@ import org.accrete.runtime.port.StageUsage;
  * @param reason why it is queued, recovering, stalled, failed or cancelled; otherwise empty
  * @param tuplesJoined with work done twice; it and {@code bytesSent} leave out a lost node's last
  *     few tenths of a second
+ * @param resources the sum over all its stages, those that were given up included
  * @param outputs empty unless it is complete
  * @param stages those that have sealed, then the one that is running
  * @param stageSecondsLeft until the running stage has read its input, where that can be estimated
@@ -30,6 +32,7 @@ public record QueryReport(
     double seconds,
     long tuplesJoined,
     long bytesSent,
+ ResourceUsage resources,
     List<Recovery> recoveries,
     List<Output> outputs,
     List<Stage> stages,

@@ -318,7 +318,7 @@ public final class DatasetManager {
             .toList();
     List<DatasetStatus.Relation> relations =
         dataset.relations().stream().map(this::status).toList();
-    return new DatasetStatus(dataset.name(), dataset.owner(), relations, views);
+    return new DatasetStatus(dataset.name(), dataset.owner(), relations, views, Optional.empty());
   }
 
   private DatasetStatus.View status(CachedIndex cached, DatasetEntry dataset) {

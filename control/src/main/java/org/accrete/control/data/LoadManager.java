@@ -1,5 +1,7 @@
 package org.accrete.control.data;
 
+import org.accrete.control.message.FileReport;
+import org.accrete.core.usage.ResourceUsage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +51,7 @@ public final class LoadManager {
   private final Rebalancer rebalancer;
   private final DatasetManager datasets;
   private final LoadClustering clustering;
+  private final LoadUsage usage;
   private final Map<Long, LoadingTable> loadingTables = new HashMap<>();
   private final Map<Long, Long> touchedAtMillis = new TreeMap<>();
   private long listedForReportVersion;
@@ -65,6 +68,7 @@ public final class LoadManager {
     this.replicaTracker = replicaTracker;
     this.rebalancer = rebalancer;
     this.datasets = datasets;
+    usage = new LoadUsage(state);
     clustering = new LoadClustering(state, replicaTracker, queries, catalogueGc);
     state
         .all(LoadEntry.class)
@@ -100,7 +104,7 @@ public final class LoadManager {
           "%d loads are open, %d of them yours; finish or abort some".formatted(open.size(), own));
     }
     long id = workingState.issueTables(request.relations().size());
-    workingState.put(new LoadEntry(id, caller, request, LoadEntry.Phase.OPEN, 0));
+    workingState.put(new LoadEntry(id, caller, request, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE));
     workingState.put(new RequestReceipt(name, id, workingState.millis()));
     touchedAtMillis.put(id, workingState.millis());
     return new LeaderReply.Begun(id);
@@ -182,6 +186,10 @@ public final class LoadManager {
                 ? Optional.empty()
                 : Optional.of(clustering.status(find(id)));
     return ended.within(workingState, POLL_MILLIS, () -> clustering.status(find(id)));
+  }
+
+  public void report(FileReport report) {
+    usage.record(report);
   }
 
   public void abort(Caller caller, long id) {
@@ -283,14 +291,16 @@ public final class LoadManager {
       datasets.checkAddition(
           load.caller(), request.dataset(), request.relations(), request.append());
       datasets.add(load.caller(), request.dataset(), request.relations(), tables);
+      workingState.put(load.committed(usage.of(load)));
+      usage.forget(load);
       clustering.end(load);
-      workingState.put(load.in(LoadEntry.Phase.COMMITTED));
     }
     DatasetEntry dataset =
         state
             .find(DatasetEntry.class, request.dataset())
             .orElse(DatasetEntry.empty(request.dataset(), load.caller().analyst(), 0));
-    return Optional.of(new LeaderReply.Datasets(List.of(datasets.status(dataset))));
+    ResourceUsage cost = find(load.id()).resources();
+    return Optional.of(new LeaderReply.Datasets(List.of(datasets.status(dataset).afterLoad(cost))));
   }
 
   /** Nothing has been promised yet, so a load that lost both copies of a block is given up. */
@@ -344,6 +354,7 @@ public final class LoadManager {
   private void discard(LoadEntry load) {
     clustering.end(load);
     forgetBlocks(load);
+    usage.forget(load);
     touchedAtMillis.remove(load.id());
     workingState.remove(load);
   }

@@ -1,5 +1,6 @@
 package org.accrete.control.gateway;
 
+import org.accrete.core.usage.UsageMeter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,14 +26,16 @@ public final class BlockUploader {
   private final Scheduler scheduler;
   private final Memory memory;
   private final PartStorage parts;
+  private final UsageMeter meter;
   private final AtomicInteger blocks = new AtomicInteger();
 
   public BlockUploader(
-      LeaderClient leaderClient, Scheduler scheduler, Memory memory, PartStorage parts) {
+      LeaderClient leaderClient, Scheduler scheduler, Memory memory, PartStorage parts, UsageMeter meter) {
     this.leaderClient = leaderClient;
     this.scheduler = scheduler;
     this.memory = memory;
     this.parts = parts;
+    this.meter = meter;
   }
 
   CompletableFuture<LeaderReply> put(LeaderRequest.PlaceBlock request, RowBlock rows) {
@@ -50,10 +53,14 @@ public final class BlockUploader {
       blocks.decrementAndGet();
       throw Refusal.unavailable("this node is storing too many blocks; send fewer at a time");
     }
+    long startNanos = scheduler.nanos();
     CompletableFuture<LeaderRequest> stored =
         CompletableFuture.supplyAsync(() -> TableWriter.segment(rows, memory), scheduler::compute)
             .thenCompose(image -> publish(request, placement, image))
-            .whenComplete((_, _) -> blocks.decrementAndGet());
+            .whenComplete((_, _) -> {
+ blocks.decrementAndGet();
+ meter.worked(request.load(), scheduler.nanos() - startNanos);
+});
     return leaderClient.within(
         TIMEOUT, "a block could not be written to two hosts in time", stored.copy());
   }

@@ -102,6 +102,7 @@ public final class Leader {
 
   public void report(FileReport report) {
     replicaTracker.record(report);
+    loads.report(report);
   }
 
   public void decide(Consumer<StageDecisions> decision) {

@@ -1,5 +1,6 @@
 package org.accrete.control.message;
 
+import org.accrete.core.usage.ResourceUsage;
 import java.util.Map;
 import java.util.Set;
 import org.accrete.core.env.NodeId;
@@ -15,6 +16,7 @@ import org.accrete.core.storage.DiskUsage;
  * @param unavailable those of the tables of which no live node has that part
  * @param uncheckpointed by partition that it follows, the oldest running stage that it could not
  *     yet take over
+ * @param usageOfLoads what each load that is not yet committed has cost this node
  */
 public record FileReport(
     NodeId node,
@@ -24,10 +26,10 @@ public record FileReport(
     Set<Long> lacking,
     Set<Long> unavailable,
     Map<Integer, Long> uncheckpointed,
-    DiskUsage disk) {
+    DiskUsage disk, Map<Long, ResourceUsage> usageOfLoads) {
 
-  public FileReport numbered(long next) {
+  public FileReport numbered(long next, Map<Long, ResourceUsage> usage) {
     return new FileReport(
-        node, reportVersion, next, partial, lacking, unavailable, uncheckpointed, disk);
+        node, reportVersion, next, partial, lacking, unavailable, uncheckpointed, disk, usage);
   }
 }

@@ -55,7 +55,7 @@ final class StatusReporter {
         condition.reason,
         history.secondsBetween(submission.atMillis(), nowMillis),
         history.joined(),
-        history.bytesSent(),
+        history.bytesSent(), history.resources(),
         history.recoveries().stream()
             .map(recovery ->
                 new QueryReport.Recovery(

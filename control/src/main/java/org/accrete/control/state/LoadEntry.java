@@ -1,5 +1,6 @@
 package org.accrete.control.state;
 
+import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -11,6 +12,7 @@ import org.accrete.core.wire.Tag;
  * A load. The blocks of its relation i become table {@code id + i}.
  *
  * @param query the one that clusters its relations, or 0 until there is one
+ * @param resources what it had cost when it was committed
  */
 @Tag(7)
 public record LoadEntry(
@@ -18,7 +20,7 @@ public record LoadEntry(
     @Tag(2) Caller caller,
     @Tag(3) LoadRequest request,
     @Tag(4) Phase phase,
-    @Tag(5) long query)
+    @Tag(5) long query, @Tag(10) ResourceUsage resources)
     implements CatalogueEntry {
   /** A load only goes forward through these. */
   public enum Phase {
@@ -34,11 +36,15 @@ public record LoadEntry(
   }
 
   public LoadEntry in(Phase next) {
-    return new LoadEntry(id, caller, request, next, query);
+    return new LoadEntry(id, caller, request, next, query, resources);
+  }
+
+  public LoadEntry committed(ResourceUsage cost) {
+    return new LoadEntry(id, caller, request, Phase.COMMITTED, query, cost);
   }
 
   public LoadEntry clusteredBy(long newQuery) {
-    return new LoadEntry(id, caller, request, phase, newQuery);
+    return new LoadEntry(id, caller, request, phase, newQuery, resources);
   }
 
   public String relationOf(long table) {

@@ -1,5 +1,6 @@
 package org.accrete.control.state;
 
+import org.accrete.core.usage.ResourceUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +18,8 @@ public record QueryHistoryEntry(
     @Tag(4) List<QueryReport.Stage> stages,
     @Tag(5) List<Recovery> recoveries,
     @Tag(6) Profile profile,
-    @Tag(7) List<Outage> outages)
+    @Tag(7) List<Outage> outages,
+ @Tag(8) ResourceUsage resources)
     implements CatalogueEntry {
   /**
    * The whole entry is logged again after each stage. Beyond this many, the oldest are left out.
@@ -57,7 +59,7 @@ public record QueryHistoryEntry(
   }
 
   public static QueryHistoryEntry empty(long query) {
-    return new QueryHistoryEntry(query, 0, 0, List.of(), List.of(), Profile.EMPTY, List.of());
+    return new QueryHistoryEntry(query, 0, 0, List.of(), List.of(), Profile.EMPTY, List.of(), ResourceUsage.NONE);
   }
 
   public QueryHistoryEntry withStage(
@@ -81,17 +83,17 @@ public record QueryHistoryEntry(
         List.copyOf(longer),
         recoveries,
         profile.plus(busyNanos, costs),
-        outages);
+ outages, resources.plus(stage.usage().resources()));
   }
 
   public QueryHistoryEntry withRecoveries(List<Recovery> replacement) {
     return new QueryHistoryEntry(
-        query, joined, bytesSent, stages, List.copyOf(replacement), profile, outages);
+        query, joined, bytesSent, stages, List.copyOf(replacement), profile, outages, resources);
   }
 
   public QueryHistoryEntry withOutage(Outage outage) {
     List<Outage> longer = Stream.concat(outages.stream(), Stream.of(outage)).toList();
-    return new QueryHistoryEntry(query, joined, bytesSent, stages, recoveries, profile, longer);
+    return new QueryHistoryEntry(query, joined, bytesSent, stages, recoveries, profile, longer, resources);
   }
 
   /** The time that really passed between two readings of the cluster's clock. */

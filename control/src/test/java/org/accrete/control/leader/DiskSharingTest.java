@@ -23,7 +23,6 @@ import org.accrete.core.plan.Seal;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.runtime.port.StageProgress;
-import org.accrete.runtime.port.StageUsage;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -51,7 +50,7 @@ class DiskSharingTest extends QueryScenario {
     cluster.partBytes = GIBIBYTE;
     long first = tableOf(snapshot(BOB, query, List.of()));
     long second = tableOf(snapshot(BOB, query, List.of(first)));
-    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, 1 << 20), 0, List.of());
+    show(StageProgress.Phase.RUNNING, usage(0, 0, 1 << 20), 0, List.of());
     cluster.disk = new DiskUsage(2 * GIBIBYTE, 0, Optional.of("the disk is full"));
     cluster.pass(110_000);
     assertTrue(cluster.state().hasTable(first));
@@ -152,7 +151,7 @@ class DiskSharingTest extends QueryScenario {
     submit(BOB, request(ENDLESS));
     cluster.pass(1000);
     long query = submit(ADA, request(ENDLESS));
-    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, memoryBytes * 4 / 10), 0, List.of());
+    show(StageProgress.Phase.RUNNING, usage(0, 0, memoryBytes * 4 / 10), 0, List.of());
     cluster.pass(Duration.ofHours(6).toMillis());
     assertEquals(QueryState.RUNNING, cluster.status(query).state());
   }
@@ -196,7 +195,7 @@ class DiskSharingTest extends QueryScenario {
     finish(submit(BOB, request(REACH)));
     List<Long> bobs = IntStream.range(0, 9).mapToObj(_ -> submit(BOB, request(REACH))).toList();
     bobs.forEach(query -> snapshot(BOB, query, List.of()));
-    show(StageProgress.Phase.RUNNING, new StageUsage(5_000_000, 0, 0), 0, List.of());
+    show(StageProgress.Phase.RUNNING, usage(5_000_000, 0, 0), 0, List.of());
     cluster.pass(Duration.ofMinutes(90).toMillis());
     assertTrue(stage(bobs.getLast()).suspended());
     bobs.subList(0, 8).forEach(this::finish);
@@ -211,7 +210,7 @@ class DiskSharingTest extends QueryScenario {
 
   private void showThatTwoExceedTheMemory() {
     long memoryBytes = LeaderFixture.NODES.stream().mapToLong(NodeIdentity::memoryBytes).sum();
-    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, memoryBytes * 4 / 10), 0, List.of());
+    show(StageProgress.Phase.RUNNING, usage(0, 0, memoryBytes * 4 / 10), 0, List.of());
     cluster.pass(1000);
   }
 
@@ -221,7 +220,7 @@ class DiskSharingTest extends QueryScenario {
     submit(BOB, request(ENDLESS));
     cluster.pass(1000);
     long query = submit(ADA, request(ENDLESS));
-    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, memoryBytes * 4 / 10), 0, List.of());
+    show(StageProgress.Phase.RUNNING, usage(0, 0, memoryBytes * 4 / 10), 0, List.of());
     cluster.pass(1000);
     assertWaitIsNotChargedToACrash(query);
   }
@@ -233,7 +232,7 @@ class DiskSharingTest extends QueryScenario {
   @Test
   void disksThatFillWhileANodeIsBrieflyAwayFailNoQuery() {
     long query = submit(ADA, request(ENDLESS));
-    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, 1 << 20), 0, List.of());
+    show(StageProgress.Phase.RUNNING, usage(0, 0, 1 << 20), 0, List.of());
     cluster.pass(1000);
     cluster.kill(3);
     cluster.disk = new DiskUsage(2 * GIBIBYTE, 0, Optional.of("the disk is full"));

@@ -462,7 +462,7 @@ final class LeaderFixture implements Consensus {
               Set.copyOf(unavailable),
               uncheckpointed.stream()
                   .collect(Collectors.toMap(partition -> partition, _ -> oldestUncheckpointed)),
-              disk));
+              disk, Map.of()));
     }
   }
 }

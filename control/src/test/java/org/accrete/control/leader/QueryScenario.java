@@ -2,6 +2,7 @@ package org.accrete.control.leader;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -164,5 +165,9 @@ abstract class QueryScenario {
         .statuses()
         .getFirst()
         .id();
+  }
+
+  static StageUsage usage(long work, long busiestWork, long peakBytes) {
+    return new StageUsage(work, busiestWork, peakBytes, 0, ResourceUsage.NONE);
   }
 }

@@ -33,7 +33,6 @@ import org.accrete.core.plan.Hub;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.runtime.port.StageProgress;
-import org.accrete.runtime.port.StageUsage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -275,7 +274,7 @@ class QueryingTest extends QueryScenario {
     finish(submit(ADA, request(REACH)));
     List<Long> queries = IntStream.range(0, 10).mapToObj(_ -> submit(ADA, request(REACH))).toList();
     assertEquals(10, cluster.state().count(RunningStage.class));
-    show(StageProgress.Phase.RUNNING, new StageUsage(joined, joined / 4, 0), effort, List.of());
+    show(StageProgress.Phase.RUNNING, usage(joined, joined / 4, 0), effort, List.of());
     assertEquals(8, cluster.state().count(RunningStage.class));
     assertEquals(QueryState.QUEUED, cluster.status(queries.getLast()).state());
     queries.forEach(query -> assertEquals(QueryState.COMPLETE, finish(query).state()));
@@ -372,14 +371,14 @@ class QueryingTest extends QueryScenario {
     cluster.pass(10_000);
     showCaughtUp(50);
     long epoch = cluster.state().epoch().number();
-    show(epoch, StageProgress.Phase.RECOVERING, new StageUsage(5_000_000, 0, 0), 0, List.of());
+    show(epoch, StageProgress.Phase.RECOVERING, usage(5_000_000, 0, 0), 0, List.of());
     assertEquals(queries.subList(8, 10), queued(queries));
     assertLostSecondsStandStill(queries.getLast());
   }
 
   private void showCaughtUpAndHeavy() {
     long epoch = cluster.state().epoch().number();
-    show(epoch, StageProgress.Phase.RUNNING, new StageUsage(5_000_000, 0, 0), 0, List.of());
+    show(epoch, StageProgress.Phase.RUNNING, usage(5_000_000, 0, 0), 0, List.of());
   }
 
   /** Those that are shown as queued, which must be those that the log has as suspended. */
@@ -400,7 +399,7 @@ class QueryingTest extends QueryScenario {
   }
 
   private long stagesAfterWork(long rows) {
-    show(StageProgress.Phase.RUNNING, new StageUsage(rows, 0, 0), 0, List.of());
+    show(StageProgress.Phase.RUNNING, usage(rows, 0, 0), 0, List.of());
     return cluster.state().count(RunningStage.class);
   }
 
@@ -468,7 +467,7 @@ class QueryingTest extends QueryScenario {
   private void showHub(long rows, long allWork) {
     show(
         StageProgress.Phase.RUNNING,
-        new StageUsage(allWork, rows, 0),
+        usage(allWork, rows, 0),
         allWork,
         List.of(new Hub("size", List.of(0), 42, rows, 0)));
   }

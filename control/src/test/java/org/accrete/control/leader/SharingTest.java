@@ -19,7 +19,6 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.query.QueryState;
 import org.accrete.runtime.port.StageProgress;
-import org.accrete.runtime.port.StageUsage;
 import org.junit.jupiter.api.Test;
 
 /** What one analyst's requests leave for the others. */
@@ -49,11 +48,11 @@ class SharingTest extends QueryScenario {
     long older = submit(LeaderFixture.ADA, request(ENDLESS));
     cluster.pass(1000);
     long younger = submit(LeaderFixture.BOB, request(ENDLESS));
-    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, memoryBytes * 3 / 10), 0, List.of());
+    show(StageProgress.Phase.RUNNING, usage(0, 0, memoryBytes * 3 / 10), 0, List.of());
     cluster.pass(1000);
     assertEquals(QueryState.RUNNING, cluster.status(younger).state());
 
-    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, memoryBytes * 4 / 10), 0, List.of());
+    show(StageProgress.Phase.RUNNING, usage(0, 0, memoryBytes * 4 / 10), 0, List.of());
     cluster.pass(1000);
     assertEquals(QueryState.RUNNING, cluster.status(older).state());
     assertEquals(QueryState.QUEUED, cluster.status(younger).state());
@@ -133,7 +132,7 @@ class SharingTest extends QueryScenario {
     submit(LeaderFixture.ADA, request(ENDLESS));
     cluster.pass(1000);
     long younger = submit(LeaderFixture.BOB, request(ENDLESS));
-    show(StageProgress.Phase.RUNNING, new StageUsage(0, 0, memoryBytes * 3 / 10), 0, List.of());
+    show(StageProgress.Phase.RUNNING, usage(0, 0, memoryBytes * 3 / 10), 0, List.of());
     long stage = stage(younger).id();
 
     cluster.kill(3);

@@ -3,6 +3,7 @@ package org.accrete.control.tree;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.accrete.core.usage.ResourceUsage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -50,7 +51,7 @@ class LargeUpdateTest {
     RelationSchema schema = RelationSchema.ofNumbers("r".repeat(1 << 20), "x");
     LoadRequest load = new LoadRequest("", "sky", List.of(schema), false);
     for (int id = 0; id < 70; id++) {
-      entries.add(new LoadEntry(id, Caller.OPERATOR, load, LoadEntry.Phase.OPEN, 0));
+      entries.add(new LoadEntry(id, Caller.OPERATOR, load, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE));
     }
     at(Members.id(0))
         .update(

@@ -1,5 +1,6 @@
 package org.accrete.runtime.assignment;
 
+import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.accrete.core.plan.Hub;
@@ -16,6 +17,9 @@ public final class WorkCounters {
   public long busyNanos;
   public long bytesSent;
 
+  /** The longest chain of batches that ends here, counting those that an idle worker waited for. */
+  public int hops;
+
   public WorkCounters(int pipelineCount, LongSupplier clock) {
     pipelines = new PipelineCounters(pipelineCount, clock);
   }
@@ -26,6 +30,6 @@ public final class WorkCounters {
 
   public WaveReport.NodeUsage usage(long pending, List<Hub> hubs) {
     return new WaveReport.NodeUsage(
-        pipelines.stats(), merged, work(), busyNanos, bytesSent, pending, hubs);
+        pipelines.stats(), merged, work(), busyNanos, bytesSent, pending, hops, ResourceUsage.NONE, hubs);
   }
 }

@@ -1,5 +1,6 @@
 package org.accrete.runtime.assignment;
 
+import org.accrete.core.usage.UsageMeter;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
@@ -21,4 +22,5 @@ public record WorkerContext(
     MemoryAdmission admission,
     SealQueue sealQueue,
     PartStorage parts,
-    CheckpointStorage checkpoints) {}
+    CheckpointStorage checkpoints,
+ UsageMeter meter) {}

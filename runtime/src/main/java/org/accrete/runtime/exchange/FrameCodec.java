@@ -7,7 +7,7 @@ import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 
 /**
- * The frames that carry facts. After a header, each holds any number of batches for the receiving
+ * The frames that carry facts. After a header and its sender's count of hops, each holds any number of batches for the receiving
  * node's partitions, and of credits for its workers.
  */
 public final class FrameCodec {
@@ -60,6 +60,7 @@ public final class FrameCodec {
       byte[] frame, IntFunction<Inbox> byPartition, IntFunction<Inbox> byWorker) {
     ByteBuffer in = ColumnCodec.reader(frame);
     Header header = Header.read(in);
+    int hops = in.getInt();
     while (in.hasRemaining()) {
       int start = in.position();
       int partition = in.getInt();
@@ -74,9 +75,9 @@ public final class FrameCodec {
       ByteBuffer columns =
           ColumnCodec.reader(Arrays.copyOfRange(frame, in.position(), start + bytes));
       in.position(start + bytes);
-      byPartition
-          .apply(partition)
-          .offer(
+      Inbox inbox = byPartition.apply(partition);
+      inbox.noteHops(hops);
+      inbox.offer(
               new Batch(
                   partition,
                   channel,

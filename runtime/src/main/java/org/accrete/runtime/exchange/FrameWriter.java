@@ -50,6 +50,7 @@ final class FrameWriter {
   private final Map<Integer, Queue<Deferred>> deferredByLevel = new TreeMap<>();
   private long bytesSent;
   private long textBytesInStep;
+  int hops;
 
   /** The frames that it has started hold about {@code shareBytes} at most. */
   FrameWriter(
@@ -183,6 +184,7 @@ final class FrameWriter {
     if (!started.get(member)) {
       started.set(member);
       routes.sender().write(frames[member]);
+      frames[member].putInt(hops);
     }
     return frames[member];
   }

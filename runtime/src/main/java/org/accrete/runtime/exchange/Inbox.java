@@ -1,5 +1,6 @@
 package org.accrete.runtime.exchange;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -19,6 +20,7 @@ public final class Inbox {
   private final BatchQueue forRelay;
   private final List<BatchQueue> byChannel = new ArrayList<>();
   private final Queue<FrameCodec.Credit> credits = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger mostHops = new AtomicInteger(-1);
   private final Runnable wake;
 
   public Inbox(List<Channel> channels, ArrivalSpace space, Runnable wake) {
@@ -51,6 +53,15 @@ public final class Inbox {
   public void close(Executor freeing) {
     forRelay.close(freeing);
     byChannel.forEach(queue -> queue.close(freeing));
+  }
+
+  /** The most hops behind any batch that has arrived since the last call; -1 if none has. */
+  public int takeHops() {
+    return mostHops.getAndSet(-1);
+  }
+
+  void noteHops(int hops) {
+    mostHops.accumulateAndGet(hops, Math::max);
   }
 
   FrameCodec.@Nullable Credit pollCredit() {

@@ -221,6 +221,11 @@ public final class Outbox implements AutoCloseable {
     return batchCounter;
   }
 
+  /** Frames that start from now on tell their receivers of a chain of so many hops. */
+  public void setHops(int hops) {
+    frameWriter.hops = hops;
+  }
+
   /** Bytes that have left this node since the last call. */
   public long takeBytesSent() {
     return frameWriter.takeBytesSent();

@@ -1,5 +1,6 @@
 package org.accrete.runtime.port;
 
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -7,7 +8,8 @@ import org.accrete.core.wire.Tag;
  *
  * @param busiestWork of the one worker that did most
  * @param peakBytes the most that the stage's stores held at once, on all nodes together
+ * @param hops the longest chain of batches between workers in which each receiver was waiting
  */
-public record StageUsage(@Tag(1) long work, @Tag(2) long busiestWork, @Tag(3) long peakBytes) {
-  public static final StageUsage NONE = new StageUsage(0, 0, 0);
+public record StageUsage(@Tag(1) long work, @Tag(2) long busiestWork, @Tag(3) long peakBytes, @Tag(4) int hops, @Tag(5) ResourceUsage resources) {
+  public static final StageUsage NONE = new StageUsage(0, 0, 0, 0, ResourceUsage.NONE);
 }

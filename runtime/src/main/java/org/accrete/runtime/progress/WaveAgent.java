@@ -1,5 +1,6 @@
 package org.accrete.runtime.progress;
 
+import org.accrete.core.usage.UsageMeter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class WaveAgent implements Agent {
   private final SmallResultCollector collector;
   private final LongSupplier clock;
   private final RuntimeLimits limits;
+  private final UsageMeter meter;
   private final Queue<WaveMessage> mailbox = new ConcurrentLinkedQueue<>();
   private final Map<Long, OpenWave> openWaves = new LinkedHashMap<>();
   private final Map<Long, StageCoordinator> coordinators = new LinkedHashMap<>();
@@ -68,7 +70,7 @@ public final class WaveAgent implements Agent {
       StageDecisions decisions,
       SmallResultCollector collector,
       LongSupplier clock,
-      RuntimeLimits limits) {
+      RuntimeLimits limits, UsageMeter meter) {
     this.self = self;
     this.workers = workers;
     this.post = post;
@@ -76,6 +78,7 @@ public final class WaveAgent implements Agent {
     this.collector = collector;
     this.clock = clock;
     this.limits = limits;
+    this.meter = meter;
   }
 
   public void update(ClusterOrders committed) {
@@ -188,6 +191,9 @@ public final class WaveAgent implements Agent {
     openWave.sum = openWave.sum.plus(echo.report());
     if (--openWave.awaited > 0) {
       return;
+    }
+    if (openWave.sum.usage().containsKey(self)) {
+      openWave.sum = openWave.sum.plus(WaveReport.used(self, meter.usageOf(echo.id().stage())));
     }
     tree.parent().ifPresent(parent -> post.accept(parent, new Echo(echo.id(), openWave.sum)));
     StageCoordinator coordinator = coordinators.get(echo.id().stage());

@@ -1,5 +1,6 @@
 package org.accrete.runtime.progress;
 
+import org.accrete.core.usage.ResourceUsage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +144,8 @@ public record WaveReport(
    * What a node has done for the stage, over all epochs.
    *
    * @param busiestWork the most rows that one of its workers joined and merged
+   * @param hops the longest chain of batches that workers have waited for
+   * @param resources measured for the whole node, so a worker leaves them out
    * @param hubs the keys with most work that are not sliced
    */
   public record NodeUsage(
@@ -152,8 +155,9 @@ public record WaveReport(
       long busyNanos,
       long bytesSent,
       long pending,
+ int hops, ResourceUsage resources,
       List<Hub> hubs) {
-    public static final NodeUsage NONE = new NodeUsage(List.of(), 0, 0, 0, 0, 0, List.of());
+    public static final NodeUsage NONE = new NodeUsage(List.of(), 0, 0, 0, 0, 0, 0, ResourceUsage.NONE, List.of());
 
     long joined() {
       return pipelines.stream().mapToLong(PipelineStats::joined).sum();
@@ -167,6 +171,7 @@ public record WaveReport(
           busyNanos + other.busyNanos,
           bytesSent + other.bytesSent,
           pending + other.pending,
+ Math.max(hops, other.hops), resources.plus(other.resources),
           Stream.concat(hubs.stream(), other.hubs.stream())
               .sorted(Comparator.comparingLong(Hub::work).reversed())
               .limit(Hub.MOST_IN_QUERY)
@@ -181,13 +186,18 @@ public record WaveReport(
           0,
           Math.max(0, busyNanos - other.busyNanos),
           Math.max(0, bytesSent - other.bytesSent),
-          0,
+          0, 0, resources.less(other.resources),
           List.of());
     }
   }
 
   public static WaveReport of(PartitionCounts counts, StageOutput output) {
     return only(counts, output, Optional.empty(), Optional.empty());
+  }
+
+  static WaveReport used(NodeId node, ResourceUsage resources) {
+    NodeUsage usage = new NodeUsage(List.of(), 0, 0, 0, 0, 0, 0, resources, List.of());
+    return new WaveReport(NONE.counts, NONE.activity, NONE.workload, Map.of(node, usage), NONE.output, Optional.empty(), Optional.empty());
   }
 
   public static WaveReport failed(StageFailure failure) {

@@ -86,6 +86,7 @@ final class EpochEvaluation implements AutoCloseable {
   private long drainingSinceNanos;
   private boolean overdue;
   private boolean steppedSinceWave;
+  private boolean waiting;
   private long budgetSinceFlush;
 
   private final HeapBudget.Account heap;
@@ -202,6 +203,7 @@ final class EpochEvaluation implements AutoCloseable {
   int step(int budgetRows, boolean mayFire) {
     steppedSinceWave = true;
 
+    countHops();
     outbox.collectCredit(inbox);
     int paging = spillScheduler.step(mayFire);
     int work = merge(budgetRows);
@@ -218,9 +220,16 @@ final class EpochEvaluation implements AutoCloseable {
       work += outbox.flush();
     }
     work += paging;
+    waiting = work == 0;
     counters.effort += work;
     counters.bytesSent += outbox.takeBytesSent();
     return work;
+  }
+
+  /** A batch adds a hop only if this worker had nothing else to do, so that its delay cost time. */
+  private void countHops() {
+    counters.hops = Math.max(counters.hops, inbox.takeHops() + (waiting ? 1 : 0));
+    outbox.setHops(counters.hops);
   }
 
   private int merge(int budgetRows) {

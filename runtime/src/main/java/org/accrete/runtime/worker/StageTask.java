@@ -120,7 +120,11 @@ final class StageTask implements AutoCloseable {
     int work =
         guarded(
             () -> evaluation == null ? prepare() : evaluate(evaluation, budgetRows, startNanos), 0);
-    counters.busyNanos += work == 0 ? 0 : context.scheduler().nanos() - startNanos;
+    if (work > 0) {
+      long nanos = context.scheduler().nanos() - startNanos;
+      counters.busyNanos += nanos;
+      context.meter().worked(assignment.order.id(), nanos);
+    }
     return work + (isReady() && standbys.step() ? context.limits().stepRows() : 0);
   }
 

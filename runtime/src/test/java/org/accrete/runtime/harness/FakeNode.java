@@ -1,5 +1,7 @@
 package org.accrete.runtime.harness;
 
+import org.accrete.core.usage.ResourceUsage;
+import org.accrete.core.usage.UsageMeter;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -54,7 +56,7 @@ final class FakeNode implements Scheduler, Network, PartStorage {
             memory,
             this,
             disk,
-            cluster.coordinators);
+            cluster.coordinators, new UsageMeter(() -> ResourceUsage.NONE));
   }
 
   /** The label of all that is lost if the node crashes. */

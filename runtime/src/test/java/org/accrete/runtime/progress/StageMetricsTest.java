@@ -2,6 +2,7 @@ package org.accrete.runtime.progress;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -70,7 +71,7 @@ class StageMetricsTest {
   }
 
   private static NodeUsage did(long joins) {
-    return new NodeUsage(List.of(new PipelineStats(joins, 0, 0)), 0, joins, joins, 0, 0, List.of());
+    return new NodeUsage(List.of(new PipelineStats(joins, 0, 0)), 0, joins, joins, 0, 0, 0, ResourceUsage.NONE, List.of());
   }
 
   private static long joined(StageMetrics metrics, Map<NodeId, NodeUsage> usage) {

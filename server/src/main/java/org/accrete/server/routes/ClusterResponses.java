@@ -1,5 +1,6 @@
 package org.accrete.server.routes;
 
+import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
@@ -48,7 +49,8 @@ final class ClusterResponses {
         status.owner(),
         status.relations().stream().map(ClusterResponses::stored).toList(),
         status.indexes(),
-        status.indexBytes());
+        status.indexBytes(),
+ status.loadUsage().map(ResourceUsage::networkBytes).orElse(null), status.loadUsage().map(ResourceUsage::diskBytes).orElse(null), status.loadUsage().map(ResourceUsage::cpuSeconds).orElse(null));
   }
 
   static ErrorResponse problem(ProgramError error) {

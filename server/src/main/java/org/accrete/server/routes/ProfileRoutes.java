@@ -2,6 +2,7 @@ package org.accrete.server.routes;
 
 import static org.accrete.server.routes.Futures.await;
 
+import org.accrete.control.api.QueryReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,11 +33,12 @@ record ProfileRoutes(ClusterService service) {
           new QueryProfile.Line(
               cost.rule(), line, cost.nanos() / 1e9, cost.derived(), cost.joined()));
     }
+    QueryReport status = await(service.status(query));
     return new QueryProfile(
         Long.toString(query),
-        await(service.status(query)).seconds(),
+        status.seconds(),
         profile.busyNanos() / 1e9,
-        lines);
+        lines, status.stages().stream().map(QueryResponses::stage).toList());
   }
 
   private QueryTimeline timeline(long query) {

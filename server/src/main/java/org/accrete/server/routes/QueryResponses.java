@@ -32,7 +32,7 @@ final class QueryResponses {
         status.reason().isEmpty() ? null : status.reason(),
         status.seconds(),
         status.tuplesJoined(),
-        status.bytesSent(),
+        status.bytesSent(), status.resources().networkBytes(), status.resources().diskBytes(), status.resources().cpuSeconds(),
         status.recoveries().stream()
             .map(each ->
                 new QueryStatus.Recovery(each.cause(), each.lostSeconds(), each.atSeconds()))
@@ -49,7 +49,7 @@ final class QueryResponses {
         status.notes());
   }
 
-  private static QueryStatus.Stage stage(Stage stage) {
+  static QueryStatus.Stage stage(Stage stage) {
     return new QueryStatus.Stage(
         stage.title(),
         stage.atSeconds(),
@@ -58,7 +58,7 @@ final class QueryResponses {
         stage.hubs(),
         stage.usage().work(),
         stage.usage().busiestWork(),
-        stage.usage().peakBytes(),
+        stage.usage().peakBytes(), stage.usage().resources().networkBytes(), stage.usage().resources().diskBytes(), stage.usage().resources().cpuSeconds(), stage.usage().hops(),
         rules(stage));
   }
 

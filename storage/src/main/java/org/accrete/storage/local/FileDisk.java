@@ -69,6 +69,7 @@ public final class FileDisk implements Disk {
   private long claimedBytes;
 
   private final AtomicLong settledBytes = new AtomicLong();
+  private final WrittenBytes written = new WrittenBytes();
 
   /** Room that no other writer is given until this is closed, by when the volume shows its use. */
   interface Claim extends AutoCloseable {
@@ -202,6 +203,11 @@ public final class FileDisk implements Disk {
     return liveBytes.get() + unmapper.orphanedBytes();
   }
 
+  /** All that has been written since the node started, to files and to spills. */
+  public long writtenBytes() {
+    return written.total(settledBytes.get(), KernelMemoryStats.dirtiedBytes());
+  }
+
   @Override
   public long revision(String name) throws IOException {
     // Unlike the time of modification, the time of change cannot be set back.
@@ -256,6 +262,7 @@ public final class FileDisk implements Disk {
 
   /** The spill file has gained so many bytes, or lost them. */
   void spilled(long bytes) {
+    written.spilled(bytes);
     liveBytes.addAndGet(bytes);
   }
 

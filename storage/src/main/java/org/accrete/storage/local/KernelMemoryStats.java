@@ -10,18 +10,25 @@ import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** What Linux tells of memory. Other systems are taken to have room. */
+/** What Linux tells of memory and its pages. Other systems are taken to have room. */
 final class KernelMemoryStats {
   private static final Pattern NUMBER = Pattern.compile("^(\\d+)");
   private static final Pattern MAJOR_FAULTS = Pattern.compile("\\)(?: \\S+){9} (\\d+)");
   private static final Pattern REFAULTS = Pattern.compile("workingset_refault(?:_file)? (\\d+)");
   private static final Pattern AVAILABLE = Pattern.compile("MemAvailable: +(\\d+)");
 
+  private static final Pattern WRITTEN = Pattern.compile("\\nwrite_bytes: (\\d+)");
+
   private KernelMemoryStats() {}
 
   /** How often this process has waited for a mapped page to be read from disk. */
   static long majorFaults() {
     return read("/proc/self/stat", MAJOR_FAULTS).orElse(0);
+  }
+
+  /** The pages of files that this process has made dirty, by writing them or through a mapping. */
+  static long dirtiedBytes() {
+    return read("/proc/self/io", WRITTEN).orElse(0);
   }
 
   /** How many pages the machine has had to read again, having dropped them for want of room. */

@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator;
 
+import org.accrete.core.usage.ResourceUsage;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -35,6 +36,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
   private @Nullable Incarnation incarnation;
   private OptionalLong spillBudgetBytes = OptionalLong.empty();
   private long starts;
+  private long sentBytes;
   private int outages = 1;
   private boolean powered = true;
 
@@ -45,7 +47,12 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
     this.host = host;
     this.disk = disk;
     this.random = random;
-    this.network = cluster.network.attach(id, this);
+    Network attached = cluster.network.attach(id, this);
+    this.network =
+        (to, traffic, frame) -> {
+          sentBytes += to.equals(id) ? 0 : frame.length;
+          attached.send(to, traffic, frame);
+        };
   }
 
   Optional<Incarnation> incarnation() {
@@ -115,6 +122,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
             network,
             disk,
             memory,
+ () -> new ResourceUsage(sentBytes, disk.writtenBytes(), 0),
             new SimulatedIdentity(disk),
             replica,
             news -> cluster.timeline.log(id + ": " + news));

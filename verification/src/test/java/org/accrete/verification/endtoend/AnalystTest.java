@@ -74,6 +74,8 @@ class AnalystTest {
     assertEquals("complete", status.get("state").asText());
     assertTrue(
         status.has("reason") && status.has("bytes_sent") && status.get("recoveries").isArray());
+    assertTrue(status.get("network_bytes").asLong() > status.get("bytes_sent").asLong());
+    assertTrue(status.get("disk_bytes").asLong() > 0 && status.get("cpu_seconds").asDouble() > 0);
     assertTrue(status.get("seconds").asDouble() > 0 && status.get("tuples_joined").asLong() > 0);
     assertEquals(4, status.at("/outputs/distance/rows").asInt());
     assertEquals(status, shell.json("status " + id));

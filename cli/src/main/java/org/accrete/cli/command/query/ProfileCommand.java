@@ -1,5 +1,6 @@
 package org.accrete.cli.command.query;
 
+import org.accrete.client.api.QueryStatus;
 import java.io.IOException;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.terminal.TextTable;
@@ -10,12 +11,13 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "profile",
-    description = "Show the time, rows and joins of each of a query's rules.",
+    description = "Show what each of a query's rules and stages cost.",
     footer =
         """
 
         TIME adds up all workers, so it can exceed the query's own. ROWS are those that the rule
         derived, repeats included. Work that belongs to no rule is in brackets.
+        A stage's CPU, NETWORK and DISK count all that the nodes did for it, copies included.
 
         Example:
           accrete profile 7\
@@ -40,7 +42,15 @@ public final class ProfileCommand extends Subcommand {
     String total =
         "Query %s: %s since submission, %s of workers' time.\n"
             .formatted(profile.id(), time(profile.seconds()), time(profile.busySeconds()));
-    return done(profile, profile.rules().isEmpty() ? total + "No rule has run." : total + grid);
+    return done(profile, profile.rules().isEmpty() ? total + "No rule has run." : total + grid + "\n" + stages(profile));
+  }
+
+  private static TextTable stages(QueryProfile profile) {
+    TextTable grid = new TextTable().row("TIME", "CPU", "NETWORK", "DISK", "HOPS", "STAGE");
+    for (QueryStatus.Stage stage : profile.stages()) {
+      grid.row(time(stage.seconds()), time(stage.cpuSeconds()), Units.bytes(stage.networkBytes()), Units.bytes(stage.diskBytes()), stage.hops(), stage.title());
+    }
+    return grid;
   }
 
   private static String time(double seconds) {

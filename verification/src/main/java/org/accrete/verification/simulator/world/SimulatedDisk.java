@@ -29,6 +29,7 @@ public final class SimulatedDisk implements Disk {
   private final Map<String, Long> revisionsBeforeRot = new HashMap<>();
 
   private boolean full;
+  private long writtenBytes;
   private long capacityBytes = Long.MAX_VALUE;
 
   /**
@@ -46,6 +47,7 @@ public final class SimulatedDisk implements Disk {
     byte[] after = Arrays.copyOf(before, Math.max(before.length, (int) position + length));
     MemorySegment.copy(bytes, JAVA_BYTE, 0, after, (int) position, length);
     files.put(name, after);
+    writtenBytes += length;
     revisionsBeforeRot.remove(name);
     if (refused) {
       throw new IOException("No space left on device");
@@ -105,6 +107,11 @@ public final class SimulatedDisk implements Disk {
   @Override
   public long usedBytes() {
     return files.values().stream().mapToLong(bytes -> bytes.length).sum();
+  }
+
+  /** All that has ever been written. */
+  public long writtenBytes() {
+    return writtenBytes;
   }
 
   /** Beyond this, writes are refused as by a full disk. */

@@ -55,7 +55,7 @@ final class RecordShorthand {
             .filter(fields::containsKey)
             .map(each -> new DatasetInfo.Stored(each, List.of(), 0, false, number(fields, each), 0))
             .toList();
-    return new DatasetInfo(name, "vera", stored, 0, 0);
+    return new DatasetInfo(name, "vera", stored, 0, 0, null, null, null);
   }
 
   private static Object cluster(Map<String, String> fields) {
@@ -83,7 +83,7 @@ final class RecordShorthand {
     status.put("sizes", Map.of());
     status.put("warnings", List.of());
     status.put("notes", List.of());
-    QueryStatus.Stage stage = new QueryStatus.Stage("", 0, 0, true, 0, 0, 0, 0, List.of());
+    QueryStatus.Stage stage = new QueryStatus.Stage("", 0, 0, true, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
     status.put("stages", Collections.nCopies(number(fields, "stages"), stage));
     int lost = number(fields, "lost");
     status.put(

@@ -9,6 +9,7 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import org.accrete.core.usage.ResourceUsage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -350,7 +351,7 @@ final class PromisesTest {
         reason,
         0,
         0,
-        0,
+        0, ResourceUsage.NONE,
         recoveries,
         List.of(),
         stages,
