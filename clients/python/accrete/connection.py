@@ -53,7 +53,6 @@ class Connection:
 
     def __init__(self, whereabouts, patience):
         self._token = whereabouts.token
-        self._bound = {}
         self._tls = whereabouts.certificate and _trusting(whereabouts.certificate)
         self._patience = patience
         self._lock = threading.Lock()
@@ -140,10 +139,8 @@ class Connection:
     def _ask(self, address, request, silence, is_working):
         link = Link(address, self._tls, silence, is_working)
         try:
-            if self._tls or not self._token:
-                response, answer = link.exchange(*_in_api(*request), self._token)
-            else:
-                response, answer = self._ask_in_plain_text(link, _in_api(*request))
+            bearer = self._token if self._tls else self._handshake(link)
+            response, answer = link.exchange(*_in_api(*request), bearer)
         finally:
             link.close()
         if response.status != 200:
@@ -152,33 +149,26 @@ class Connection:
         self._suspect(address, False)
         return answer
 
-    def _ask_in_plain_text(self, link, request):
-        """Sends a token that is good for one process only, which must prove that it is a node.
+    def _handshake(self, link):
+        """Returns a token that is good only at this node, once it has proved that it is one.
 
         See "Tokens without TLS" in docs/api.md.
         """
         peer = link.peer()
         challenge = secrets.token_hex(16)
-        known = self._bound.get(peer)
-        if known is not None:
-            response, answer = link.exchange(*request, known, challenge)
-        # A node that has restarted refuses what was bound to its earlier process.
-        if known is None or response.status == 401:
-            bound = self._bound[peer] = self._bind(link, peer)
-            response, answer = link.exchange(*request, bound, challenge)
+        greeting = self._token and self._bound(peer, nonce="")
+        response, health = link.exchange("GET", "/health", None, greeting, challenge)
         proof = self._sign(f"reply {peer} {challenge}")
-        if response.getheader("Accrete-Proof") == proof:
+        if self._token and response.getheader("Accrete-Proof") == proof:
             self._token_is_genuine = True
-            return response, answer
+            return self._bound(peer, json.loads(health)["nonce"])
+        # A node can prove nothing about a token that it does not know, but can say what is wrong.
+        response, answer = link.exchange(*_in_api("GET", "limits", None), greeting)
         if response.status == 401 and not self._token_is_genuine:
             raise _UnprovenRefusal(_refusal(401, answer))
         raise Unavailable("its answer is not from a node of this cluster")
 
-    def _bind(self, link, peer):
-        try:
-            nonce = json.loads(link.exchange("GET", "/health", None, "")[1])["nonce"]
-        except (ValueError, KeyError, TypeError):
-            raise Unavailable("its answer is not Accrete's; check the address") from None
+    def _bound(self, peer, nonce):
         return f"{self._token.rpartition('.')[0]}.~{self._sign(f'{peer} {nonce}')}"
 
     def _sign(self, text):

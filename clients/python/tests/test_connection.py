@@ -22,6 +22,10 @@ def listener():
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
+        def setup(self):
+            super().setup()
+            self.is_impostor = next(server.refusals, False)
+
         def do_GET(self):
             server.shown.append((self.path, self.headers["Authorization"]))
             if self.path.endswith("/limits"):
@@ -29,14 +33,14 @@ def listener():
             elif self.path.endswith("/tasks"):
                 for _ in range(5):
                     server.probes.acquire(timeout=5)
-            refuses = self.path != "/health" and next(server.refusals, False)
+            refuses = self.path != "/health" and self.is_impostor
             problem = {"kind": "unauthenticated", "message": "go away"}
             body = json.dumps(problem if refuses else {"nonce": "n"}).encode()
             self.send_response(401 if refuses else 200)
             self.send_header("Content-Length", str(len(body)))
             checksum = zlib.crc32((b"401 " if refuses else b"200 ") + body)
             self.send_header("Accrete-Checksum", str(checksum))
-            if server.is_node and not refuses:
+            if server.is_node and not self.is_impostor:
                 text = f"reply {server.address} {self.headers['Accrete-Challenge']}"
                 proof = hmac.new(TOKEN.encode(), text.encode(), "sha256")
                 self.send_header("Accrete-Proof", proof.hexdigest())
@@ -71,6 +75,16 @@ def test_an_impostor_is_neither_sent_the_token_nor_believed(listener):
     with pytest.raises(accrete.Unavailable, match="not from a node of this cluster"):
         connect(listener.address, 0).json("GET", "cluster")
     assert all(TOKEN not in shown for _, shown in listener.shown)
+
+
+def test_whoever_takes_over_a_nodes_port_is_sent_no_request(listener):
+    known = connect(listener.address, 0)
+    listener.is_node = True
+    known.json("GET", "cluster")
+    listener.is_node, listener.shown = False, []
+    with pytest.raises(accrete.Unavailable, match="not from a node of this cluster"):
+        known.json("GET", "datasets/unpublished")
+    assert [path for path, _ in listener.shown] == ["/health", "/api/v1/limits"]
 
 
 def test_a_refusal_without_proof_is_believed_only_of_a_token_that_never_worked(listener):

@@ -39,7 +39,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [analyst], properties: {analyst: *string, days: &integer {type: integer}}}
+            schema: {type: object, required: [analyst], properties: {analyst: *string, days: &integer {type: integer}, monitoring: {type: boolean, description: The token reads only /metrics}}}
       responses: &token
         "200": {description: The token, content: {application/json: {schema: {type: object, properties: {analyst: *string, token: *string}}}}}
         default: *problem

@@ -25,6 +25,9 @@ public final class BoundToken {
   /** The header of the reply that holds the signature. */
   public static final String PROOF = "Accrete-Proof";
 
+  /** A token that is bound to this asks for a {@linkplain #proof proof}, and for nothing else. */
+  public static final String NO_NONCE = "";
+
   private BoundToken() {}
 
   /** The answer of {@code GET /health}. The nonce is drawn each time the node starts. */

@@ -63,8 +63,11 @@ public final class Client {
   }
 
   public AccessToken token(String analyst, @Nullable Integer days) {
-    return connection.call(
-        ApiRequest.post("tokens", new AccessToken.Request(analyst, days)), AccessToken.class);
+    return token(new AccessToken.Request(analyst, days));
+  }
+
+  public AccessToken token(AccessToken.Request wanted) {
+    return connection.call(ApiRequest.post("tokens", wanted), AccessToken.class);
   }
 
   public void revoke(AccessToken.Revoke which) {

@@ -1,20 +1,10 @@
 package org.accrete.client;
 
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.net.HttpURLConnection;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.URI;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import org.accrete.client.api.ErrorResponse;
@@ -22,17 +12,17 @@ import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Json;
 
 /**
- * HTTP or HTTPS over the JDK's blocking client, which starts faster than its asynchronous one.
- * Without TLS it sends only {@link BoundToken}s, and believes only replies that prove their origin.
+ * Sends a request only on a connection whose other end has proved that it is a node: by TLS, or
+ * else by signing a challenge. Without TLS it shows only {@link BoundToken}s.
  */
 public final class HttpTransport implements ClientTransport {
-  private static final int CONNECT_MILLIS = 5_000;
+  private static final String AUTHORIZATION = "Authorization";
   private static final int UNAUTHENTICATED = ErrorResponse.Kind.UNAUTHENTICATED.status();
 
-  private record Signed(HttpReply reply, boolean proven) {}
+  /** One for the process, so that the connections of a discarded transport are closed too. */
+  private static final ConnectionPool POOL = new ConnectionPool();
 
   private final String token;
-  private final Map<InetSocketAddress, String> boundByNode = new ConcurrentHashMap<>();
   private final Optional<SSLSocketFactory> tls;
   private volatile boolean tokenIsGenuine;
 
@@ -44,114 +34,71 @@ public final class HttpTransport implements ClientTransport {
   @Override
   public HttpReply exchange(String node, ApiRequest request, RequestAttempt attempt)
       throws IOException {
-    if (tls.isPresent() || token.isEmpty()) {
-      return send(open(node, request.fullTarget()), token, request, attempt);
+    Optional<ConnectionPool.Session> idle = POOL.take(this, node);
+    if (idle.isPresent()) {
+      try {
+        return send(idle.get(), request, attempt);
+      } catch (IOException e) {
+        // The node may have closed the connection while it was idle, or have restarted.
+        if (attempt.abandoned()) {
+          throw e;
+        }
+      }
     }
-    // Resolved once, so that a token goes to the very address to which it is bound.
-    URI uri = URI.create("http://" + node);
-    InetSocketAddress address =
-        new InetSocketAddress(InetAddress.getByName(uri.getHost()), uri.getPort());
-    String known = boundByNode.get(address);
-    Signed answer = known == null ? null : sendBound(address, known, request, attempt);
-    // A node that has restarted refuses what was bound to its earlier process.
-    if (answer == null || answer.reply().status() == UNAUTHENTICATED) {
-      String bound = bind(address, attempt);
-      boundByNode.put(address, bound);
-      answer = sendBound(address, bound, request, attempt);
-    }
-    if (answer.proven()) {
-      tokenIsGenuine = true;
-      return answer.reply();
-    } else if (answer.reply().status() == UNAUTHENTICATED && !tokenIsGenuine) {
-      // A node can prove nothing about a token that it does not know.
-      attempt.markUnproven();
-      return answer.reply();
-    }
-    throw new IOException("its answer is not from a node of this cluster");
+    ClientConnection connection = new ClientConnection(node, tls, attempt);
+    Optional<String> bearer = tls.isPresent() ? Optional.of(token) : handshake(connection);
+    return bearer.isPresent()
+        ? send(new ConnectionPool.Session(this, node, connection, bearer.get()), request, attempt)
+        : unprovenRefusal(connection, attempt);
   }
 
-  private String bind(InetSocketAddress node, RequestAttempt attempt) throws IOException {
-    HttpReply reply =
-        sendChecked(
-            open(literal(node), ApiRequest.HEALTH.target()), "", ApiRequest.HEALTH, attempt);
-    try {
-      return BoundToken.of(token, node, Json.decode(BoundToken.Health.class, reply.body()).nonce());
-    } catch (IllegalArgumentException e) {
-      throw new IOException("its answer is not Accrete's", e);
-    }
-  }
-
-  private Signed sendBound(
-      InetSocketAddress node, String bound, ApiRequest request, RequestAttempt attempt)
+  private HttpReply send(ConnectionPool.Session session, ApiRequest request, RequestAttempt attempt)
       throws IOException {
-    String challenge = UUID.randomUUID().toString();
-    HttpURLConnection connection = open(literal(node), request.fullTarget());
-    connection.setRequestProperty(BoundToken.CHALLENGE, challenge);
-    HttpReply reply = sendChecked(connection, bound, request, attempt);
-    String proof = BoundToken.proof(token, node, challenge);
-    return new Signed(reply, proof.equals(connection.getHeaderField(BoundToken.PROOF)));
-  }
-
-  private static HttpReply sendChecked(
-      HttpURLConnection connection, String bearer, ApiRequest request, RequestAttempt attempt)
-      throws IOException {
-    String target = connection.getURL().getFile();
-    connection.setRequestProperty(
-        HttpChecksum.HEADER,
-        HttpChecksum.ofRequest(request.method(), target, request.body().length));
-    HttpReply reply = send(connection, bearer, request, attempt);
-    String checksum = connection.getHeaderField(HttpChecksum.HEADER);
-    if (!HttpChecksum.ofReply(reply.status(), reply.body()).equals(checksum)) {
-      throw new IOException(
-          checksum == null
-              ? "its answer is not from a node of this cluster"
-              : "its answer was damaged on its way");
+    attempt.onAbandon(session.connection()::close);
+    Map<String, String> headers = Map.of(AUTHORIZATION, "Bearer " + session.bearer());
+    HttpReply reply = session.connection().exchange(request, headers).reply();
+    attempt.onAbandon(() -> {});
+    if (attempt.abandoned()) {
+      session.connection().close();
+    } else {
+      POOL.put(session);
     }
     return reply;
   }
 
-  private static String literal(InetSocketAddress node) {
-    String host = node.getAddress().getHostAddress();
-    return (host.contains(":") ? "[" + host + "]" : host) + ":" + node.getPort();
+  /** Returns the token that is bound to the node, if the node proves that it knows the token. */
+  private Optional<String> handshake(ClientConnection connection) throws IOException {
+    if (token.isEmpty()) {
+      return Optional.empty();
+    }
+    InetSocketAddress node = connection.peer();
+    String challenge = UUID.randomUUID().toString();
+    ClientConnection.Response health =
+        connection.exchange(
+            ApiRequest.HEALTH,
+            Map.of(AUTHORIZATION, "Bearer " + greeting(node), BoundToken.CHALLENGE, challenge));
+    if (!health.header(BoundToken.PROOF).equals(BoundToken.proof(token, node, challenge))) {
+      return Optional.empty();
+    }
+    tokenIsGenuine = true;
+    String nonce = Json.decode(BoundToken.Health.class, health.reply().body()).nonce();
+    return Optional.of(BoundToken.of(token, node, nonce));
   }
 
-  private static HttpReply send(
-      HttpURLConnection connection, String bearer, ApiRequest request, RequestAttempt attempt)
+  /** A node can prove nothing about a token that it does not know, but can say what is wrong. */
+  private HttpReply unprovenRefusal(ClientConnection connection, RequestAttempt attempt)
       throws IOException {
-    connection.setRequestMethod(request.method());
-    connection.setRequestProperty("Authorization", "Bearer " + bearer);
-    connection.setInstanceFollowRedirects(false);
-    connection.setConnectTimeout(CONNECT_MILLIS);
-    connection.setDoOutput(request.method().equals("POST"));
-    connection.setRequestProperty("Content-Type", request.contentType());
-    connection.connect();
-    attempt.onAbandon(connection::disconnect);
-    if (connection.getDoOutput()) {
-      try (OutputStream out = connection.getOutputStream()) {
-        out.write(request.body());
-      }
+    Map<String, String> headers = Map.of(AUTHORIZATION, "Bearer " + greeting(connection.peer()));
+    HttpReply reply = connection.exchange(ApiRequest.get("limits"), headers).reply();
+    connection.close();
+    if (tokenIsGenuine || reply.status() != UNAUTHENTICATED) {
+      throw new IOException(ClientConnection.NOT_A_NODE);
     }
-    int status = connection.getResponseCode();
-    try (InputStream in =
-        status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
-      byte[] body = in == null ? new byte[0] : in.readAllBytes();
-      if (body.length < connection.getContentLengthLong()) {
-        throw new EOFException("the connection closed in the middle of an answer");
-      }
-      return new HttpReply(
-          status, Objects.requireNonNullElse(connection.getContentType(), ""), body);
-    }
+    attempt.markUnproven();
+    return reply;
   }
 
-  private HttpURLConnection open(String node, String target) throws IOException {
-    URI uri = URI.create((tls.isPresent() ? "https://" : "http://") + node + target);
-    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
-    if (tls.isPresent()) {
-      HttpsURLConnection secure = (HttpsURLConnection) connection;
-      secure.setSSLSocketFactory(tls.get());
-      // The context trusts the cluster's one certificate, which names no host.
-      secure.setHostnameVerifier((_, _) -> true);
-    }
-    return connection;
+  private String greeting(InetSocketAddress node) {
+    return token.isEmpty() ? "" : BoundToken.of(token, node, BoundToken.NO_NONCE);
   }
 }

@@ -125,7 +125,8 @@ public final class NodeProcess implements AutoCloseable {
                 .or(identity::obstacle)
                 .or(consensus::obstacle);
     publish(nodeRuntime, port.tokens(), port.url(self), allowed, obstacle);
-    HttpServer http = own(new HttpServer(api.join()));
+    boolean insecure = settings.encryption() == ServerSettings.Encryption.INSECURE_PLAINTEXT;
+    HttpServer http = own(new HttpServer(api.join(), insecure));
     FrameDispatcher dispatcher =
         new FrameDispatcher(
             nodeRuntime.node(), nodeRuntime.threads(), nodeRuntime.reader().rpc(), consensus);
@@ -137,7 +138,7 @@ public final class NodeProcess implements AutoCloseable {
     LOG.info(
         "node %s of host %s answers at %s, with %d threads and its data in %s"
             .formatted(self, settings.hostId(), port.url(self), settings.threads(), folder.root()));
-    if (settings.encryption() == ServerSettings.Encryption.INSECURE_PLAINTEXT) {
+    if (insecure) {
       LOG.warning("TLS is off: anyone on the network can read the data and take the tokens");
     }
   }

@@ -19,12 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import org.accrete.client.BoundToken;
 import org.accrete.client.Client;
 import org.accrete.client.ClusterError;
-import org.accrete.client.HttpChecksum;
 import org.accrete.client.HttpTransport;
 import org.accrete.client.api.AccessToken;
 import org.accrete.client.api.ErrorResponse;
@@ -34,7 +31,6 @@ import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QueryLimits;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.core.query.QueryState;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.server.security.Credentials;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -126,7 +122,7 @@ class AccessTest {
         try (Socket fresh = new Socket(InetAddress.getLoopbackAddress(), address(1).getPort())) {
           String request =
               "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n"
-                  .formatted(target, nodes.operator());
+                  .formatted(target, nodes.bearer(1, nodes.operator()));
           fresh.getOutputStream().write(request.getBytes(UTF_8));
           assertEquals("HTTP/1.1 200", new String(fresh.getInputStream().readNBytes(12), UTF_8));
         }
@@ -138,133 +134,98 @@ class AccessTest {
     }
   }
 
-  /**
-   * The listener on the dead node's port passes on a live node's nonce, and keeps what it is sent.
-   */
+  /** The listener on the dead node's port passes on a live node's nonce. */
   @Test
   void whatAClientSendsToADeadNodesPortIsGoodNowhere() throws Exception {
-    byte[] health = nodes.send(0, "", "GET", "/health", NOTHING).body();
-    Set<String> taken = ConcurrentHashMap.newKeySet();
-    com.sun.net.httpserver.HttpServer impostor =
-        com.sun.net.httpserver.HttpServer.create(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    impostor.createContext(
-        "/",
-        exchange -> {
-          taken.add(
-              exchange.getRequestHeaders().getFirst("Authorization").replaceFirst("Bearer ?", ""));
-          int code = exchange.getRequestURI().getPath().equals("/health") ? 200 : 404;
-          exchange
-              .getResponseHeaders()
-              .set(HttpChecksum.HEADER, HttpChecksum.ofReply(code, health));
-          exchange.sendResponseHeaders(code, health.length);
-          exchange.getResponseBody().write(health);
-          exchange.close();
-        });
-    impostor.start();
-    try {
-      List<String> addresses =
-          List.of("127.0.0.1:" + impostor.getAddress().getPort(), nodes.address(0));
-      assertTrue(
-          new Client(
-                  new HttpTransport(nodes.operator(), Optional.empty()),
-                  addresses,
-                  Duration.ofSeconds(60))
-              .cluster()
-              .ready());
-    } finally {
-      impostor.stop(0);
+    try (Impostor impostor = new Impostor(health(), 404, health())) {
+      assertTrue(client(nodes.operator(), impostor.address(), nodes.address(0)).cluster().ready());
+      assertFalse(impostor.bearers().isEmpty());
+      for (String shown : impostor.bearers()) {
+        assertEquals(401, statusAsIs(shown));
+      }
     }
-    assertTrue(taken.stream().anyMatch(shown -> shown.startsWith("operator.")), taken::toString);
-    for (String shown : taken) {
-      assertEquals(401, status(0, shown));
+    assertEquals(200, statusAsIs(nodes.bearer(0, nodes.operator())));
+    for (String nonce : List.of("an earlier process's", BoundToken.NO_NONCE)) {
+      assertEquals(401, statusAsIs(BoundToken.of(nodes.operator(), address(0), nonce)));
     }
-    String nonce = Json.decode(BoundToken.Health.class, health).nonce();
-    assertEquals(200, status(0, BoundToken.of(nodes.operator(), address(0), nonce)));
-    assertEquals(
-        401, status(0, BoundToken.of(nodes.operator(), address(0), "an earlier process's")));
+  }
+
+  /** The client has used the node, and does not know that it has gone. */
+  @Test
+  void whoeverTakesOverANodesPortIsSentNoRequest(@TempDir Path own) throws Exception {
+    try (var one = new InProcessCluster(own, 1, ServerSettings.Encryption.OFF_LOOPBACK)) {
+      HttpTransport transport = new HttpTransport(one.operator(), Optional.empty());
+      List<String> address = List.of(one.address(0));
+      new Client(transport, address, Duration.ofSeconds(60)).limits();
+      byte[] health = one.send(0, "", "GET", "/health", NOTHING).body();
+      one.stop(0);
+      int port = URI.create("http://" + one.address(0)).getPort();
+      try (Impostor impostor = new Impostor(port, health, 404, health)) {
+        Client client = new Client(transport, address, Duration.ofSeconds(3));
+        assertThrows(ClusterError.class, () -> client.dataset("unpublished"));
+        assertEquals(Set.of("/health", "/api/v1/limits"), impostor.targets());
+      }
+    }
   }
 
   /** The listener answers like a node, at an address that leads here but is not loopback. */
   @Test
   void anImpostorIsNeitherSentTheTokenNorBelieved() throws Exception {
-    byte[] health = nodes.send(0, "", "GET", "/health", NOTHING).body();
-    byte[] forged = Json.encode(new QueryLimits(1.0, 1L));
-    Set<String> taken = ConcurrentHashMap.newKeySet();
-    com.sun.net.httpserver.HttpServer impostor =
-        com.sun.net.httpserver.HttpServer.create(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    impostor.createContext(
-        "/",
-        exchange -> {
-          taken.add(exchange.getRequestHeaders().getFirst("Authorization"));
-          byte[] body = exchange.getRequestURI().getPath().equals("/health") ? health : forged;
-          exchange.getResponseHeaders().set(HttpChecksum.HEADER, HttpChecksum.ofReply(200, body));
-          exchange.sendResponseHeaders(200, body.length);
-          exchange.getResponseBody().write(body);
-          exchange.close();
-        });
-    impostor.start();
-    try {
-      int port = impostor.getAddress().getPort();
-      List<String> addresses = List.of("0.0.0.0:" + port, "127.0.0.1:" + port, nodes.address(0));
-      Client client =
-          new Client(
-              new HttpTransport(nodes.operator(), Optional.empty()),
-              addresses,
-              Duration.ofSeconds(60));
+    try (Impostor impostor = new Impostor(health(), 200, Json.encode(new QueryLimits(1.0, 1L)))) {
+      String anyLocal = impostor.address().replace("127.0.0.1", "0.0.0.0");
+      Client client = client(nodes.operator(), anyLocal, impostor.address(), nodes.address(0));
       assertEquals(nodes.client().limits(), client.limits());
-    } finally {
-      impostor.stop(0);
+      assertFalse(impostor.bearers().contains(nodes.operator()));
     }
-    assertFalse(taken.contains("Bearer " + nodes.operator()));
   }
 
   @Test
   void anImpostorsRefusalIsNotBelievedButTheClustersIs() throws Exception {
-    byte[] health = nodes.send(0, "", "GET", "/health", NOTHING).body();
     byte[] refusal = nodes.send(0, "", "GET", CLUSTER, NOTHING).body();
-    com.sun.net.httpserver.HttpServer impostor =
-        com.sun.net.httpserver.HttpServer.create(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    impostor.createContext(
-        "/",
-        exchange -> {
-          boolean asksNonce = exchange.getRequestURI().getPath().equals("/health");
-          int status = asksNonce ? 200 : 401;
-          byte[] body = asksNonce ? health : refusal;
-          exchange
-              .getResponseHeaders()
-              .set(HttpChecksum.HEADER, HttpChecksum.ofReply(status, body));
-          exchange.sendResponseHeaders(status, body.length);
-          exchange.getResponseBody().write(body);
-          exchange.close();
-        });
-    impostor.start();
-    try {
-      List<String> addresses =
-          List.of("127.0.0.1:" + impostor.getAddress().getPort(), nodes.address(0));
-      Function<String, Client> client =
-          token ->
-              new Client(
-                  new HttpTransport(token, Optional.empty()), addresses, Duration.ofSeconds(60));
-      assertEquals(nodes.client().limits(), client.apply(nodes.operator()).limits());
-      assertEquals(
-          ErrorResponse.Kind.UNAUTHENTICATED,
-          assertThrows(ClusterError.class, client.apply("eve.0.forged")::limits).kind());
-    } finally {
-      impostor.stop(0);
+    try (Impostor impostor = new Impostor(health(), 401, refusal)) {
+      String[] addresses = {impostor.address(), nodes.address(0)};
+      assertEquals(nodes.client().limits(), client(nodes.operator(), addresses).limits());
+      for (String wrong : List.of("eve.0.forged", "")) {
+        assertEquals(
+            ErrorResponse.Kind.UNAUTHENTICATED,
+            assertThrows(ClusterError.class, client(wrong, addresses)::limits).kind());
+      }
     }
   }
 
   /** As a plain bearer, a token is the same text whichever port it is sent to. */
   @Test
   void aTokenThatCurlSendsToADeadNodesPortIsGoodNowhere() throws Exception {
-    String taken = mint("curl");
-    ExpectedFailure.of(
-        "bug-forged-answers-on-loopback.md",
-        "a plain bearer is taken",
-        () -> assertEquals(401, status(0, taken), "a plain bearer is taken"));
+    assertEquals(401, statusAsIs(mint("curl")), "a plain bearer is taken");
+    assertEquals(401, statusAsIs(nodes.operator()), "a plain bearer is taken");
+  }
+
+  @Test
+  void aMonitoringTokenReadsOnlyMetricsUntilItIsRevoked() throws Exception {
+    String token = nodes.client().token(new AccessToken.Request("scraper", null, true)).token();
+    assertEquals(200, nodes.send(1, token, "GET", "/metrics", NOTHING).status());
+    for (String target : List.of(CLUSTER, "/api/v1/queries/1", "/metrics/../api/v1/datasets")) {
+      assertEquals(403, nodes.send(1, token, "GET", target, NOTHING).status(), target);
+    }
+    assertEquals(403, submit(token, null, null).status());
+    assertEquals(403, nodes.send(1, token, "POST", "/api/v1/invitations", NOTHING).status());
+    assertEquals(401, status(1, token.replace("-metrics.", ".")));
+
+    nodes.client().revoke(new AccessToken.Revoke(token, null));
+    assertEquals(401, nodes.send(1, token, "GET", "/metrics", NOTHING).status());
+  }
+
+  private static Client client(String token, String... addresses) {
+    return new Client(
+        new HttpTransport(token, Optional.empty()), List.of(addresses), Duration.ofSeconds(60));
+  }
+
+  private static byte[] health() throws Exception {
+    return nodes.send(0, "", "GET", "/health", NOTHING).body();
+  }
+
+  private static int statusAsIs(String bearer) throws Exception {
+    return nodes.sendAsIs(0, bearer, "GET", CLUSTER, NOTHING).status();
   }
 
   private static InetSocketAddress address(int node) {

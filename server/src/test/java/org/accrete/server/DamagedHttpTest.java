@@ -39,14 +39,14 @@ class DamagedHttpTest {
   }
 
   private static String delete(InProcessCluster nodes, String meant, String arrived)
-      throws IOException {
+      throws Exception {
     String checksum = HttpChecksum.ofRequest("DELETE", meant, 0);
     String request =
         String.join(
             "\r\n",
             "DELETE " + arrived + " HTTP/1.1",
             "Connection: close",
-            "Authorization: Bearer " + nodes.operator(),
+            "Authorization: Bearer " + nodes.bearer(0, nodes.operator()),
             HttpChecksum.HEADER + ": " + checksum,
             "\r\n");
     int port = URI.create("http://" + nodes.address(0)).getPort();
@@ -66,11 +66,12 @@ class DamagedHttpTest {
         "/",
         exchange -> {
           String challenge = exchange.getRequestHeaders().getFirst(BoundToken.CHALLENGE);
-          byte[] body = Json.encode(challenge == null ? new BoundToken.Health("", "n") : limits);
+          byte[] body = Json.encode(challenge != null ? new BoundToken.Health("", "n") : limits);
           exchange.getResponseHeaders().set(HttpChecksum.HEADER, HttpChecksum.ofReply(200, body));
           if (challenge != null) {
             String proof = BoundToken.proof(TOKEN, node.getAddress(), challenge);
             exchange.getResponseHeaders().set(BoundToken.PROOF, proof);
+          } else {
             body = struck.getAndSet(true) ? body : Json.encode(new QueryLimits(1.0, 3L));
           }
           exchange.sendResponseHeaders(200, body.length);

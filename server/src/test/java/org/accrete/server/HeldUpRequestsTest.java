@@ -56,7 +56,8 @@ class HeldUpRequestsTest {
       readUntil(slow, "}");
       write(
           slow,
-          "DELETE %s HTTP/1.1\r\nAuthorization: Bearer %s\r\n".formatted(target, nodes.operator()));
+          "DELETE %s HTTP/1.1\r\nAuthorization: Bearer %s\r\n"
+              .formatted(target, nodes.bearer(0, nodes.operator())));
       Thread.sleep(300);
       assertEquals(404, nodes.send(0, nodes.operator(), "DELETE", target, NOTHING).status());
       load(name);
@@ -76,7 +77,7 @@ class HeldUpRequestsTest {
       write(
           proxy,
           "DELETE %s HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n"
-              .formatted(target, nodes.operator()));
+              .formatted(target, nodes.bearer(0, nodes.operator())));
       readUntil(proxy, "\n");
     }
     assertEquals(200, nodes.send(0, nodes.operator(), "GET", target, NOTHING).status());
@@ -175,7 +176,7 @@ class HeldUpRequestsTest {
       write(
           client,
           "GET /api/v1/queries/# HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n"
-              .formatted(nodes.operator()));
+              .formatted(nodes.bearer(0, nodes.operator())));
       assertTrue(readUntil(client, "\n").startsWith("HTTP/1.1 400"));
     }
   }

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.logging.Level;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import org.accrete.client.BoundToken;
 import org.accrete.client.Client;
 import org.accrete.client.HttpTransport;
 import org.accrete.client.api.ClusterStatus;
@@ -152,9 +154,27 @@ final class InProcessCluster implements AutoCloseable {
 
   HttpReply sendOnce(int node, String token, String method, String target, Object body)
       throws Exception {
+    return sendAsIs(node, bearer(node, token), method, target, body);
+  }
+
+  /** What a client shows to this node for the token. */
+  String bearer(int node, String token) throws Exception {
+    if (trust.isPresent() || token.isEmpty()) {
+      return token;
+    }
+    HttpReply health = sendAsIs(node, "", "GET", "/health", new byte[0]);
+    URI uri = URI.create(scheme + address(node));
+    return BoundToken.of(
+        token,
+        new InetSocketAddress(uri.getHost(), uri.getPort()),
+        succeed(health, BoundToken.Health.class).nonce());
+  }
+
+  HttpReply sendAsIs(int node, String bearer, String method, String target, Object body)
+      throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create(scheme + address(node) + target))
-            .header("Authorization", "Bearer " + token)
+            .header("Authorization", "Bearer " + bearer)
             .method(
                 method,
                 BodyPublishers.ofByteArray(body instanceof byte[] raw ? raw : Json.encode(body)))

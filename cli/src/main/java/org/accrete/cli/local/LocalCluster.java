@@ -108,7 +108,8 @@ public final class LocalCluster {
   }
 
   private void save(LocalClusterConfig config) throws IOException {
-    if (config.settings().tls()) {
+    // Without --tls the key is for curl and Prometheus, which never see a temporary cluster.
+    if (config.settings().tls() || !temporary) {
       Credentials.createWithTls(folder.credentials());
     } else {
       Credentials.create(folder.credentials());

@@ -47,6 +47,7 @@ final class HttpConnection {
   private final BlockingRequestReader reader;
   private final RequestHandler handler;
   private final HttpServer.Limits limits;
+  private final boolean takesWholeTokens;
 
   /** Whose share of connections this one counts towards, once it has shown a token. */
   private @Nullable String owner;
@@ -58,11 +59,13 @@ final class HttpConnection {
       Channel channel,
       BlockingRequestReader reader,
       RequestHandler handler,
-      HttpServer.Limits limits) {
+      HttpServer.Limits limits,
+      boolean takesWholeTokens) {
     this.channel = channel;
     this.reader = reader;
     this.handler = handler;
     this.limits = limits;
+    this.takesWholeTokens = takesWholeTokens;
   }
 
   void run() {
@@ -94,7 +97,11 @@ final class HttpConnection {
     String target = request.uri().startsWith("//") ? request.uri().substring(1) : request.uri();
     RequestHandler.Head head =
         new RequestHandler.Head(
-            request.method(), target, token, (InetSocketAddress) channel.localAddress());
+            request.method(),
+            target,
+            token,
+            (InetSocketAddress) channel.localAddress(),
+            takesWholeTokens);
     proof =
         request.challenge().isEmpty() ? Optional.empty() : handler.prove(head, request.challenge());
     long length = request.length();

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -26,13 +27,15 @@ public final class HttpServer implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 0).daemon().factory());
   private final RequestHandler handler;
+  private final boolean insecurePlaintext;
   private final Limits limits =
       new Limits(new AnonymousConnections(MOST_ANONYMOUS), new ConnectionShares());
 
   private final ThreadStarter starter = new ThreadStarter(MOST_WITHOUT_THREADS);
   private final PauseDetector pauses = new PauseDetector(System.nanoTime());
 
-  public HttpServer(RequestHandler handler) {
+  public HttpServer(RequestHandler handler, boolean insecurePlaintext) {
+    this.insecurePlaintext = insecurePlaintext;
     this.handler = handler;
     threads.execute(this::watchForPauses);
     threads.execute(starter::run);
@@ -62,7 +65,8 @@ public final class HttpServer implements AutoCloseable {
   private void start(Channel channel, BlockingRequestReader reader) {
     try {
       limits.anonymous().add(channel);
-      threads.execute(new HttpConnection(channel, reader, handler, limits)::run);
+      boolean wholeTokens = insecurePlaintext || channel.pipeline().get(SslHandler.class) != null;
+      threads.execute(new HttpConnection(channel, reader, handler, limits, wholeTokens)::run);
     } catch (RejectedExecutionException | OutOfMemoryError _) {
       // The node is closing, or the system has no thread to give. The client asks again.
       channel.close();

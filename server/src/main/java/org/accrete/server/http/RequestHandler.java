@@ -45,8 +45,14 @@ public interface RequestHandler {
    * A request's first line and its token, which is empty if it has none.
    *
    * @param local the address at which the client reached this node
+   * @param takesWholeToken whether the connection has TLS, or the operator has chosen to do without
    */
-  record Head(String method, String target, String token, InetSocketAddress local) {}
+  record Head(
+      String method,
+      String target,
+      String token,
+      InetSocketAddress local,
+      boolean takesWholeToken) {}
 
   /** What the headers of a request show. */
   sealed interface Screening {}

@@ -5,6 +5,7 @@ import java.time.InstantSource;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import org.accrete.client.BoundToken;
 import org.accrete.client.api.AccessToken;
 import org.accrete.control.api.ClusterService;
@@ -15,6 +16,8 @@ import org.accrete.server.security.TokenSigner;
 
 /** Says whose a token is, and signs browsers in. */
 final class Authenticator {
+  private static final Pattern METRICS = Pattern.compile("/metrics(\\?.*)?");
+
   private final SignInCodes signInCodes = new SignInCodes();
   private final String nonce = UUID.randomUUID().toString();
   private final TokenSigner tokens;
@@ -38,15 +41,27 @@ final class Authenticator {
 
   /** Refuses a token that is not good, and an analyst's until revocations are known. */
   TokenSigner.Verified verify(RequestHandler.Head head) {
+    boolean whole = head.token().indexOf(BoundToken.MARK) < 0;
+    if (whole && !head.token().isEmpty() && !head.takesWholeToken()) {
+      throw unauthenticated(
+          "a token must not be sent over http://, where any user of this machine could take it once"
+              + " this node stops. Use https:// at the same port, and trust the cluster.pem in the"
+              + " cluster's credentials, as with curl --cacert");
+    }
     TokenSigner.Verified verified =
-        genuine(head, wallClock.instant())
+        genuine(head, wallClock.instant(), nonce)
             .orElseThrow(() ->
                 unauthenticated(
                     "the token is missing, expired or another cluster's; ask the operator for one"
-                        + (head.token().indexOf(BoundToken.MARK) < 0
+                        + (whole
                             ? ""
                             : ". Through a tunnel, use the node's own port, "
                                 + head.local().getPort())));
+    if (verified.monitoring() && !METRICS.matcher(head.target()).matches()) {
+      throw new Refusal(
+          Refusal.Kind.FORBIDDEN,
+          "a monitoring token reads only /metrics; ask the operator for an analyst's token");
+    }
     if (!verified.caller().operator()) {
       service
           .knownPolicy()
@@ -58,7 +73,8 @@ final class Authenticator {
 
   /** Also for a token that has expired, so that its client believes the refusal. */
   Optional<String> prove(RequestHandler.Head head, String challenge) {
-    return genuine(head, Instant.EPOCH)
+    return genuine(head, Instant.EPOCH, nonce)
+        .or(() -> genuine(head, Instant.EPOCH, BoundToken.NO_NONCE))
         .map(verified -> BoundToken.proof(verified.token(), head.local(), challenge));
   }
 
@@ -77,8 +93,9 @@ final class Authenticator {
             unauthenticated("this link has been used or is too old; run `accrete console` again"));
   }
 
-  private Optional<TokenSigner.Verified> genuine(RequestHandler.Head head, Instant now) {
-    return tokens.check(head.token(), now, token -> BoundToken.of(token, head.local(), nonce));
+  private Optional<TokenSigner.Verified> genuine(
+      RequestHandler.Head head, Instant now, String boundTo) {
+    return tokens.check(head.token(), now, token -> BoundToken.of(token, head.local(), boundTo));
   }
 
   private static Refusal unauthenticated(String why) {

@@ -5,6 +5,7 @@ import static org.accrete.server.routes.Futures.await;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import java.util.Optional;
 import org.accrete.client.api.AccessToken;
 import org.accrete.client.api.QueryLimits;
@@ -36,7 +37,11 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
     Optional<Instant> expiry =
         Optional.ofNullable(wanted.days()).map(days -> Instant.now().plus(Duration.ofDays(days)));
     long serial = change(request, PolicyChange.ofNewToken(serialByTheClock())).lastSerial();
-    return new AccessToken(wanted.analyst(), tokens.mint(wanted.analyst(), expiry, serial));
+    return new AccessToken(
+        wanted.analyst(),
+        Objects.requireNonNullElse(wanted.monitoring(), false)
+            ? tokens.mintForMonitoring(wanted.analyst(), expiry, serial)
+            : tokens.mint(wanted.analyst(), expiry, serial));
   }
 
   private Object revoke(RouteRequest request) {

@@ -15,18 +15,21 @@ import org.accrete.control.api.Caller;
 
 /**
  * Mints and checks tokens: {@code NAME.EXPIRY-SERIAL.SIGNATURE}, signed with the cluster's secret,
- * so that every node can check one without asking another.
+ * so that every node can check one without asking another. A monitoring token has {@code -metrics}
+ * after its serial number.
  */
 public final class TokenSigner {
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_@.-]{1,64}");
+  private static final String MONITORING = "-metrics";
   private static final Pattern TOKEN =
-      Pattern.compile("((.{1,64})\\.([0-9]{1,18})(?:-([0-9]{1,18}))?)\\.(~?[\\w-]+)");
+      Pattern.compile(
+          "((.{1,64})\\.([0-9]{1,18})(?:-([0-9]{1,18})(?:" + MONITORING + ")?)?)\\.(~?[\\w-]+)");
   private static final int SECRET_BYTES = 32;
   private static final long NEVER = 0;
 
   /** A token that was checked. Revocations name it by its analyst and its serial number. */
-  public record Verified(Caller caller, long serial, String token) {}
+  public record Verified(Caller caller, long serial, boolean monitoring, String token) {}
 
   private final byte[] key;
 
@@ -50,11 +53,19 @@ public final class TokenSigner {
   }
 
   public String mint(String name, Optional<Instant> expiry, long serial) {
+    return signed(claim(name, expiry, serial));
+  }
+
+  public String mintForMonitoring(String name, Optional<Instant> expiry, long serial) {
+    return signed(claim(name, expiry, serial) + MONITORING);
+  }
+
+  private static String claim(String name, Optional<Instant> expiry, long serial) {
     if (!NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
           "an analyst's name is 1 to 64 letters, digits or any of _ @ . -");
     }
-    return signed(name + "." + expiry.map(Instant::getEpochSecond).orElse(NEVER) + "-" + serial);
+    return name + "." + expiry.map(Instant::getEpochSecond).orElse(NEVER) + "-" + serial;
   }
 
   /** Empty if the token is forged, garbled or expired. */
@@ -74,9 +85,9 @@ public final class TokenSigner {
     long expiry = Long.parseLong(parts.group(3));
     long serial = parts.group(4) == null ? 0 : Long.parseLong(parts.group(4));
     boolean live = expiry == NEVER || now.getEpochSecond() < expiry;
+    Caller caller = new Caller(name, name.equals(Caller.OPERATOR.analyst()));
     return live && MessageDigest.isEqual(expected.getBytes(UTF_8), shown.getBytes(UTF_8))
-        ? Optional.of(
-            new Verified(new Caller(name, name.equals(Caller.OPERATOR.analyst())), serial, token))
+        ? Optional.of(new Verified(caller, serial, parts.group(1).endsWith(MONITORING), token))
         : Optional.empty();
   }
 

@@ -17,8 +17,9 @@ import picocli.CommandLine.Parameters;
 
         The analyst sets ACCRETE_TOKEN to it, and can then cancel and drop only their own work.
 
-        Example:
-          accrete token vera --days 365\
+        Examples:
+          accrete token vera --days 365
+          accrete token prometheus --monitoring\
         """)
 public final class TokenCommand extends Subcommand {
   @Parameters(paramLabel = "ANALYST", description = "The name that their work goes by.")
@@ -31,9 +32,12 @@ public final class TokenCommand extends Subcommand {
       description = "Default: it never expires.")
   private @Nullable Integer days;
 
+  @Option(names = "--monitoring", description = "For Prometheus: it reads only /metrics.")
+  private boolean monitoring;
+
   @Override
   public Integer call() throws IOException {
-    AccessToken token = connect().token(analyst, days);
+    AccessToken token = connect().token(new AccessToken.Request(analyst, days, monitoring));
     return done(token, token.token());
   }
 }
