@@ -130,7 +130,8 @@ class LoaderTest {
               } else if (request.target().endsWith("/request-ids")) {
                 return HttpReply.json(new IssuedId("dated-1-x"));
               } else if (request.target().endsWith("/commit")) {
-                return HttpReply.json(new DatasetInfo("sky", "ada", List.of(), 0, 0, null, null, null));
+                return HttpReply.json(
+                    new DatasetInfo("sky", "ada", List.of(), 0, 0, null, null, null));
               } else if (!request.target().endsWith("/tasks")) {
                 return HttpReply.json(new LoadApi("1"));
               } else if (body.contains("doubtful")) {

@@ -1,12 +1,10 @@
 package org.accrete.control;
 
-import java.util.function.Supplier;
-import org.accrete.core.usage.UsageMeter;
-import org.accrete.core.usage.ResourceUsage;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.gateway.BlockUploader;
 import org.accrete.control.gateway.DistinctRowCounter;
@@ -38,6 +36,8 @@ import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.routing.Router;
+import org.accrete.core.usage.ResourceUsage;
+import org.accrete.core.usage.UsageMeter;
 import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.MalformedMessage;
 import org.accrete.runtime.Engine;
@@ -93,7 +93,7 @@ public final class Node implements Network.Receiver {
       Network network,
       Disk disk,
       Memory memory,
- Supplier<ResourceUsage> totals,
+      Supplier<ResourceUsage> totals,
       FolderIdentity folder,
       Consensus consensus,
       Consumer<String> log) {
@@ -138,7 +138,8 @@ public final class Node implements Network.Receiver {
             storage,
             storage.checkpoints(),
             new DeferredDecisions(
-                decision -> mailbox.execute(() -> ifLeading(leader -> leader.decide(decision)))), meter);
+                decision -> mailbox.execute(() -> ifLeading(leader -> leader.decide(decision)))),
+            meter);
     heap.countArrivals(engine::arrivedBytes);
     treeNode =
         new TreeNode(
@@ -150,7 +151,9 @@ public final class Node implements Network.Receiver {
             sender,
             peerMonitor,
             report -> ifLeading(leader -> leader.report(report)));
-    dispatcher = new StateDispatcher(self, treeNode, engine, storage, router, new UsageReporter(meter, scheduler, timings));
+    dispatcher =
+        new StateDispatcher(
+            self, treeNode, engine, storage, router, new UsageReporter(meter, scheduler, timings));
     leaderClient =
         new LeaderClient(
             self.incarnation(),

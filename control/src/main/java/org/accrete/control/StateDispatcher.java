@@ -57,7 +57,12 @@ final class StateDispatcher {
   private @Nullable FileReport reported;
 
   StateDispatcher(
-      NodeIdentity self, TreeNode treeNode, Engine engine, Storage storage, Router router, UsageReporter usage) {
+      NodeIdentity self,
+      TreeNode treeNode,
+      Engine engine,
+      Storage storage,
+      Router router,
+      UsageReporter usage) {
     this.self = self;
     this.treeNode = treeNode;
     this.engine = engine;
@@ -176,7 +181,7 @@ final class StateDispatcher {
             unavailable,
             uncheckpointed,
             holdings.disk(),
- reported == null ? Map.of() : reported.usageOfLoads());
+            reported == null ? Map.of() : reported.usageOfLoads());
     if (usage.hasNews() || !report.equals(reported)) {
       reported = report.numbered(serial + 1, usage.takeUsageOfLoads());
       treeNode.report(reported);

@@ -1,6 +1,5 @@
 package org.accrete.runtime;
 
-import org.accrete.core.usage.UsageMeter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,6 +17,7 @@ import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.PartStorage;
+import org.accrete.core.usage.UsageMeter;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
@@ -102,7 +102,7 @@ public final class Engine implements Network.Receiver {
       PartStorage parts,
       CheckpointStorage checkpoints,
       StageDecisions decisions,
- UsageMeter meter) {
+      UsageMeter meter) {
     this.self = self;
     this.scheduler = scheduler;
     this.heapBudget = heapBudget;
@@ -120,7 +120,8 @@ public final class Engine implements Network.Receiver {
             new MemoryAdmission(memory.pager()),
             new SealQueue(memory.pager()::capacityBytes),
             parts,
-            checkpoints, meter);
+            checkpoints,
+            meter);
     List<Consumer<WaveMessage.Wave>> listeners = new ArrayList<>();
     for (int number = 0; number < workerCount; number++) {
       Worker worker = new Worker(context, number, this::toWaves);
@@ -141,7 +142,8 @@ public final class Engine implements Network.Receiver {
             decisions,
             new SmallResultCollector(parts, memory, limits.fewRows()),
             scheduler::nanos,
- limits, meter);
+            limits,
+            meter);
     wavesWaker = scheduler.start("waves", waves);
     checkpointReceiver =
         new CheckpointReceiver(

@@ -116,7 +116,9 @@ public final class NodeProcess implements AutoCloseable {
                 transport,
                 settings.tuning().timings()));
     NodeRuntime nodeRuntime =
-        own(NodeRuntime.assemble(settings, folder, transport, transport::bytesSent, identity, consensus));
+        own(
+            NodeRuntime.assemble(
+                settings, folder, transport, transport::bytesSent, identity, consensus));
     Supplier<Optional<String>> obstacle =
         () ->
             transport
@@ -149,7 +151,9 @@ public final class NodeProcess implements AutoCloseable {
     CompletableFuture<Node> node = new CompletableFuture<>();
     Network network = (self, traffic, frame) -> node.join().receive(self, traffic, frame);
     NodeRuntime nodeRuntime =
-        own(NodeRuntime.assemble(settings, folder, network, () -> 0, FolderIdentity.inMemory(), consensus));
+        own(
+            NodeRuntime.assemble(
+                settings, folder, network, () -> 0, FolderIdentity.inMemory(), consensus));
     node.complete(nodeRuntime.node());
     consensus.start(nodeRuntime.node().stateMachine());
     nodeRuntime.threads().startAgents();

@@ -1,20 +1,20 @@
 package org.accrete.server;
 
-import java.lang.management.ManagementFactory;
 import com.sun.management.OperatingSystemMXBean;
-import java.util.function.LongSupplier;
-import org.accrete.core.usage.ResourceUsage;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import java.util.logging.Logger;
 import org.accrete.control.Node;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.FolderIdentity;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.server.process.BuildId;
 import org.accrete.server.process.DataFolder;
 import org.accrete.server.process.FatalExit;
@@ -38,7 +38,7 @@ record NodeRuntime(
       ServerSettings settings,
       DataFolder folder,
       Network network,
- LongSupplier networkBytes,
+      LongSupplier networkBytes,
       FolderIdentity identity,
       Consensus consensus)
       throws IOException {
@@ -73,7 +73,9 @@ record NodeRuntime(
             network,
             disk,
             memory,
- () -> new ResourceUsage(networkBytes.getAsLong(), disk.writtenBytes(), system.getProcessCpuTime()),
+            () ->
+                new ResourceUsage(
+                    networkBytes.getAsLong(), disk.writtenBytes(), system.getProcessCpuTime()),
             identity,
             consensus,
             Logger.getLogger(Node.class.getName())::info);

@@ -155,7 +155,10 @@ public final class TextReports {
 
   /** What a load cost, from the answer to its commit. */
   public static String cost(DatasetInfo loaded) {
-    return cost(requireNonNull(loaded.cpuSeconds()), requireNonNull(loaded.diskBytes()), requireNonNull(loaded.networkBytes()));
+    return cost(
+        requireNonNull(loaded.cpuSeconds()),
+        requireNonNull(loaded.diskBytes()),
+        requireNonNull(loaded.networkBytes()));
   }
 
   private static String cost(double cpuSeconds, long diskBytes, long networkBytes) {

@@ -2,9 +2,9 @@ package org.accrete.client.api;
 
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code GET /api/v1/datasets/NAME}: loaded or saved relations under one name.
@@ -14,8 +14,14 @@ import java.util.List;
  *     acknowledged; only in the answer to its commit
  */
 public record DatasetInfo(
-    String name, String owner, List<Stored> relations, int indexes, long indexBytes,
- @JsonInclude(NON_NULL) @Nullable Long networkBytes, @JsonInclude(NON_NULL) @Nullable Long diskBytes, @JsonInclude(NON_NULL) @Nullable Double cpuSeconds) {
+    String name,
+    String owner,
+    List<Stored> relations,
+    int indexes,
+    long indexBytes,
+    @JsonInclude(NON_NULL) @Nullable Long networkBytes,
+    @JsonInclude(NON_NULL) @Nullable Long diskBytes,
+    @JsonInclude(NON_NULL) @Nullable Double cpuSeconds) {
 
   /**
    * One relation of a data set.

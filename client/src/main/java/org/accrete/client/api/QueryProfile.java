@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param rules the costliest first
  * @param stages in the order in which they ran
  */
-public record QueryProfile(String id, double seconds, double busySeconds, List<Line> rules, List<QueryStatus.Stage> stages) {
+public record QueryProfile(
+    String id,
+    double seconds,
+    double busySeconds,
+    List<Line> rules,
+    List<QueryStatus.Stage> stages) {
   /**
    * One rule as it was written, or work that belongs to no rule.
    *

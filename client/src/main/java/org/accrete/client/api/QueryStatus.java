@@ -26,7 +26,10 @@ public record QueryStatus(
     @Nullable String reason,
     double seconds,
     long tuplesJoined,
-    long bytesSent, long networkBytes, long diskBytes, double cpuSeconds,
+    long bytesSent,
+    long networkBytes,
+    long diskBytes,
+    double cpuSeconds,
     List<Recovery> recoveries,
     Map<String, OutputInfo> outputs,
     Map<String, Long> sizes,
@@ -59,7 +62,11 @@ public record QueryStatus(
       int hubs,
       long work,
       long busiestWork,
-      long peakMemoryBytes, long networkBytes, long diskBytes, double cpuSeconds, int hops,
+      long peakMemoryBytes,
+      long networkBytes,
+      long diskBytes,
+      double cpuSeconds,
+      int hops,
       List<RuleLoad> rules) {}
 
   /**

@@ -1,10 +1,10 @@
 package org.accrete.control.api;
 
-import java.util.Optional;
-import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
+import org.accrete.core.usage.ResourceUsage;
 
 /**
  * A data set.
@@ -12,7 +12,12 @@ import org.accrete.core.table.Part;
  * @param views the tables that are cached for queries over it
  * @param loadUsage in the answer to a load's commit, what that load cost
  */
-public record DatasetStatus(String name, String owner, List<Relation> relations, List<View> views, Optional<ResourceUsage> loadUsage) {
+public record DatasetStatus(
+    String name,
+    String owner,
+    List<Relation> relations,
+    List<View> views,
+    Optional<ResourceUsage> loadUsage) {
   /** A materialised view or an index, by its table's id. */
   public record View(long id, String description, List<String> relations, long rows, long bytes) {}
 

@@ -1,9 +1,9 @@
 package org.accrete.control.api;
 
-import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.core.wire.Tag;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageUsage;
@@ -32,7 +32,7 @@ public record QueryReport(
     double seconds,
     long tuplesJoined,
     long bytesSent,
- ResourceUsage resources,
+    ResourceUsage resources,
     List<Recovery> recoveries,
     List<Output> outputs,
     List<Stage> stages,

@@ -1,7 +1,5 @@
 package org.accrete.control.data;
 
-import org.accrete.control.message.FileReport;
-import org.accrete.core.usage.ResourceUsage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +12,7 @@ import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.membership.Rebalancer;
+import org.accrete.control.message.FileReport;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Catalogue;
@@ -30,6 +29,7 @@ import org.accrete.core.query.FairShare;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
+import org.accrete.core.usage.ResourceUsage;
 
 /**
  * Loads.
@@ -104,7 +104,8 @@ public final class LoadManager {
           "%d loads are open, %d of them yours; finish or abort some".formatted(open.size(), own));
     }
     long id = workingState.issueTables(request.relations().size());
-    workingState.put(new LoadEntry(id, caller, request, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE));
+    workingState.put(
+        new LoadEntry(id, caller, request, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE));
     workingState.put(new RequestReceipt(name, id, workingState.millis()));
     touchedAtMillis.put(id, workingState.millis());
     return new LeaderReply.Begun(id);

@@ -24,18 +24,29 @@ final class LoadUsage {
   }
 
   void record(FileReport report) {
-    report.usageOfLoads().forEach((load, usage) -> {
-      if (state.find(LoadEntry.class, load).filter(open -> open.phase() != LoadEntry.Phase.COMMITTED).isPresent()) {
-        reported.computeIfAbsent(load, _ -> new HashMap<>()).merge(report.node(), usage, (before, now) -> before.plus(now.less(before)));
-      }
-    });
+    report
+        .usageOfLoads()
+        .forEach((load, usage) -> {
+          if (state
+              .find(LoadEntry.class, load)
+              .filter(open -> open.phase() != LoadEntry.Phase.COMMITTED)
+              .isPresent()) {
+            reported
+                .computeIfAbsent(load, _ -> new HashMap<>())
+                .merge(report.node(), usage, (before, now) -> before.plus(now.less(before)));
+          }
+        });
   }
 
   /** With the query that clusters its rows, if there is one. */
   ResourceUsage of(LoadEntry load) {
     ResourceUsage clustering =
-        state.find(QueryHistoryEntry.class, load.query()).map(QueryHistoryEntry::resources).orElse(ResourceUsage.NONE);
-    return reported.getOrDefault(load.id(), Map.of()).values().stream().reduce(clustering, ResourceUsage::plus);
+        state
+            .find(QueryHistoryEntry.class, load.query())
+            .map(QueryHistoryEntry::resources)
+            .orElse(ResourceUsage.NONE);
+    return reported.getOrDefault(load.id(), Map.of()).values().stream()
+        .reduce(clustering, ResourceUsage::plus);
   }
 
   void forget(LoadEntry load) {

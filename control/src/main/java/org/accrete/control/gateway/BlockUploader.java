@@ -1,6 +1,5 @@
 package org.accrete.control.gateway;
 
-import org.accrete.core.usage.UsageMeter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -14,6 +13,7 @@ import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.TableImage;
 import org.accrete.core.table.TableWriter;
+import org.accrete.core.usage.UsageMeter;
 
 /** Turns a client's block into a durable part of a load. The rows never pass through the leader. */
 public final class BlockUploader {
@@ -30,7 +30,11 @@ public final class BlockUploader {
   private final AtomicInteger blocks = new AtomicInteger();
 
   public BlockUploader(
-      LeaderClient leaderClient, Scheduler scheduler, Memory memory, PartStorage parts, UsageMeter meter) {
+      LeaderClient leaderClient,
+      Scheduler scheduler,
+      Memory memory,
+      PartStorage parts,
+      UsageMeter meter) {
     this.leaderClient = leaderClient;
     this.scheduler = scheduler;
     this.memory = memory;
@@ -58,9 +62,9 @@ public final class BlockUploader {
         CompletableFuture.supplyAsync(() -> TableWriter.segment(rows, memory), scheduler::compute)
             .thenCompose(image -> publish(request, placement, image))
             .whenComplete((_, _) -> {
- blocks.decrementAndGet();
- meter.worked(request.load(), scheduler.nanos() - startNanos);
-});
+              blocks.decrementAndGet();
+              meter.worked(request.load(), scheduler.nanos() - startNanos);
+            });
     return leaderClient.within(
         TIMEOUT, "a block could not be written to two hosts in time", stored.copy());
   }

@@ -1,10 +1,10 @@
 package org.accrete.control.message;
 
-import org.accrete.core.usage.ResourceUsage;
 import java.util.Map;
 import java.util.Set;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DiskUsage;
+import org.accrete.core.usage.ResourceUsage;
 
 /**
  * What a node says of its files. All the sets are empty when all is well, so reports are sent only
@@ -26,7 +26,8 @@ public record FileReport(
     Set<Long> lacking,
     Set<Long> unavailable,
     Map<Integer, Long> uncheckpointed,
-    DiskUsage disk, Map<Long, ResourceUsage> usageOfLoads) {
+    DiskUsage disk,
+    Map<Long, ResourceUsage> usageOfLoads) {
 
   public FileReport numbered(long next, Map<Long, ResourceUsage> usage) {
     return new FileReport(

@@ -55,7 +55,8 @@ final class StatusReporter {
         condition.reason,
         history.secondsBetween(submission.atMillis(), nowMillis),
         history.joined(),
-        history.bytesSent(), history.resources(),
+        history.bytesSent(),
+        history.resources(),
         history.recoveries().stream()
             .map(recovery ->
                 new QueryReport.Recovery(

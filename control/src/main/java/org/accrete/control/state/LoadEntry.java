@@ -1,11 +1,11 @@
 package org.accrete.control.state;
 
-import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -20,7 +20,8 @@ public record LoadEntry(
     @Tag(2) Caller caller,
     @Tag(3) LoadRequest request,
     @Tag(4) Phase phase,
-    @Tag(5) long query, @Tag(10) ResourceUsage resources)
+    @Tag(5) long query,
+    @Tag(10) ResourceUsage resources)
     implements CatalogueEntry {
   /** A load only goes forward through these. */
   public enum Phase {

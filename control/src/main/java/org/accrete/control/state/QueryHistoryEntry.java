@@ -1,12 +1,12 @@
 package org.accrete.control.state;
 
-import org.accrete.core.usage.ResourceUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.core.wire.Tag;
 
 /** What has happened to a query, apart from its running stage. No answer depends on it. */
@@ -19,7 +19,7 @@ public record QueryHistoryEntry(
     @Tag(5) List<Recovery> recoveries,
     @Tag(6) Profile profile,
     @Tag(7) List<Outage> outages,
- @Tag(8) ResourceUsage resources)
+    @Tag(8) ResourceUsage resources)
     implements CatalogueEntry {
   /**
    * The whole entry is logged again after each stage. Beyond this many, the oldest are left out.
@@ -59,7 +59,8 @@ public record QueryHistoryEntry(
   }
 
   public static QueryHistoryEntry empty(long query) {
-    return new QueryHistoryEntry(query, 0, 0, List.of(), List.of(), Profile.EMPTY, List.of(), ResourceUsage.NONE);
+    return new QueryHistoryEntry(
+        query, 0, 0, List.of(), List.of(), Profile.EMPTY, List.of(), ResourceUsage.NONE);
   }
 
   public QueryHistoryEntry withStage(
@@ -83,7 +84,8 @@ public record QueryHistoryEntry(
         List.copyOf(longer),
         recoveries,
         profile.plus(busyNanos, costs),
- outages, resources.plus(stage.usage().resources()));
+        outages,
+        resources.plus(stage.usage().resources()));
   }
 
   public QueryHistoryEntry withRecoveries(List<Recovery> replacement) {
@@ -93,7 +95,8 @@ public record QueryHistoryEntry(
 
   public QueryHistoryEntry withOutage(Outage outage) {
     List<Outage> longer = Stream.concat(outages.stream(), Stream.of(outage)).toList();
-    return new QueryHistoryEntry(query, joined, bytesSent, stages, recoveries, profile, longer, resources);
+    return new QueryHistoryEntry(
+        query, joined, bytesSent, stages, recoveries, profile, longer, resources);
   }
 
   /** The time that really passed between two readings of the cluster's clock. */

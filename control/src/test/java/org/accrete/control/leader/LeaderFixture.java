@@ -462,7 +462,8 @@ final class LeaderFixture implements Consensus {
               Set.copyOf(unavailable),
               uncheckpointed.stream()
                   .collect(Collectors.toMap(partition -> partition, _ -> oldestUncheckpointed)),
-              disk, Map.of()));
+              disk,
+              Map.of()));
     }
   }
 }

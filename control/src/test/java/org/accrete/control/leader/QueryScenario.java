@@ -2,7 +2,6 @@ package org.accrete.control.leader;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -16,6 +15,7 @@ import org.accrete.control.state.RunningStage;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageUsage;
 

@@ -3,7 +3,6 @@ package org.accrete.control.tree;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.accrete.core.usage.ResourceUsage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -30,6 +29,7 @@ import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.core.wire.Codec;
 import org.junit.jupiter.api.Test;
 
@@ -51,7 +51,8 @@ class LargeUpdateTest {
     RelationSchema schema = RelationSchema.ofNumbers("r".repeat(1 << 20), "x");
     LoadRequest load = new LoadRequest("", "sky", List.of(schema), false);
     for (int id = 0; id < 70; id++) {
-      entries.add(new LoadEntry(id, Caller.OPERATOR, load, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE));
+      entries.add(
+          new LoadEntry(id, Caller.OPERATOR, load, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE));
     }
     at(Members.id(0))
         .update(

@@ -2,13 +2,13 @@ package org.accrete.core.usage;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashSet;
-import java.util.TreeMap;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -40,7 +40,9 @@ public final class UsageMeter {
     this.totals = totals;
   }
 
-  /** Opens accounts for those of the running stages and loads that have none, and closes the rest. */
+  /**
+   * Opens accounts for those of the running stages and loads that have none, and closes the rest.
+   */
   public synchronized void track(List<Long> runningStages, List<Long> runningLoads) {
     if (stages.equals(runningStages) && loads.equals(runningLoads)) {
       return;

@@ -1,9 +1,9 @@
 package org.accrete.runtime.assignment;
 
-import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.accrete.core.plan.Hub;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.runtime.operator.PipelineCounters;
 import org.accrete.runtime.progress.WaveReport;
 import org.accrete.runtime.recovery.CopyingShare;
@@ -30,6 +30,14 @@ public final class WorkCounters {
 
   public WaveReport.NodeUsage usage(long pending, List<Hub> hubs) {
     return new WaveReport.NodeUsage(
-        pipelines.stats(), merged, work(), busyNanos, bytesSent, pending, hops, ResourceUsage.NONE, hubs);
+        pipelines.stats(),
+        merged,
+        work(),
+        busyNanos,
+        bytesSent,
+        pending,
+        hops,
+        ResourceUsage.NONE,
+        hubs);
   }
 }

@@ -1,12 +1,12 @@
 package org.accrete.runtime.assignment;
 
-import org.accrete.core.usage.UsageMeter;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.PartStorage;
+import org.accrete.core.usage.UsageMeter;
 import org.accrete.runtime.memory.MemoryAdmission;
 import org.accrete.runtime.output.SealQueue;
 import org.accrete.runtime.port.RuntimeLimits;
@@ -23,4 +23,4 @@ public record WorkerContext(
     SealQueue sealQueue,
     PartStorage parts,
     CheckpointStorage checkpoints,
- UsageMeter meter) {}
+    UsageMeter meter) {}

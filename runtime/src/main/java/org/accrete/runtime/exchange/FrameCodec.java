@@ -7,8 +7,8 @@ import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 
 /**
- * The frames that carry facts. After a header and its sender's count of hops, each holds any number of batches for the receiving
- * node's partitions, and of credits for its workers.
+ * The frames that carry facts. After a header and its sender's count of hops, each holds any number
+ * of batches for the receiving node's partitions, and of credits for its workers.
  */
 public final class FrameCodec {
   private static final int CREDIT = -1;
@@ -78,15 +78,15 @@ public final class FrameCodec {
       Inbox inbox = byPartition.apply(partition);
       inbox.noteHops(hops);
       inbox.offer(
-              new Batch(
-                  partition,
-                  channel,
-                  generation,
-                  rows,
-                  columns,
-                  header.member(),
-                  header.worker(),
-                  bytes));
+          new Batch(
+              partition,
+              channel,
+              generation,
+              rows,
+              columns,
+              header.member(),
+              header.worker(),
+              bytes));
     }
   }
 }

@@ -75,7 +75,12 @@ final class StageMetrics {
         total.pipelines(),
         workload.rowsByStore(),
         nodes,
-        new StageUsage(total.joined() + total.merged(), total.busiestWork(), peakBytes, total.hops(), total.resources()),
+        new StageUsage(
+            total.joined() + total.merged(),
+            total.busiestWork(),
+            peakBytes,
+            total.hops(),
+            total.resources()),
         total.hubs(),
         workload.copyingPercent() / Math.max(1, workload.busyWorkers()),
         generationNanos);

@@ -1,6 +1,5 @@
 package org.accrete.runtime.progress;
 
-import org.accrete.core.usage.UsageMeter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.usage.UsageMeter;
 import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.RuntimeLimits;
@@ -70,7 +70,8 @@ public final class WaveAgent implements Agent {
       StageDecisions decisions,
       SmallResultCollector collector,
       LongSupplier clock,
-      RuntimeLimits limits, UsageMeter meter) {
+      RuntimeLimits limits,
+      UsageMeter meter) {
     this.self = self;
     this.workers = workers;
     this.post = post;

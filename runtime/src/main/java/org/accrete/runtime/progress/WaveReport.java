@@ -1,6 +1,5 @@
 package org.accrete.runtime.progress;
 
-import org.accrete.core.usage.ResourceUsage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Hub;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.runtime.output.StageOutput;
 import org.accrete.runtime.partition.Generation;
 import org.accrete.runtime.port.PipelineStats;
@@ -155,9 +155,11 @@ public record WaveReport(
       long busyNanos,
       long bytesSent,
       long pending,
- int hops, ResourceUsage resources,
+      int hops,
+      ResourceUsage resources,
       List<Hub> hubs) {
-    public static final NodeUsage NONE = new NodeUsage(List.of(), 0, 0, 0, 0, 0, 0, ResourceUsage.NONE, List.of());
+    public static final NodeUsage NONE =
+        new NodeUsage(List.of(), 0, 0, 0, 0, 0, 0, ResourceUsage.NONE, List.of());
 
     long joined() {
       return pipelines.stream().mapToLong(PipelineStats::joined).sum();
@@ -171,7 +173,8 @@ public record WaveReport(
           busyNanos + other.busyNanos,
           bytesSent + other.bytesSent,
           pending + other.pending,
- Math.max(hops, other.hops), resources.plus(other.resources),
+          Math.max(hops, other.hops),
+          resources.plus(other.resources),
           Stream.concat(hubs.stream(), other.hubs.stream())
               .sorted(Comparator.comparingLong(Hub::work).reversed())
               .limit(Hub.MOST_IN_QUERY)
@@ -186,7 +189,9 @@ public record WaveReport(
           0,
           Math.max(0, busyNanos - other.busyNanos),
           Math.max(0, bytesSent - other.bytesSent),
-          0, 0, resources.less(other.resources),
+          0,
+          0,
+          resources.less(other.resources),
           List.of());
     }
   }
@@ -197,7 +202,14 @@ public record WaveReport(
 
   static WaveReport used(NodeId node, ResourceUsage resources) {
     NodeUsage usage = new NodeUsage(List.of(), 0, 0, 0, 0, 0, 0, resources, List.of());
-    return new WaveReport(NONE.counts, NONE.activity, NONE.workload, Map.of(node, usage), NONE.output, Optional.empty(), Optional.empty());
+    return new WaveReport(
+        NONE.counts,
+        NONE.activity,
+        NONE.workload,
+        Map.of(node, usage),
+        NONE.output,
+        Optional.empty(),
+        Optional.empty());
   }
 
   public static WaveReport failed(StageFailure failure) {

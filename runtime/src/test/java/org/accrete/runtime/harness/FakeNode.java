@@ -1,7 +1,5 @@
 package org.accrete.runtime.harness;
 
-import org.accrete.core.usage.ResourceUsage;
-import org.accrete.core.usage.UsageMeter;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -22,6 +20,8 @@ import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Checksums;
 import org.accrete.core.table.Part;
+import org.accrete.core.usage.ResourceUsage;
+import org.accrete.core.usage.UsageMeter;
 import org.accrete.runtime.Engine;
 import org.accrete.runtime.port.RuntimeLimits;
 
@@ -56,7 +56,8 @@ final class FakeNode implements Scheduler, Network, PartStorage {
             memory,
             this,
             disk,
-            cluster.coordinators, new UsageMeter(() -> ResourceUsage.NONE));
+            cluster.coordinators,
+            new UsageMeter(() -> ResourceUsage.NONE));
   }
 
   /** The label of all that is lost if the node crashes. */

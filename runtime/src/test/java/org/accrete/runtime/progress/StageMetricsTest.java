@@ -2,12 +2,12 @@ package org.accrete.runtime.progress;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.Replicas;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.runtime.output.StageOutput;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.PipelineStats;
@@ -71,7 +71,16 @@ class StageMetricsTest {
   }
 
   private static NodeUsage did(long joins) {
-    return new NodeUsage(List.of(new PipelineStats(joins, 0, 0)), 0, joins, joins, 0, 0, 0, ResourceUsage.NONE, List.of());
+    return new NodeUsage(
+        List.of(new PipelineStats(joins, 0, 0)),
+        0,
+        joins,
+        joins,
+        0,
+        0,
+        0,
+        ResourceUsage.NONE,
+        List.of());
   }
 
   private static long joined(StageMetrics metrics, Map<NodeId, NodeUsage> usage) {

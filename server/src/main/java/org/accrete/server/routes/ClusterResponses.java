@@ -1,6 +1,5 @@
 package org.accrete.server.routes;
 
-import org.accrete.core.usage.ResourceUsage;
 import java.util.List;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
@@ -11,6 +10,7 @@ import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.program.SourcePosition;
 import org.accrete.control.api.ClusterReport.NodeStatus;
 import org.accrete.control.api.DatasetStatus;
+import org.accrete.core.usage.ResourceUsage;
 
 /** The control plane's records as the API shows them. */
 final class ClusterResponses {
@@ -50,7 +50,9 @@ final class ClusterResponses {
         status.relations().stream().map(ClusterResponses::stored).toList(),
         status.indexes(),
         status.indexBytes(),
- status.loadUsage().map(ResourceUsage::networkBytes).orElse(null), status.loadUsage().map(ResourceUsage::diskBytes).orElse(null), status.loadUsage().map(ResourceUsage::cpuSeconds).orElse(null));
+        status.loadUsage().map(ResourceUsage::networkBytes).orElse(null),
+        status.loadUsage().map(ResourceUsage::diskBytes).orElse(null),
+        status.loadUsage().map(ResourceUsage::cpuSeconds).orElse(null));
   }
 
   static ErrorResponse problem(ProgramError error) {

@@ -2,7 +2,6 @@ package org.accrete.server.routes;
 
 import static org.accrete.server.routes.Futures.await;
 
-import org.accrete.control.api.QueryReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.accrete.client.api.QueryProfile;
 import org.accrete.client.api.QueryTimeline;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Profile;
+import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.Timeline;
 import org.accrete.core.env.NodeId;
 
@@ -38,7 +38,8 @@ record ProfileRoutes(ClusterService service) {
         Long.toString(query),
         status.seconds(),
         profile.busyNanos() / 1e9,
-        lines, status.stages().stream().map(QueryResponses::stage).toList());
+        lines,
+        status.stages().stream().map(QueryResponses::stage).toList());
   }
 
   private QueryTimeline timeline(long query) {

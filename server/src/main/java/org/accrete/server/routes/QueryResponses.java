@@ -32,7 +32,10 @@ final class QueryResponses {
         status.reason().isEmpty() ? null : status.reason(),
         status.seconds(),
         status.tuplesJoined(),
-        status.bytesSent(), status.resources().networkBytes(), status.resources().diskBytes(), status.resources().cpuSeconds(),
+        status.bytesSent(),
+        status.resources().networkBytes(),
+        status.resources().diskBytes(),
+        status.resources().cpuSeconds(),
         status.recoveries().stream()
             .map(each ->
                 new QueryStatus.Recovery(each.cause(), each.lostSeconds(), each.atSeconds()))
@@ -58,7 +61,11 @@ final class QueryResponses {
         stage.hubs(),
         stage.usage().work(),
         stage.usage().busiestWork(),
-        stage.usage().peakBytes(), stage.usage().resources().networkBytes(), stage.usage().resources().diskBytes(), stage.usage().resources().cpuSeconds(), stage.usage().hops(),
+        stage.usage().peakBytes(),
+        stage.usage().resources().networkBytes(),
+        stage.usage().resources().diskBytes(),
+        stage.usage().resources().cpuSeconds(),
+        stage.usage().hops(),
         rules(stage));
   }
 

@@ -1,6 +1,5 @@
 package org.accrete.verification.simulator;
 
-import org.accrete.core.usage.ResourceUsage;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -9,6 +8,7 @@ import org.accrete.control.ControlSettings;
 import org.accrete.control.Node;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.verification.programs.SeededRandom;
 import org.accrete.verification.simulator.world.LogReplica;
 import org.accrete.verification.simulator.world.SimulatedDisk;
@@ -122,7 +122,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
             network,
             disk,
             memory,
- () -> new ResourceUsage(sentBytes, disk.writtenBytes(), 0),
+            () -> new ResourceUsage(sentBytes, disk.writtenBytes(), 0),
             new SimulatedIdentity(disk),
             replica,
             news -> cluster.timeline.log(id + ": " + news));

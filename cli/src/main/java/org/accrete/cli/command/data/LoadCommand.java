@@ -106,7 +106,12 @@ public final class LoadCommand extends Subcommand {
     long startNanos = System.nanoTime();
     DatasetInfo loaded =
         load.apply(client.load(dataset, append, terminal.progressListener("Loading " + dataset)));
-    terminal.note("Loaded in " + Units.seconds((System.nanoTime() - startNanos) / 1e9) + ": " + TextReports.cost(loaded) + ".");
+    terminal.note(
+        "Loaded in "
+            + Units.seconds((System.nanoTime() - startNanos) / 1e9)
+            + ": "
+            + TextReports.cost(loaded)
+            + ".");
     Optional.ofNullable(cluster.redundancyWarning()).ifPresent(terminal::warn);
     terminal.result(loaded, TextReports.datasets(List.of(loaded)));
     return DONE;

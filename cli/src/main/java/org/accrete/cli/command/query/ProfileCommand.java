@@ -1,11 +1,11 @@
 package org.accrete.cli.command.query;
 
-import org.accrete.client.api.QueryStatus;
 import java.io.IOException;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.terminal.TextTable;
 import org.accrete.cli.terminal.Units;
 import org.accrete.client.api.QueryProfile;
+import org.accrete.client.api.QueryStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -42,13 +42,23 @@ public final class ProfileCommand extends Subcommand {
     String total =
         "Query %s: %s since submission, %s of workers' time.\n"
             .formatted(profile.id(), time(profile.seconds()), time(profile.busySeconds()));
-    return done(profile, profile.rules().isEmpty() ? total + "No rule has run." : total + grid + "\n" + stages(profile));
+    return done(
+        profile,
+        profile.rules().isEmpty()
+            ? total + "No rule has run."
+            : total + grid + "\n" + stages(profile));
   }
 
   private static TextTable stages(QueryProfile profile) {
     TextTable grid = new TextTable().row("TIME", "CPU", "NETWORK", "DISK", "HOPS", "STAGE");
     for (QueryStatus.Stage stage : profile.stages()) {
-      grid.row(time(stage.seconds()), time(stage.cpuSeconds()), Units.bytes(stage.networkBytes()), Units.bytes(stage.diskBytes()), stage.hops(), stage.title());
+      grid.row(
+          time(stage.seconds()),
+          time(stage.cpuSeconds()),
+          Units.bytes(stage.networkBytes()),
+          Units.bytes(stage.diskBytes()),
+          stage.hops(),
+          stage.title());
     }
     return grid;
   }

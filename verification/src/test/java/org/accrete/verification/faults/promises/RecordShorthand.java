@@ -83,7 +83,8 @@ final class RecordShorthand {
     status.put("sizes", Map.of());
     status.put("warnings", List.of());
     status.put("notes", List.of());
-    QueryStatus.Stage stage = new QueryStatus.Stage("", 0, 0, true, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+    QueryStatus.Stage stage =
+        new QueryStatus.Stage("", 0, 0, true, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
     status.put("stages", Collections.nCopies(number(fields, "stages"), stage));
     int lost = number(fields, "lost");
     status.put(

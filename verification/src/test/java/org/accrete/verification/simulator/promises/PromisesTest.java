@@ -9,7 +9,6 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import org.accrete.core.usage.ResourceUsage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +30,7 @@ import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.table.Statistics;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageUsage;
 import org.accrete.verification.programs.Example;
@@ -351,7 +351,8 @@ final class PromisesTest {
         reason,
         0,
         0,
-        0, ResourceUsage.NONE,
+        0,
+        ResourceUsage.NONE,
         recoveries,
         List.of(),
         stages,
