@@ -26,6 +26,8 @@ started from. They are not in this repository, and figures from them are marked 
 | the language | |
 | --- | --- |
 | [front end](front-end.md) | A hand-written parser, and where we depart from Soufflé |
+| [one zero](negative-zero.md) | Negative zero becomes zero where values enter and where floats are computed |
+| [sums and merged rows](sums-and-merged-rows.md) | A sum takes every row, and a question says when it has merged rows |
 | [composition](composition.md) | Includes, parameters and stored relations are linked into one text; assumptions are relations |
 | [planner](planner.md) | One stage at a time, join orders, and which indexes to keep |
 | [components](components.md) | Uniting links where they lie, in place of propagating labels |

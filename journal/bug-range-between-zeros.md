@@ -7,3 +7,5 @@
 **Fix.** It uses the language's order. So a falling range that ends at -0.0 now includes 0.0.
 
 **Test.** `zeros` in `CornersTest`.
+
+**Since then.** There is only [one zero](negative-zero.md), so this range is empty again, and rightly.

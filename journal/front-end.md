@@ -32,7 +32,7 @@ Soufflé was not available to run. What it does is taken from its source, and fo
 | question | chosen | why |
 | --- | --- | --- |
 | `to_unsigned(-1)` | overflow | Soufflé keeps the bits. That is a silent wrap, and it does not preserve order, so `to_unsigned(n)` of a count could not have been allowed in a recursion |
-| `_` in a `sum` over several atoms | tells no rows apart, as in Soufflé | Soufflé names `_` only for `count` when it materialises a body, so adding an atom makes equal values collapse. We first took that for an accident and differed; but programs must carry over unchanged. This is from its source: we could not run it |
+| `_` in a `sum` over several atoms | tells no rows apart, as in Soufflé | Soufflé names `_` only for `count` when it materialises a body, so adding an atom makes equal values collapse. We first took that for an accident and differed; but programs must carry over unchanged. This is from its source: we could not run it. Since [made an error](sums-and-merged-rows.md) |
 | a name in both the aggregated value and the outer rule | local, as in Soufflé | `x = min x : { a(x) }` is a common way to write it |
 | witnesses | expanded in the checker | repeating the aggregate's body outside it takes a few lines, and the planner never sees them |
 | `d * w` in a recursion | only if `w` provably is not negative | one negative weight would make the answer depend on the schedule; `max(w, 0)` is the way to say so |

@@ -13,7 +13,7 @@ _INCLUDE = re.compile(r'//[^\n]*|/\*.*?\*/|"(?:\\.|[^"\\\n])*"|\.include\s*"([^"
 
 
 class ProgramWarning(UserWarning):
-    """A program runs, but probably not as it was meant to; or one of its outputs is empty."""
+    """A program runs, but probably not as it was meant to; or an output is empty or has merged rows."""
 
 
 def with_includes(name, text):

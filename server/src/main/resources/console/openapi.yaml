@@ -599,7 +599,7 @@ components:
         outputs: *outputs
         sizes: {type: object, additionalProperties: *integer}
         warnings: *diagnostics
-        notes: {type: array, items: *string, description: Why outputs are empty}
+        notes: {type: array, items: *string, description: Why outputs are empty and which questions have merged rows}
         owner: *string
         program: *string
         dataset: {type: [string, "null"]}

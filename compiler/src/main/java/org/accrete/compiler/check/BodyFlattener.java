@@ -38,7 +38,6 @@ final class BodyFlattener {
   private final ExpansionBudget budget;
   private final List<UntypedLiteral> literals = new ArrayList<>();
   private final List<Variable> locals = new ArrayList<>();
-  private final List<Variable> wildcards = new ArrayList<>();
 
   /**
    * The variables of bodies that are repeated for their witnesses. They tell no solutions apart.
@@ -182,9 +181,6 @@ final class BodyFlattener {
     FlatBody inside = body.flatten(conjuncts, value);
     List<Variable> outer = outer(inside);
     body.locals.removeAll(body.repeatedLocals);
-    if (ignoresWildcards(aggregate.function(), conjuncts)) {
-      body.locals.removeAll(body.wildcards);
-    }
 
     List<UntypedLiteral> repeated = new ArrayList<>();
     if (!own.witnesses().isEmpty()) {
@@ -200,15 +196,6 @@ final class BodyFlattener {
         new UntypedLiteral.Aggregate(
             aggregate.function(), result, inside, outer, repeated.size(), aggregate.span()));
     literals.addAll(repeated);
-  }
-
-  /** Soufflé adds up a join over the distinct values of its named variables alone. */
-  static boolean ignoresWildcards(Function function, List<Conjunct> conjuncts) {
-    long atoms =
-        conjuncts.stream()
-            .filter(each -> each instanceof Conjunct.Atom atom && !atom.negated())
-            .count();
-    return atoms > 1 && (function == Function.SUM || function == Function.MEAN);
   }
 
   private static List<Conjunct> conjunction(Argument.Aggregate aggregate) {
@@ -234,11 +221,7 @@ final class BodyFlattener {
   private Argument column(Argument argument, boolean negated) {
     if (argument instanceof Argument.Wildcard(SourceSpan span)) {
       budget.spend(span);
-      if (negated) {
-        return argument;
-      }
-      wildcards.add(freshVariable(span));
-      return wildcards.getLast();
+      return negated ? argument : freshVariable(span);
     }
     return rewrite(argument);
   }

@@ -107,6 +107,11 @@ public final class Checker {
             List.copyOf(parameters),
             disabledPasses(statements),
             List.of());
+    SingleRowRelations singleRow = new SingleRowRelations(checked);
+    for (Statement.Clause clause : clauses) {
+      errors.collect(() -> AmbiguousSums.check(clause, declarations, singleRow));
+    }
+    errors.stopIfAny();
     Program whole =
         new Program(
             relations,
@@ -115,7 +120,7 @@ public final class Checker {
             strata,
             checked.parameters(),
             checked.disabledPasses(),
-            Warnings.of(statements, clauses, checked, declarations, sourceMap));
+            Warnings.of(statements, clauses, checked, singleRow, declarations, sourceMap));
     return statements.stream().anyMatch(Statement.Only.class::isInstance)
         ? UnneededInputs.remove(whole)
         : whole;

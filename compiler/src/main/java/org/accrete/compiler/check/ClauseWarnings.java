@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -14,7 +13,7 @@ import org.accrete.compiler.syntax.NameSuggestions;
 import org.accrete.compiler.syntax.SourceSpan;
 import org.accrete.compiler.syntax.Statement;
 
-/** Warns of a variable that is used only once, and of a sum whose total depends on a {@code _}. */
+/** Warns of a variable that is used only once. */
 final class ClauseWarnings extends ClauseRewriter {
   private final String relation;
   private final Warnings warnings;
@@ -43,25 +42,8 @@ final class ClauseWarnings extends ClauseRewriter {
 
   @Override
   protected Argument aggregate(Argument.Aggregate aggregate) {
-    List<Conjunct> conjuncts = DisjunctiveNormalForm.of(aggregate.body()).getFirst();
-    if (BodyFlattener.ignoresWildcards(aggregate.function(), conjuncts)) {
-      List<Argument> columns =
-          conjuncts.stream()
-              .filter(each -> each instanceof Conjunct.Atom atom && !atom.negated())
-              .flatMap(atom -> atom.arguments().stream())
-              .toList();
-      summedOver.addAll(Grounding.bareVariables(columns));
-      if (columns.stream().anyMatch(Argument.Wildcard.class::isInstance)) {
-        String function = aggregate.function().name().toLowerCase(Locale.ROOT);
-        warnings.add(
-            relation,
-            aggregate.span(),
-            "ambiguous `%s`: over several atoms, rows that differ only in a `_` count once, but over one atom each of them counts"
-                .formatted(function),
-            "to count every row, name each such column, as `_id`; to count them once, first derive"
-                + " the distinct rows into a relation");
-      }
-    }
+    AmbiguousSums.joinedAtoms(aggregate)
+        .forEach(atom -> summedOver.addAll(Grounding.bareVariables(atom.arguments())));
     return aggregate;
   }
 

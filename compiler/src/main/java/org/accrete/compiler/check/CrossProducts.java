@@ -2,16 +2,10 @@ package org.accrete.compiler.check;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
-import org.accrete.compiler.program.Relation;
-import org.accrete.compiler.program.Rule;
-import org.accrete.compiler.program.Stratum;
 import org.accrete.compiler.program.Term;
 import org.accrete.core.query.Cancellation;
 
@@ -23,41 +17,18 @@ final class CrossProducts {
   private final Program program;
   private final SourceMap sourceMap;
   private final Warnings warnings;
-  private final Set<String> singleRow = new HashSet<>();
+  private final SingleRowRelations singleRow;
 
-  CrossProducts(Program program, SourceMap sourceMap, Warnings warnings) {
+  CrossProducts(
+      Program program, SingleRowRelations singleRow, SourceMap sourceMap, Warnings warnings) {
     this.program = program;
+    this.singleRow = singleRow;
     this.sourceMap = sourceMap;
     this.warnings = warnings;
   }
 
   void check() {
-    Map<String, Integer> sources = new HashMap<>();
-    program.facts().forEach(fact -> sources.merge(fact.relation(), 1, Integer::sum));
-    program.inputs().forEach(input -> sources.merge(input.name(), 2, Integer::sum));
-    Map<String, Relation> relations = new HashMap<>();
-    program.relations().forEach(relation -> relations.put(relation.name(), relation));
-    for (Stratum stratum : program.strata()) {
-      for (Rule rule : stratum.rules()) {
-        sources.merge(
-            rule.head().relation(),
-            rule.body().stream().anyMatch(this::multiplies) ? 2 : 1,
-            Integer::sum);
-      }
-      for (String name : stratum.relations()) {
-        Relation relation = Objects.requireNonNull(relations.get(name));
-        if (sources.getOrDefault(name, 0) == 1
-            || relation.arity() == (relation.mark().improves() ? 1 : 0)) {
-          singleRow.add(name);
-        }
-      }
-      stratum.rules().forEach(rule -> check(rule.head().relation(), rule.body(), List.of()));
-    }
-  }
-
-  private boolean multiplies(Literal literal) {
-    return literal instanceof Literal.Range
-        || (literal instanceof Literal.Atom atom && !singleRow.contains(atom.relation()));
+    program.rules().forEach(rule -> check(rule.head().relation(), rule.body(), List.of()));
   }
 
   /** Inside an aggregate, the outer variables count as connected: they have one value at a time. */
@@ -71,7 +42,7 @@ final class CrossProducts {
       if (literal instanceof Literal.Aggregate aggregate) {
         check(head, aggregate.body(), aggregate.outer());
       } else if (literal instanceof Literal.Atom atom
-          && multiplies(atom)
+          && !singleRow.contains(atom.relation())
           && hasNamedVariable(atom)) {
         atoms.add(atom);
       }

@@ -67,7 +67,6 @@ enum ValueDirection {
         : factor instanceof Term.Constant ? reversed() : NON_MONOTONE;
   }
 
-  /** By the sign bit, so -0.0 counts as negative: multiplying by it swaps the two zeros. */
   private static boolean isNeverNegative(Term term) {
     if (term.type() == Type.UNSIGNED) {
       return true;

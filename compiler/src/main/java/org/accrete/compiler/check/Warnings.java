@@ -35,6 +35,7 @@ final class Warnings {
       List<Statement> statements,
       List<Statement.Clause> clauses,
       Program program,
+      SingleRowRelations singleRow,
       Declarations declarations,
       SourceMap sourceMap) {
     Warnings warnings = new Warnings();
@@ -45,7 +46,8 @@ final class Warnings {
       }
     }
     clauses.forEach(clause -> ClauseWarnings.check(clause, warnings));
-    new CrossProducts(program, sourceMap, warnings).check();
+    new CrossProducts(program, singleRow, sourceMap, warnings).check();
+    TruncationWarnings.check(program, sourceMap, warnings);
     boolean showsAllOutputs = statements.stream().noneMatch(Statement.Only.class::isInstance);
     warnings.checkRelations(program, declarations, showsAllOutputs);
     return warnings.found.stream().sorted(Diagnostic.IN_TEXT_ORDER).toList();

@@ -17,7 +17,7 @@ public final class Expander {
     return SharedDeclarations.merge(instantiate(statements));
   }
 
-  /** As {@link #flatten}, with constants for parameters and all arguments by position. */
+  /** As {@link #flatten}, with constants for parameters and all arguments in the declared order. */
   public static List<Statement> expand(List<Statement> statements) {
     return NamedColumns.resolve(ParameterSubstitution.substitute(flatten(statements)));
   }

@@ -11,7 +11,10 @@ import org.accrete.compiler.syntax.NameSuggestions;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
 
-/** Turns {@code halo(id: h, mass: m)} into arguments by position, with {@code _} for the rest. */
+/**
+ * Turns {@code halo(id: h, mass: m)} into arguments in the declared order, with {@code _} for the
+ * rest.
+ */
 final class NamedColumns extends ClauseRewriter {
   /** A few characters can stand for all of a wide relation's columns. */
   private static final int MOST_ARGUMENTS = 2_000_000;
@@ -37,7 +40,7 @@ final class NamedColumns extends ClauseRewriter {
   @Override
   protected Formula.Atom atom(Formula.Atom atom, boolean isHead) {
     List<String> columns = columnsByRelation.get(atom.relation().text());
-    int positional = atom.arguments().size() - atom.columnNames().size();
+    int positional = atom.positional();
     if (atom.columnNames().isEmpty() || columns == null || positional > columns.size()) {
       return atom;
     }
@@ -69,7 +72,9 @@ final class NamedColumns extends ClauseRewriter {
       }
       arguments.add(given.getOrDefault(column, new Argument.Wildcard(atom.span())));
     }
-    return new Formula.Atom(atom.relation(), List.copyOf(arguments), atom.span());
+    List<Token> named =
+        columns.stream().skip(positional).map(column -> atom.relation().renamed(column)).toList();
+    return new Formula.Atom(atom.relation(), List.copyOf(arguments), named, atom.span());
   }
 
   private static String column(Formula.Atom atom, Token name, List<String> columns) {

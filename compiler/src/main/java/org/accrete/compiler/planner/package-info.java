@@ -7,6 +7,7 @@
  *
  * <p>The physical half plans one stage at a time, on the real {@code statistics} of what is
  * finished. The {@code worklist} finds the relations whose inputs exist, {@code stage} makes stores
- * and pipelines of their clauses, and {@code components} plans the one special operator.
+ * and pipelines of their clauses, and {@code components} plans the one special operator. Once a
+ * query is complete, {@code notes} tells which of its questions have merged rows.
  */
 package org.accrete.compiler.planner;

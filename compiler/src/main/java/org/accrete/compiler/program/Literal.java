@@ -41,9 +41,8 @@ public sealed interface Literal {
    * @param value absent for {@code COUNT}; may use outer variables too
    * @param body reads only earlier strata, and may hold further aggregates
    * @param outer bound outside first; the body need not bind them, and may only test them
-   * @param locals bound by the body and unknown outside; not those of a nested aggregate, nor the
-   *     wildcards of a {@code SUM} or {@code MEAN} over several atoms, nor those of a nested
-   *     aggregate's repeated body
+   * @param locals bound by the body and unknown outside; not those of a nested aggregate, nor those
+   *     of a nested aggregate's repeated body
    * @param repeated so many of the literals that follow it repeat its body, to bind its witnesses.
    *     They hold or fail only once it has a result
    */

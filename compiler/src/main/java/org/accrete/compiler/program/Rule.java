@@ -13,4 +13,9 @@ import java.util.List;
  * @param text as written, on one line
  */
 public record Rule(
-    int number, SourcePosition position, String text, Literal.Atom head, List<Literal> body) {}
+    int number, SourcePosition position, String text, Literal.Atom head, List<Literal> body) {
+  /** Whether it was written {@code ?- body.} */
+  public boolean isQuestion() {
+    return text.startsWith("?-") || text.startsWith("? -");
+  }
+}

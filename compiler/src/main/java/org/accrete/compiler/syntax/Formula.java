@@ -15,6 +15,11 @@ public sealed interface Formula {
     public Atom(Token relation, List<Argument> arguments, SourceSpan span) {
       this(relation, arguments, List.of(), span);
     }
+
+    /** How many of the first arguments were written with no column's name. */
+    public int positional() {
+      return arguments.size() - columnNames.size();
+    }
   }
 
   /** One of the six comparisons, {@code match} or {@code contains}. */

@@ -19,7 +19,7 @@ import org.accrete.runtime.port.StageUsage;
  * @param outputs empty unless it is complete
  * @param stages those that have sealed, then the one that is running
  * @param stageSecondsLeft until the running stage has read its input, where that can be estimated
- * @param notes why outputs are empty
+ * @param notes why outputs are empty, and which questions have merged rows
  */
 public record QueryReport(
     long id,

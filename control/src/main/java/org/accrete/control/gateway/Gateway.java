@@ -146,7 +146,7 @@ public final class Gateway implements ClusterService {
         .put(
             new LeaderRequest.PlaceBlock(
                 caller, load, relation, block, origin, rows.types(), rows.rows()),
-            rows)
+            rows.normalizeZeros())
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Refusal.of(failure)))
         .thenAccept(_ -> {});
   }

@@ -37,6 +37,7 @@ final class ActiveQuery {
   final CompletableFuture<CompiledQuery> compiled;
   final EstimateReview review = new EstimateReview();
   final HandoverCost handoverCost = new HandoverCost();
+  final ScanCounts scanCounts = new ScanCounts();
   final QuerySpace space = new QuerySpace();
   final RepeatedStages repeats = new RepeatedStages();
   final RemainingTimeEstimator timeLeft = new RemainingTimeEstimator();

@@ -136,7 +136,7 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
   private static RowBlock decode(Relation relation, byte[] bytes, SymbolDictionary symbols) {
     RowBlock block;
     try {
-      block = RowBlock.decodeInput(bytes, symbols);
+      block = RowBlock.decodeInput(bytes, symbols).normalizeZeros();
     } catch (IllegalArgumentException garbled) {
       throw misfit(relation.name(), String.valueOf(garbled.getMessage()));
     }

@@ -186,6 +186,9 @@ final class HistoryRecorder {
     if (sealed && run.abandonedStage.stream().allMatch(lost -> lost.isRedoneBy(stage.plan()))) {
       recovered(run);
     }
+    if (sealed) {
+      progress(stage).ifPresent(seen -> run.scanCounts.observeSealed(run, stage, seen.pipelines()));
+    }
     workingState.put(including(run, stage, sealed, false));
   }
 

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.accrete.compiler.planner.notes.MergedRows;
 import org.accrete.compiler.program.EmptyOutputs;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryReport;
@@ -77,7 +79,21 @@ final class QueryFinisher {
           .forEach(
               table -> workingState.put(new TableDescription(StageLifecycle.withoutSample(table))));
     }
-    end(run, QueryState.COMPLETE, "", tables, explainEmptyOutputs(run, answers));
+    end(run, QueryState.COMPLETE, "", tables, notes(run, answers));
+  }
+
+  private List<String> notes(ActiveQuery run, Map<String, Table> answers) {
+    CompiledQuery compiled = run.compiled.resultNow();
+    Map<String, List<Table>> stored = new HashMap<>();
+    run.submission
+        .stored()
+        .forEach((relation, ids) -> stored.put(relation, ids.stream().map(state::table).toList()));
+    Map<String, Long> rows = new HashMap<>();
+    answers.forEach((relation, table) -> rows.put(relation, table.statistics().rows()));
+    List<String> merged =
+        MergedRows.notes(
+            compiled.program(), stored, compiled.supplied(), rows, run.scanCounts.byRule());
+    return Stream.concat(explainEmptyOutputs(run, answers).stream(), merged.stream()).toList();
   }
 
   private List<String> explainEmptyOutputs(ActiveQuery run, Map<String, Table> answers) {

@@ -77,6 +77,19 @@ public record RowBlock(List<Type> types, long[][] columns, int rows, SymbolDicti
     return this;
   }
 
+  /** Turns each -0.0 into 0.0, in place. Rows from outside pass through this on their way in. */
+  public RowBlock normalizeZeros() {
+    for (int column = 0; column < columns.length; column++) {
+      if (types.get(column) == Type.FLOAT) {
+        long[] values = columns[column];
+        for (int row = 0; row < rows; row++) {
+          values[row] = Values.ofFloat(Double.longBitsToDouble(values[row]));
+        }
+      }
+    }
+    return this;
+  }
+
   /** As {@link #decode}, and also refuses what no relation may hold: NaN, or a very long symbol. */
   public static RowBlock decodeInput(byte[] bytes, SymbolDictionary symbols) {
     RowBlock block = decode(bytes, symbols).requireShortSymbols();

@@ -3,8 +3,9 @@ package org.accrete.core.columns;
 import org.accrete.core.wire.Tag;
 
 /**
- * What a column holds. Every value is one {@code long}: floats as their raw bits, symbols as ids in
- * a {@link SymbolDictionary} dictionary. Two values are equal exactly when their longs are.
+ * What a column holds. Every value is one {@code long}: floats as {@link Values#ofFloat}, symbols
+ * as ids in a {@link SymbolDictionary} dictionary. Two values are equal exactly when their longs
+ * are.
  */
 public enum Type {
   @Tag(1)

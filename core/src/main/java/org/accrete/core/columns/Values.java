@@ -33,9 +33,15 @@ public final class Values {
 
   /** Throws {@link NumberFormatException}, with a message fit for users, if it is not a value. */
   public static long parseNumeric(Type type, String text) {
-    return type == Type.FLOAT
-        ? Double.doubleToRawLongBits(parseFloat(text))
-        : parseInteger(type, text);
+    return type == Type.FLOAT ? ofFloat(parseFloat(text)) : parseInteger(type, text);
+  }
+
+  /**
+   * The float as a column holds it. Values are compared, hashed and ordered by their bits, so there
+   * may be only one zero. Adding 0.0 turns -0.0 into it, and changes nothing else.
+   */
+  public static long ofFloat(double value) {
+    return Double.doubleToRawLongBits(value + 0.0);
   }
 
   /** The fewest digits that read back the same, laid out as C's {@code %.17g} would. */

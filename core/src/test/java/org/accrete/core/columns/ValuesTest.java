@@ -18,7 +18,9 @@ final class ValuesTest {
     LongStream.concat(Arrays.stream(extremes), new Random(1).longs(100_000))
         .forEach(bits -> {
           for (Type type : List.of(Type.NUMBER, Type.UNSIGNED, Type.FLOAT)) {
-            if (type != Type.FLOAT || !Double.isNaN(Double.longBitsToDouble(bits))) {
+            boolean isFloat =
+                bits != Long.MIN_VALUE && !Double.isNaN(Double.longBitsToDouble(bits));
+            if (type != Type.FLOAT || isFloat) {
               assertEquals(bits, Values.parseNumeric(type, Values.print(type, bits, symbols)));
             }
           }
@@ -30,7 +32,6 @@ final class ValuesTest {
     for (String text :
         List.of(
             "0",
-            "-0",
             "3",
             "0.1",
             "1200",
@@ -42,6 +43,13 @@ final class ValuesTest {
             "1e-323",
             "1.5e-323")) {
       assertEquals(text, Values.print(Type.FLOAT, Values.parseNumeric(Type.FLOAT, text), symbols));
+    }
+  }
+
+  @Test
+  void negativeZeroIsReadAsZero() {
+    for (String text : List.of("-0", "-0.00", "-1e-400")) {
+      assertEquals(0, Values.parseNumeric(Type.FLOAT, text), text);
     }
   }
 

@@ -3,6 +3,7 @@ package org.accrete.runtime.expression;
 import java.math.BigInteger;
 import java.util.Arrays;
 import org.accrete.core.columns.Type;
+import org.accrete.core.columns.Values;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Reduction;
 
@@ -44,7 +45,7 @@ public final class ExactSum {
       double value = dividedBy(function == Reduction.Function.MEAN ? count() : 1);
       return Double.isNaN(value)
           ? new Result(0, EvaluationError.Kind.NOT_A_NUMBER.code())
-          : new Result(Double.doubleToLongBits(value), 0);
+          : new Result(Values.ofFloat(value), 0);
     }
     BigInteger value = integer();
     int room = type == Type.UNSIGNED ? Long.SIZE : Long.SIZE - 1;

@@ -4,9 +4,12 @@ import static java.lang.Double.longBitsToDouble;
 import static org.accrete.core.plan.EvaluationError.Kind.DIVISION_BY_ZERO;
 import static org.accrete.core.plan.EvaluationError.Kind.NOT_A_NUMBER;
 
+import org.accrete.core.columns.Values;
 import org.accrete.core.plan.ScalarOperator;
 
-/** Arithmetic on floats. The infinities are values; NaN is not, so it never leaves here. */
+/**
+ * Arithmetic on floats. The infinities are values; NaN and -0.0 are not, so they never leave here.
+ */
 final class FloatKernels {
   private FloatKernels() {}
 
@@ -18,7 +21,7 @@ final class FloatKernels {
       case DIVIDE -> ExpressionKernel.checked(FloatKernels::quotient);
       case POWER -> ExpressionKernel.checked(FloatKernels::power);
       case ABS -> ExpressionKernel.total((value, _) -> value & Long.MAX_VALUE);
-      case NEGATE -> ExpressionKernel.total((value, _) -> value ^ Long.MIN_VALUE);
+      case NEGATE -> ExpressionKernel.total((value, _) -> Values.ofFloat(-longBitsToDouble(value)));
       default -> throw ExpressionKernel.undefined(operator);
     };
   }
@@ -58,8 +61,6 @@ final class FloatKernels {
   }
 
   static long bits(double value, int row, RowErrors errors) {
-    return Double.isNaN(value)
-        ? errors.raise(row, NOT_A_NUMBER)
-        : Double.doubleToRawLongBits(value);
+    return Double.isNaN(value) ? errors.raise(row, NOT_A_NUMBER) : Values.ofFloat(value);
   }
 }

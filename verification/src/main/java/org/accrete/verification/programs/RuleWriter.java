@@ -3,17 +3,23 @@ package org.accrete.verification.programs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 import org.accrete.core.columns.Type;
 import org.accrete.verification.programs.DeclaredRelation.Mark;
 
 /** Writes one random rule that is safe, stratified and monotone. */
 final class RuleWriter {
+  private static final Pattern WILDCARD = Pattern.compile("\\b_\\b");
+
   private final SeededRandom random;
   private final ValueDomain domain;
   private final List<DeclaredRelation> finished;
   private final List<DeclaredRelation> growing;
   private final BoundVariables scope = new BoundVariables();
   private final ExpressionWriter terms;
+
+  /** A sum over several atoms may have no positional {@code _}. */
+  private int namedWildcards;
 
   /**
    * @param finished the relations of earlier strata
@@ -133,7 +139,8 @@ final class RuleWriter {
     List<BoundVariables.Variable> outer = scope.all();
     scope.restore(outer.stream().filter(variable -> variable.drift() == Mark.NONE).toList());
     List<String> body = new ArrayList<>();
-    for (int count = random.oneOf(1, 1, 1, 2); count > 0; count--) {
+    int atoms = random.oneOf(1, 1, 1, 2);
+    for (int count = atoms; count > 0; count--) {
       body.add(atom(random.pick(finished)));
     }
     if (random.chance(0.4)) {
@@ -148,6 +155,11 @@ final class RuleWriter {
     String function = random.oneOf("count", "count", "sum", "sum", "min", "max", "mean");
     if (function.equals("mean") && domain.dialect() == Dialect.PORTABLE) {
       function = "sum";
+    }
+    if (atoms > 1 && (function.equals("sum") || function.equals("mean"))) {
+      for (int atom = 0; atom < atoms; atom++) {
+        body.set(atom, WILDCARD.matcher(body.get(atom)).replaceAll(_ -> "_w" + namedWildcards++));
+      }
     }
     Type type = function.equals("count") ? Type.NUMBER : numeric();
     type = function.equals("mean") ? Type.FLOAT : type;

@@ -17,8 +17,12 @@ public sealed interface Value extends Comparable<Value> {
     }
   }
 
-  /** A {@code float}. As with boxed doubles, -0.0 and 0.0 differ. */
+  /** A {@code float}. There is one zero, whatever sign it was given. */
   record Real(double value) implements Value {
+    public Real {
+      value = value == 0 ? 0 : value;
+    }
+
     @Override
     public String toString() {
       return Double.toString(value);

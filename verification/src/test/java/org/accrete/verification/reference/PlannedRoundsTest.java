@@ -27,7 +27,7 @@ final class PlannedRoundsTest {
         "n = count : { w(j), j > k }, n < 100",
         "n = sum j : { w(j), !e(j, k), j < k }, n >= 0",
         "n = max v : { e(x, v), v > k - 3 }, n > 0",
-        "n = mean to_float(j * k) : { w(j), e(j, _) }, n >= 0"
+        "n = mean to_float(j * k) : { w(j), e(j, _to) }, n >= 0"
       })
   void anAggregateOverWhatOnePartitionCanHoldTakesNoRounds(String aggregate) {
     Example example =

@@ -37,7 +37,6 @@ final class RandomBody {
   private final List<String> computed = new ArrayList<>();
   private final List<String> witnesses = new ArrayList<>();
   private final List<String> wildcards = new ArrayList<>();
-  private int atoms;
 
   /** Over one relation {@code e} of three columns. */
   static RandomBody draw(Random random, List<List<Long>> rows) {
@@ -98,10 +97,10 @@ final class RandomBody {
   private void addAtom(List<String> unordered) {
     List<String> names = new ArrayList<>(unordered);
     Collections.shuffle(names, random);
-    atoms++;
     String text =
-        names.stream()
-            .map(name -> name.startsWith("_") ? "_" : name)
+        IntStream.range(0, names.size())
+            .filter(column -> !names.get(column).startsWith("_"))
+            .mapToObj(column -> "xyz".charAt(column) + ": " + names.get(column))
             .collect(joining(", ", "e(", ")"));
     conditions.add(
         new Condition(text, binding -> rows.stream().flatMap(row -> bind(binding, names, row))));
@@ -151,7 +150,7 @@ final class RandomBody {
     Map<String, Long> given = new HashMap<>(outside);
     given.keySet().retainAll(inherited);
     List<String> telling = new ArrayList<>(variables());
-    telling.addAll(function.equals("sum") && atoms > 1 ? List.of() : wildcards);
+    telling.addAll(wildcards);
     List<List<Long>> terms =
         solutions(given).stream().map(each -> valuesOf(each, telling)).distinct().toList();
     LongSummaryStatistics values = terms.stream().mapToLong(List::getFirst).summaryStatistics();

@@ -37,7 +37,7 @@ final class ReferenceEvaluatorTest {
           unsigned | to_unsigned(-1)                 | fault
           number   | to_number(-2.9)                 | -2
           number   | to_number("x")                  | fault
-          float    | min(0.0, -0.0)                  | -0.0
+          float    | min(0.0, round(-0.3))           | 0.0
           float    | 1.0 / 0.0                       | fault
           number   | strlen("é")                     | 2
           symbol   | substr("halo", 1, 9)            | alo

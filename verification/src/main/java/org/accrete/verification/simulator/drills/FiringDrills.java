@@ -124,18 +124,21 @@ final class FiringDrills {
    * Each row of these sums, ranges and joins changes the answer if it is skipped or added twice.
    */
   static void resumedAgainAndAgain(DrillCluster cluster) {
+    String link = " .decl link(from: number, to: number) link(x, y) :- edge(x, y, _).";
     String rules =
         cluster
             .random()
             .oneOf(
-                "found(0, n) :- step(x, t), n = sum y * z + 1 : { edge(x, y, _), edge(x, z, _), y +"
-                    + " z > t }.",
+                "found(0, n) :- step(x, t), n = sum y * z + 1 : { link(x, y), link(x, z), y + z > t"
+                    + " }."
+                    + link,
                 "found(y, n) :- step(x, t), edge(x, y, _), n = sum z * y : { edge(x, z, _), z + t >"
                     + " y }.",
                 "found(0, to_number(s)) :- step(x, t), s = max to_string(y * z % 1009) : { edge(x,"
                     + " y, _), edge(x, z, _), y + z > t }.",
                 "found(0, to_number(m * 1000.0)) :- step(x, t), m = mean to_float(y * z) / 7.0 : {"
-                    + " edge(x, y, _), edge(x, z, _), y + z > t }.",
+                    + " link(x, y), link(x, z), y + z > t }."
+                    + link,
                 "found(y, z) :- step(x, t), edge(x, y, w), edge(x, z, w), (y + z + t) % 3 = 0.",
                 "found(t, to_number(f * 10.0)) :- step(_, t), f = range(0.0, 200.0, 0.1).");
     crashUntilTheEnd(
