@@ -11,6 +11,7 @@
 from .cluster import Cluster, connect, start
 from .errors import (
     AccreteError,
+    Changed,
     Forbidden,
     InputError,
     NotFound,
@@ -27,6 +28,7 @@ from .results import Answer, Snapshot
 __all__ = [
     "AccreteError",
     "Answer",
+    "Changed",
     "Cluster",
     "Forbidden",
     "InputError",

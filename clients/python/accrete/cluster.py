@@ -11,8 +11,8 @@ import warnings
 from pathlib import Path
 
 from . import backups, blocks, command, programs, whereabouts
-from .connection import Connection, path
-from .errors import Forbidden, InputError
+from .connection import Connection, change, path
+from .errors import Forbidden, InputError, NotFound
 from .loading import Loader
 from .progress import Bar
 from .query import Query
@@ -94,7 +94,7 @@ class Cluster:
         if "" in (dataset, relation):
             raise InputError("drop needs a name. To drop a whole data set, leave `relation` out.")
         steps = ["datasets", dataset] + ([] if relation is None else ["relations", relation])
-        self._connection.call("DELETE", path(*steps, request_id=self._connection.issued_id()))
+        self._connection.call("DELETE", change(*steps, if_match=self._version(dataset)))
 
     def preview(self, dataset, relation, rows=20):
         """A frame with some rows of a stored relation. No query is run."""
@@ -231,13 +231,17 @@ class Cluster:
         """
         submission = {
             **self._submission(program, dataset, facts, **options),
-            "request_id": self._connection.issued_id() if replace else str(uuid.uuid4()),
+            "request_id": str(uuid.uuid4()),
             "save_as": save_as,
             "replace": replace,
             "time_limit_seconds": time_limit,
             "memory_limit_bytes": quota,
         }
-        status = self._connection.json("POST", "queries", submission)
+        target = "queries"
+        if replace and save_as:
+            with contextlib.suppress(NotFound):
+                target = path(target, if_match=self._version(save_as))
+        status = self._connection.json("POST", target, submission)
         for warning in status["warnings"]:
             warnings.warn(warning["text"], programs.ProgramWarning, stacklevel=2)
         return Query(self._connection, status["id"])
@@ -256,6 +260,10 @@ class Cluster:
     def queries(self):
         """The status of every query on record, newest first."""
         return self._connection.json("GET", "queries")["queries"]
+
+    def _version(self, dataset: str) -> str:
+        """What a drop or a replacement names, so that it cannot destroy anything newer."""
+        return self._connection.json("GET", path("datasets", dataset, "version"))["version"]
 
     def _find(self, dataset):
         return next((each for each in self.datasets() if each["name"] == dataset), None)

@@ -43,9 +43,9 @@ def path(*segments, **parameters):
     return f"{escaped}?{urlencode(parameters)}" if parameters else escaped
 
 
-def change(*segments):
+def change(*segments, **parameters):
     """The target of a change, with an id by which the cluster knows its copies."""
-    return path(*segments, request_id=uuid.uuid4())
+    return path(*segments, request_id=uuid.uuid4(), **parameters)
 
 
 class Connection:
@@ -82,10 +82,6 @@ class Connection:
         if body is not None and not isinstance(body, bytes):
             body = json.dumps(body).encode()
         return json.loads(self.call(method, target, body, **options))
-
-    def issued_id(self):
-        """An id with which a late copy neither acts again, nor is told that it failed."""
-        return self.json("POST", "request-ids")["request_id"]
 
     def call(self, method, target, body=None, *, turn=0, costly=False):
         if body:

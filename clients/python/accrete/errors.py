@@ -57,12 +57,16 @@ class Conflict(AccreteError):
     """The nodes' copies of an input may differ. `load_on_nodes` then compares every byte."""
 
 
+class Changed(AccreteError):
+    """What was to be dropped or replaced has changed meanwhile, so it was left alone."""
+
+
 class Unavailable(AccreteError):
     """No node could answer in time. A load or a submission may still have taken effect."""
 
 
 class QueryFailed(AccreteError):
-    """A query ended without an answer."""
+    """A query ended without an answer, or its outputs could not be saved."""
 
 
 class QueryCancelled(QueryFailed):
@@ -75,6 +79,8 @@ _BY_STATUS = {
     403: Forbidden,
     404: NotFound,
     409: Conflict,
+    412: Changed,
+    428: Changed,
     503: Unavailable,
 }
 

@@ -76,8 +76,7 @@ class Loader:
             with contextlib.suppress(AccreteError):
                 self._connection.call("DELETE", change("loads", load))
             raise
-        commit = path("loads", load, "commit", request_id=self._connection.issued_id())
-        return self._post(commit, {"blocks": blocks})
+        return self._post(change("loads", load, "commit"), {"blocks": blocks})
 
     def _post(self, target, body, turn=0):
         return self._connection.json("POST", target, body, turn=turn, costly=True)

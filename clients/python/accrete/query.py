@@ -46,6 +46,13 @@ class Query:
         error = QueryCancelled if status["state"] == "cancelled" else QueryFailed
         raise error(f"query {self.id} {status['state']}: {status['reason']}")
 
+    def answer(self) -> Answer:
+        """The outputs of a query that has ended, even if saving them was refused."""
+        status = self.status()
+        if status["state"] != "complete" and not status["outputs"]:
+            raise QueryFailed(f"query {self.id} is {status['state']}, and has no answer")
+        return Answer(self._connection, status)
+
     def snapshot(self, *outputs):
         """Fetches the rows so far, of the named outputs or of all."""
         taken = self._connection.json("POST", path("queries", self.id, "snapshots"), costly=True)

@@ -81,23 +81,26 @@ def test_saved_outputs_outlive_their_query(cluster):
     cluster.drop("counted")
 
 
-def test_what_destroys_data_has_an_id_that_the_cluster_dated(cluster, monkeypatch):
-    sent, call = [], cluster._connection.call
+@pytest.mark.parametrize("change", ["drop", "replace"])
+def test_a_change_that_arrives_late_leaves_newer_data_alone(cluster, monkeypatch, change):
+    cluster.load("raced", {"n": {"x": [1]}})
+    call = cluster._connection.call
 
-    def record(method, target, body=None, **options):
-        sent.append(f"{method} {target} {body}")
+    def overtaken(method, target, body=None, **options):
+        if "if_match=" in target:
+            monkeypatch.undo()
+            cluster.drop("raced")
+            cluster.load("raced", {"n": {"x": [7, 8]}})
         return call(method, target, body, **options)
 
-    monkeypatch.setattr(cluster._connection, "call", record)
-    cluster.query(counting(3), save_as="dated", replace=True)
-    cluster.drop("dated")
-    changes = [each for each in sent if "request_id" in each]
-    assert len(changes) == 2 and all("dated-" in each for each in changes), changes
-
-    cluster.load("dated", {"n": {"x": [1]}})
-    [commit] = [each for each in sent if "/commit" in each]
-    cluster.drop("dated")
-    assert "dated-" in commit
+    monkeypatch.setattr(cluster._connection, "call", overtaken)
+    with pytest.raises(accrete.Changed, match="no longer as it was"):
+        if change == "drop":
+            cluster.drop("raced")
+        else:
+            cluster.query(counting(3), save_as="raced", replace=True)
+    assert sorted(cluster.preview("raced", "n")["x"]) == [7, 8]
+    cluster.drop("raced")
 
 
 def test_analysts_keep_to_their_own_work(cluster, folder, monkeypatch):

@@ -25,13 +25,24 @@ paths:
         default: &problem {$ref: "#/components/responses/ErrorResponse"}
   /api/v1/nodes/{node}/drain:
     parameters: [{name: node, in: path, required: true, schema: &string {type: string}}]
+    get:
+      summary: The version that a drain of this node, or its undoing, must name
+      responses: &version
+        "200":
+          description: The version
+          headers: &etag {ETag: {description: "The version, in quotes", schema: *string}}
+          content: {application/json: {schema: {type: object, properties: {version: *string}}}}
+        default: *problem
     post:
       summary: Move a node's partitions, and its place as a coordinator, to the others (operator only)
-      parameters: &change [{name: request_id, in: query, description: "Random, and the same in every repeat", schema: *string}]
+      parameters: &conditional
+        - &requestId {name: request_id, in: query, description: "Random, and the same in every repeat", schema: *string}
+        - {name: If-Match, in: header, description: "The version that the change was decided on. Without one, a change that destroys something gets a 428. If its target has changed since, it gets a 412", schema: *string}
+        - {name: if_match, in: query, description: "The same, for a client that checksums its address", schema: *string}
       responses: *cluster
     delete:
       summary: Give a drained node its share again (operator only)
-      parameters: *change
+      parameters: *conditional
       responses: *cluster
   /api/v1/tokens:
     post:
@@ -46,7 +57,7 @@ paths:
   /api/v1/tokens/revoke:
     post:
       summary: Revoke one token, or all that an analyst has been given so far (operator only)
-      parameters: *change
+      parameters: &change [*requestId]
       requestBody:
         content: {application/json: {schema: {type: object, properties: {token: *string, analyst: *string}}}}
       responses: {"200": {description: Revoked}, default: *problem}
@@ -56,13 +67,14 @@ paths:
       responses: &limits
         "200":
           description: The ceilings. A quota of 0 stands for the default quota.
+          headers: *etag
           content: &ceilings
             application/json:
-              schema: {type: object, properties: {max_time_seconds: {type: number}, max_quota_bytes: *integer}}
+              schema: {type: object, properties: {max_time_seconds: {type: number}, max_quota_bytes: *integer, version: {type: string, readOnly: true}}}
         default: *problem
     post:
       summary: Set either ceiling, or both (operator only)
-      parameters: *change
+      parameters: *conditional
       requestBody: {content: *ceilings}
       responses: *limits
   /api/v1/invitations:
@@ -76,12 +88,6 @@ paths:
       summary: Exchange a link's code, sent in place of a token, for the token of whoever made it
       responses: *token
 
-  /api/v1/request-ids:
-    post:
-      summary: An id for one drop or replacement, to be used within 30 minutes. No copy acts again, however late it comes
-      responses:
-        "200": {description: The id, content: {application/json: {schema: {type: object, properties: {request_id: *string}}}}}
-        default: *problem
   /api/v1/datasets:
     get:
       summary: Every data set
@@ -99,11 +105,16 @@ paths:
         default: *problem
     delete:
       summary: Drop a data set (its owner or the operator)
-      parameters: &drop [{name: request_id, in: query, required: true, description: "Best from /request-ids, and the same in every repeat", schema: *string}]
+      parameters: *conditional
       responses: &done
         "200": {description: Done}
         default: *problem
 
+  /api/v1/datasets/{dataset}/version:
+    parameters: [{name: dataset, in: path, required: true, schema: *string}]
+    get:
+      summary: The version that a drop or a replacement in this data set must name. No rows are counted
+      responses: *version
   /api/v1/datasets/{dataset}/relations/{relation}:
     parameters: [{name: dataset, in: path, required: true, schema: *string}, {name: relation, in: path, required: true, schema: *string}]
     get:
@@ -131,7 +142,7 @@ paths:
         default: *problem
     delete:
       summary: Drop one relation (the data set's owner or the operator). A data set goes with its last one
-      parameters: *drop
+      parameters: *conditional
       responses: *done
 
   /api/v1/loads:
@@ -354,6 +365,7 @@ paths:
         default: *problem
     post:
       summary: Submit a query, which outlives its client
+      parameters: *conditional
       requestBody: *submission
       responses: &status
         "200": {description: The query, content: {application/json: {schema: {$ref: "#/components/schemas/QueryStatus"}}}}
@@ -479,7 +491,7 @@ components:
           schema:
             type: object
             properties:
-              kind: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, failed, unavailable, stalled]}
+              kind: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, precondition_failed, precondition_required, failed, unavailable, stalled]}
               message: *string
               diagnostics: *diagnostics
   schemas:
@@ -504,6 +516,7 @@ components:
       properties:
         name: *string
         owner: *string
+        version: {type: string, description: "What a drop or a replacement must name. It is never used again"}
         relations: {type: array, items: {type: object, properties: {name: *string, columns: *columns, rows: *integer, bytes: *integer}}}
         indexes: *integer
         index_bytes: *integer
@@ -558,7 +571,7 @@ components:
         parameters: *byName
         only: {type: array, items: *string, description: The relations to write in place of the program's outputs}
         save_as: *string
-        replace: {type: boolean, description: Saved outputs take the place of relations of the same names. Needs a request_id}
+        replace: {type: boolean, description: Saved outputs take the place of relations of the same names. Needs If-Match if there are any}
         time_limit_seconds: *number
         memory_limit_bytes: *integer
     SubmissionInfo:

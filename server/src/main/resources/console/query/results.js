@@ -37,7 +37,7 @@ export function results(id) {
   function update(query) {
     latest = query;
     take.hidden = hasEnded(query);
-    if (query.state === "complete") content.replaceChildren(final(query.outputs));
+    if (query.state === "complete" || Object.keys(query.outputs).length) content.replaceChildren(final(query.outputs));
     else if (hasEnded(query)) {
       content.replaceChildren(h("p.quiet", `There is no answer: ${query.state}.`));
     }

@@ -76,11 +76,16 @@ public record ApiRequest(
 
   /** For a change, so that the cluster can tell its copies from a new request. */
   ApiRequest withNewId() {
-    return withId(UUID.randomUUID().toString());
+    Optional<String> id = Optional.of(UUID.randomUUID().toString());
+    return new ApiRequest(method, target, contentType, body, expected, costly, id);
   }
 
-  ApiRequest withId(String id) {
-    return new ApiRequest(method, target, contentType, body, expected, costly, Optional.of(id));
+  /**
+   * The version goes in the target, where the request's checksum covers it, and not in a header.
+   */
+  ApiRequest ifMatch(String version) {
+    String conditional = target + "?if_match=" + ClusterConnection.escape(version);
+    return new ApiRequest(method, conditional, contentType, body, expected, costly, requestId);
   }
 
   /** With the request's id, and a checksum of its body, since TCP's own misses too much. */

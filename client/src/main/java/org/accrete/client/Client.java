@@ -5,7 +5,7 @@ import static org.accrete.client.ClusterConnection.escape;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.accrete.client.api.AccessToken;
 import org.accrete.client.api.BackupApi;
@@ -19,6 +19,7 @@ import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
 import org.accrete.client.api.SignInLink;
 import org.accrete.client.api.SnapshotInfo;
+import org.accrete.client.api.VersionInfo;
 import org.accrete.client.api.ViewInfo;
 import org.accrete.core.query.QueryState;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,8 @@ public final class Client {
 
   /** Starts to move a node's partitions to the others. */
   public void drain(String node) {
-    connection.call(ApiRequest.post("nodes/" + escape(node) + "/drain").withNewId(), 0);
+    String path = "nodes/" + escape(node) + "/drain";
+    connection.call(ApiRequest.post(path).ifMatch(version(path)).withNewId(), 0);
   }
 
   public AccessToken token(String analyst, @Nullable Integer days) {
@@ -79,7 +81,8 @@ public final class Client {
   }
 
   public QueryLimits setLimits(QueryLimits limits) {
-    return connection.call(ApiRequest.post("limits", limits).withNewId(), QueryLimits.class);
+    ApiRequest request = ApiRequest.post("limits", limits).ifMatch(version("limits"));
+    return connection.call(request.withNewId(), QueryLimits.class);
   }
 
   /** A link that signs one browser in to the console, with this client's token. */
@@ -105,18 +108,14 @@ public final class Client {
     return connection.call(ApiRequest.get("datasets/" + escape(name)), DatasetInfo.class);
   }
 
-  /** An id for a change that destroys data. It must be used within 30 minutes. */
-  public String issueRequestId() {
-    return connection.issueRequestId();
-  }
-
+  /** Drops the data set as it is now. If it changes before the drop arrives, that is refused. */
   public void drop(String dataset) {
-    deleteOnce("datasets/" + escape(dataset), issueRequestId());
+    delete(ApiRequest.delete("datasets/" + escape(dataset)).ifMatch(datasetVersion(dataset)));
   }
 
   /** Queries that are already reading the relation go on. */
   public void drop(String dataset, String relation) {
-    deleteOnce(path(dataset, relation), issueRequestId());
+    delete(ApiRequest.delete(path(dataset, relation)).ifMatch(datasetVersion(dataset)));
   }
 
   /** The materialised views and indexes that are cached for a data set. */
@@ -128,8 +127,7 @@ public final class Client {
 
   /** Drops the view with this id, or "all". */
   public void dropViews(String dataset, String id) {
-    deleteOnce(
-        "datasets/" + escape(dataset) + "/views/" + escape(id), UUID.randomUUID().toString());
+    delete(ApiRequest.delete("datasets/" + escape(dataset) + "/views/" + escape(id)));
   }
 
   /** Some rows of a stored relation, as text. No query is run. */
@@ -143,10 +141,15 @@ public final class Client {
         .rows();
   }
 
-  /** The submission needs a request id of its own, or a repeated request would run it twice. */
+  /**
+   * The submission needs a request id of its own, or a repeated request would run it twice. One
+   * that replaces relations replaces them as they are now, or not at all.
+   */
   public QueryStatus submit(QuerySubmission submission) {
     Objects.requireNonNull(submission.requestId(), "a submission needs a request id");
-    return connection.call(ApiRequest.post("queries", submission), QueryStatus.class);
+    ApiRequest request = ApiRequest.post("queries", submission);
+    return connection.call(
+        versionReplacedBy(submission).map(request::ifMatch).orElse(request), QueryStatus.class);
   }
 
   public String explain(QuerySubmission submission) {
@@ -205,7 +208,7 @@ public final class Client {
 
   /** Deletes an ended query, with its answer. */
   public void forget(String query) {
-    connection.call(ApiRequest.delete(path(query)).withNewId(), 0);
+    delete(ApiRequest.delete(path(query)));
   }
 
   public SnapshotInfo snapshot(String query) {
@@ -246,7 +249,28 @@ public final class Client {
     return connection.call(ApiRequest.get(path + "?limit=" + limit).asCostly(), shape);
   }
 
-  private void deleteOnce(String path, String requestId) {
-    connection.call(ApiRequest.delete(path + "?request_id=" + requestId), 0);
+  private void delete(ApiRequest request) {
+    connection.call(request.withNewId(), 0);
+  }
+
+  private Optional<String> versionReplacedBy(QuerySubmission submission) {
+    try {
+      return Optional.ofNullable(submission.saveAs())
+          .filter(_ -> submission.replace())
+          .map(this::datasetVersion);
+    } catch (ClusterError error) {
+      if (error.kind() != ErrorResponse.Kind.NOT_FOUND) {
+        throw error;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private String datasetVersion(String dataset) {
+    return version("datasets/" + escape(dataset) + "/version");
+  }
+
+  private String version(String path) {
+    return connection.call(ApiRequest.get(path), VersionInfo.class).version();
   }
 }

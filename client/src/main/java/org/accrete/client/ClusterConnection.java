@@ -8,7 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.ErrorResponse;
-import org.accrete.client.api.IssuedId;
 import org.accrete.client.api.Json;
 
 /**
@@ -35,10 +34,6 @@ final class ClusterConnection {
   /** A name as it may appear in a path. */
   static String escape(String name) {
     return URLEncoder.encode(name, UTF_8).replace("+", "%20");
-  }
-
-  String issueRequestId() {
-    return call(ApiRequest.post("request-ids"), IssuedId.class).requestId();
   }
 
   <T> T call(ApiRequest request, Class<T> type) {

@@ -182,10 +182,9 @@ public final class Loader {
       }
       throw failure;
     }
-    // With an issued id, a repeat that outlives the load's record is not told that it failed.
+
     ApiRequest commit = ApiRequest.post(load + "/commit", new LoadApi.Commit(blocks.get()));
-    return connection.call(
-        commit.withId(connection.issueRequestId()).asCostly(), DatasetInfo.class);
+    return connection.call(commit.withNewId().asCostly(), DatasetInfo.class);
   }
 
   /**

@@ -13,14 +13,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
-import org.accrete.client.api.IssuedId;
 import org.accrete.client.api.SnapshotInfo;
+import org.accrete.client.api.VersionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -56,25 +55,26 @@ class HedgedCallTest {
         new FakeNodes()
             .with(
                 "only",
-                issuingIds(request ->
+                withVersion(request ->
                     tries.incrementAndGet() < 4 ? CUT_OFF.answer(request) : HttpReply.json("")));
     nodes.client(AMPLE).drop("sky");
     assertEquals(4, tries.get());
+    assertEquals(1, nodes.asked("/version").size());
     assertEquals(
         1,
-        nodes.asked("request_id=").stream()
-            .map(each -> each.request().target())
+        nodes.asked("if_match=").stream()
+            .map(each -> each.request().fullTarget())
             .distinct()
             .count());
   }
 
   @Test
-  void dropsUnderIdsThatTheClusterIssued() {
-    FakeNodes nodes = new FakeNodes().with("only", issuingIds(_ -> HttpReply.json("")));
+  void aDropNamesTheVersionThatItRead() {
+    FakeNodes nodes = new FakeNodes().with("only", withVersion(_ -> HttpReply.json("")));
     nodes.client(AMPLE).drop("sky");
     nodes.client(AMPLE).drop("sky", "halo");
-    assertFalse(nodes.asked("/sky?request_id=issued-").isEmpty());
-    assertFalse(nodes.asked("/halo?request_id=issued-").isEmpty());
+    assertFalse(nodes.asked("/sky?if_match=7").isEmpty());
+    assertFalse(nodes.asked("/halo?if_match=7").isEmpty());
   }
 
   @Test
@@ -82,10 +82,11 @@ class HedgedCallTest {
     FakeNodes nodes =
         new FakeNodes()
             .with(
-                "only", issuingIds(_ -> FakeNodes.refusal(ErrorResponse.Kind.NOT_FOUND, "no sky")));
+                "only",
+                withVersion(_ -> FakeNodes.refusal(ErrorResponse.Kind.NOT_FOUND, "no sky")));
     ClusterError error = assertThrows(ClusterError.class, () -> nodes.client(AMPLE).drop("sky"));
     assertEquals("no sky", error.getMessage());
-    assertEquals(1, nodes.asked("sky").size());
+    assertEquals(1, nodes.asked("sky?").size());
   }
 
   @Test
@@ -154,10 +155,10 @@ class HedgedCallTest {
     assertArrayEquals(SNAPSHOT.body(), call.run(AMPLE, AMPLE));
   }
 
-  private static FakeNodes.Behaviour issuingIds(FakeNodes.Behaviour rest) {
+  private static FakeNodes.Behaviour withVersion(FakeNodes.Behaviour rest) {
     return request ->
-        request.target().contains("/request-ids")
-            ? HttpReply.json(new IssuedId("issued-" + UUID.randomUUID()))
+        request.target().endsWith("/version")
+            ? HttpReply.json(new VersionInfo("7"))
             : rest.answer(request);
   }
 }

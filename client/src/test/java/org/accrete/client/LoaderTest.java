@@ -6,13 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
-import org.accrete.client.api.IssuedId;
 import org.accrete.client.api.Json;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.ProgramText;
@@ -32,14 +30,6 @@ class LoaderTest {
             .map(each -> Json.decode(LoadApi.Commit.class, each.request().body()))
             .distinct()
             .toList());
-  }
-
-  /** A client that wakes from a long sleep must not be told that its load has failed. */
-  @Test
-  void aCommitHasAnIdThatTheClusterDated() {
-    FakeNodes nodes = cluster(HttpReply.json(new LoadApi.Receipt(3, 30, null)));
-    read(nodes);
-    assertEquals(Optional.of("dated-1-x"), nodes.asked("/commit").getFirst().request().requestId());
   }
 
   @Test
@@ -127,11 +117,9 @@ class LoaderTest {
                 return HttpReply.json(
                     new LoadApi.Source(
                         List.of(), tasks.stream().map(LoadApi.Task::new).toList(), List.of()));
-              } else if (request.target().endsWith("/request-ids")) {
-                return HttpReply.json(new IssuedId("dated-1-x"));
               } else if (request.target().endsWith("/commit")) {
                 return HttpReply.json(
-                    new DatasetInfo("sky", "ada", List.of(), 0, 0, null, null, null));
+                    new DatasetInfo("sky", "ada", "1", List.of(), 0, 0, null, null, null));
               } else if (!request.target().endsWith("/tasks")) {
                 return HttpReply.json(new LoadApi("1"));
               } else if (body.contains("doubtful")) {

@@ -100,7 +100,7 @@ class AccessTest {
     String operators =
         InProcessCluster.succeed(submit(nodes.operator(), 1e6, null), QueryStatus.class).id();
 
-    nodes.post(1, "/api/v1/limits", new QueryLimits(0.5, null), QueryLimits.class);
+    nodes.client().setLimits(new QueryLimits(0.5, null));
     QueryStatus ended = nodes.get(0, "/api/v1/queries/" + bobs + "?wait=60", QueryStatus.class);
     assertTrue(String.valueOf(ended.reason()).contains("time limit of 0.5 s"), ended.reason());
     assertEquals(

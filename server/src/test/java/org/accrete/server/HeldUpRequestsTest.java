@@ -12,10 +12,12 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.ProgramText;
+import org.accrete.client.api.QueryLimits;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.Schema;
 import org.accrete.core.rows.RelationSchema;
@@ -47,10 +49,11 @@ class HeldUpRequestsTest {
 
   /** The request's last line is held back, and its connection is left open. */
   @ParameterizedTest
-  @CsvSource({"named, ?request_id=one-drop, 404", "anonymous, '', 503"})
+  @CsvSource({"named, &request_id=one-drop, 404", "anonymous, '', 412"})
   void aDropThatWasRefusedElsewhereLeavesALaterLoadAlone(String name, String id, int status)
       throws Exception {
-    String target = "/api/v1/datasets/" + name + id;
+    String target = "/api/v1/datasets/" + name + "?if_match=" + load(name).version() + id;
+    nodes.client().drop(name);
     try (Socket slow = connect()) {
       write(slow, "GET /health HTTP/1.1\r\n\r\n");
       readUntil(slow, "}");
@@ -84,10 +87,9 @@ class HeldUpRequestsTest {
   }
 
   @Test
-  void aRelationIsNeitherDroppedNorReplacedWithoutAnId() throws Exception {
-    load("kept");
-    String relation = "/api/v1/datasets/kept/relations/edge";
-    assertEquals(400, nodes.send(0, nodes.operator(), "DELETE", relation, NOTHING).status());
+  void nothingIsDestroyedWithoutAVersion() throws Exception {
+    DatasetInfo kept = load("kept");
+    String drain = "/api/v1/nodes/" + nodes.address(0) + "/drain";
     Map<String, Object> replacement =
         Map.of(
             "save_as",
@@ -96,9 +98,36 @@ class HeldUpRequestsTest {
             true,
             "program",
             new ProgramText("q.dl", ".decl edge(x: number) .output edge edge(1)."));
-    HttpReply reply = nodes.send(0, nodes.operator(), "POST", "/api/v1/queries", replacement);
-    assertEquals(400, reply.status());
-    assertTrue(InProcessCluster.text(reply).contains("needs a request_id"));
+    List<HttpReply> replies =
+        List.of(
+            nodes.send(
+                0, nodes.operator(), "DELETE", "/api/v1/datasets/kept?request_id=a", NOTHING),
+            nodes.send(
+                0, nodes.operator(), "DELETE", "/api/v1/datasets/kept/relations/edge", NOTHING),
+            nodes.send(0, nodes.operator(), "POST", "/api/v1/queries", replacement),
+            nodes.send(0, nodes.operator(), "POST", "/api/v1/limits", new QueryLimits(1.0, null)),
+            nodes.send(0, nodes.operator(), "POST", drain, NOTHING),
+            nodes.send(0, nodes.operator(), "DELETE", drain, NOTHING));
+
+    for (HttpReply reply : replies) {
+      assertEquals(428, reply.status(), InProcessCluster.text(reply));
+      assertTrue(InProcessCluster.text(reply).contains("If-Match"));
+    }
+    assertEquals(kept.version(), nodes.client().dataset("kept").version());
+  }
+
+  @Test
+  void anETagServesAsIfMatchOnce() throws Exception {
+    load("tagged");
+    String head = exchange("GET /api/v1/datasets/tagged", "");
+    String tag =
+        head.lines().filter(line -> line.startsWith("etag: ")).findAny().orElseThrow().substring(6);
+    String drop = "DELETE /api/v1/datasets/tagged";
+
+    assertTrue(exchange(drop, "If-Match: *\r\n").startsWith("HTTP/1.1 400"));
+    assertTrue(exchange(drop, "If-Match: " + tag + "\r\n").startsWith("HTTP/1.1 200"));
+    load("tagged");
+    assertTrue(exchange(drop, "If-Match: " + tag + "\r\n").startsWith("HTTP/1.1 412"));
   }
 
   /** As from a script that failed to get one. All its drops would pass for copies of the first. */
@@ -117,12 +146,6 @@ class HeldUpRequestsTest {
             new ProgramText("q.dl", "?- edge(x)."));
     assertEquals(
         400, nodes.send(0, nodes.operator(), "POST", "/api/v1/queries", submission).status());
-  }
-
-  @Test
-  void issuedIdsHaveADateAndARandomPart() throws Exception {
-    String id = nodes.client().issueRequestId();
-    assertTrue(id.matches("dated-\\d+-[-0-9a-f]{36}"), id);
   }
 
   @Test
@@ -181,11 +204,24 @@ class HeldUpRequestsTest {
     }
   }
 
-  private static void load(String dataset) throws Exception {
+  private static DatasetInfo load(String dataset) throws Exception {
     Schema edge = Schema.of(RelationSchema.ofNumbers("edge", "x"));
-    LoadApi.Begin begin = new LoadApi.Begin(dataset, dataset, false, List.of(edge));
+    LoadApi.Begin begin =
+        new LoadApi.Begin(UUID.randomUUID().toString(), dataset, false, List.of(edge));
     String load = nodes.post(0, "/api/v1/loads", begin, LoadApi.class).id();
-    nodes.post(0, "/api/v1/loads/" + load + "/commit", new LoadApi.Commit(0), DatasetInfo.class);
+    return nodes.post(
+        0, "/api/v1/loads/" + load + "/commit", new LoadApi.Commit(0), DatasetInfo.class);
+  }
+
+  /** Returns the head of the reply. */
+  private static String exchange(String request, String headers) throws Exception {
+    try (Socket client = connect()) {
+      write(
+          client,
+          "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n%s\r\n"
+              .formatted(request, nodes.bearer(0, nodes.operator()), headers));
+      return readUntil(client, "\r\n\r\n");
+    }
   }
 
   private static Socket connect() throws IOException {

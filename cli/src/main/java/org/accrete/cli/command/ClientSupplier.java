@@ -12,14 +12,6 @@ import org.accrete.core.rows.RelationSchema;
 public interface ClientSupplier {
   Client connect() throws IOException;
 
-  default String issueRequestId() {
-    try {
-      return connect().issueRequestId();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   default List<RelationSchema> relationsOf(String dataset) {
     try {
       return connect().dataset(dataset).relations().stream()

@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@code GET /api/v1/datasets/NAME}: loaded or saved relations under one name.
  *
+ * @param version what a drop or a replacement must name. It is never used again.
  * @param indexes how many tables are kept for queries over it
  * @param networkBytes with {@code diskBytes} and {@code cpuSeconds}, what a load cost until it was
  *     acknowledged; only in the answer to its commit
  */
 public record DatasetInfo(
     String name,
-    String owner,
-    List<Stored> relations,
+    String owner, String version, List<Stored> relations,
     int indexes,
     long indexBytes,
     @JsonInclude(NON_NULL) @Nullable Long networkBytes,

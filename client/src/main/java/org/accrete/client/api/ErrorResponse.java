@@ -19,6 +19,10 @@ public record ErrorResponse(Kind kind, String message, List<Diagnostic> diagnost
     NOT_FOUND(404),
     /** The nodes' copies of an input may differ: load it again, comparing every byte. */
     CONFLICT(409),
+    /** The change's target has changed since the version that it names. */
+    PRECONDITION_FAILED(412),
+    /** The change would destroy something, and names no version. */
+    PRECONDITION_REQUIRED(428),
     /** The operation was tried and failed, for instance on a full disk. */
     FAILED(500),
     /** No answer now: try again, here or at another node. */

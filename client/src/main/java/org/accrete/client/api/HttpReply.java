@@ -2,9 +2,21 @@ package org.accrete.client.api;
 
 import java.util.List;
 
-/** An HTTP answer. Unless the status is 200, the body is an {@link ErrorResponse}. */
+/**
+ * An HTTP answer. Unless the status is 200, the body is an {@link ErrorResponse}.
+ *
+ * @param version for the {@code ETag} header, or empty
+ */
 @SuppressWarnings("ArrayRecordComponent")
-public record HttpReply(int status, String contentType, byte[] body) {
+public record HttpReply(int status, String contentType, byte[] body, String version) {
+  public HttpReply(int status, String contentType, byte[] body) {
+    this(status, contentType, body, "");
+  }
+
+  /** Something that has a version, which its JSON gives too. */
+  public static HttpReply json(Object value, long version) {
+    return new HttpReply(200, "application/json", Json.encode(value), Long.toString(version));
+  }
 
   public static HttpReply json(Object value) {
     return new HttpReply(200, "application/json", Json.encode(value));

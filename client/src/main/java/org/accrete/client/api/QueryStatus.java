@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param networkBytes all that nodes sent each other for it: rows, relays, copies and checkpoints
  * @param diskBytes all that they wrote: tables, copies, parity, checkpoints and spills
  * @param cpuSeconds of all their threads
- * @param outputs by relation; empty until the query is complete
+ * @param outputs by relation; empty unless the query is complete, or only its save was refused
  * @param sizes the rows of each {@code .printsize} relation, once complete
  * @param progress absent unless a stage is running
  * @param stages left out of listings
@@ -41,6 +41,11 @@ public record QueryStatus(
     List<Stage> stages,
     List<ErrorResponse.Diagnostic> warnings,
     List<String> notes) {
+
+  /** Whether its outputs can be fetched. */
+  public boolean hasAnswer() {
+    return state == QueryState.COMPLETE || !outputs.isEmpty();
+  }
 
   /** One fault that the query lived through, {@code atSeconds} after it was submitted. */
   public record Recovery(String cause, double lostSeconds, double atSeconds) {}

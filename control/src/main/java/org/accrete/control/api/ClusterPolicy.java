@@ -25,8 +25,12 @@ public record ClusterPolicy(
   public record Revocation(
       @Tag(1) String analyst, @Tag(2) long firstSerial, @Tag(3) long lastSerial) {
     /** One from 0 onwards is meant for all of the analyst's tokens so far. */
+    public boolean coversEveryToken() {
+      return firstSerial == 0 && lastSerial > 0;
+    }
+
     private Revocation reaching(long newestSerial) {
-      return firstSerial == 0 && lastSerial > 0
+      return coversEveryToken()
           ? new Revocation(analyst, 0, Math.max(lastSerial, newestSerial))
           : this;
     }

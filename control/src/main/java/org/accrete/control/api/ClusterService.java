@@ -22,11 +22,11 @@ public interface ClusterService {
   /** This service, for the calls that one request of a client leads to. */
   ClusterService from(Origin origin);
 
-  /** Has the leader check the {@link Origin}'s token, and tell its time. */
-  CompletableFuture<Ticket> admit();
+  /** Has the leader check the {@link Origin}'s token. */
+  CompletableFuture<Void> admit();
 
-  /** The beginning of a request id that is good only for as long as it would be remembered. */
-  CompletableFuture<String> dateRequestId();
+  /** What a change of this must name in its {@link Origin}. */
+  CompletableFuture<Long> version(Versioned subject);
 
   CompletableFuture<ClusterReport> cluster();
 

@@ -14,8 +14,7 @@ import org.accrete.core.usage.ResourceUsage;
  */
 public record DatasetStatus(
     String name,
-    String owner,
-    List<Relation> relations,
+    String owner, long version, List<Relation> relations,
     List<View> views,
     Optional<ResourceUsage> loadUsage) {
   /** A materialised view or an index, by its table's id. */
@@ -50,10 +49,10 @@ public record DatasetStatus(
   }
 
   public DatasetStatus with(List<Relation> others) {
-    return new DatasetStatus(name, owner, others, views, loadUsage);
+    return new DatasetStatus(name, owner, version, others, views, loadUsage);
   }
 
   public DatasetStatus afterLoad(ResourceUsage cost) {
-    return new DatasetStatus(name, owner, relations, views, Optional.of(cost));
+    return new DatasetStatus(name, owner, version, relations, views, Optional.of(cost));
   }
 }

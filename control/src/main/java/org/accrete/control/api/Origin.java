@@ -6,29 +6,29 @@ import java.util.Optional;
  * What the node that took a client's request knows about it.
  *
  * @param tokenSerial names the caller's token, which may have been revoked unknown to that node
- * @param ticket for a change
- * @param requestId the same in all copies of the request, if its client chose one
+ * @param requestId the same in all copies of the request. The node draws one if the client has not.
  * @param digest of the request's text
  */
 public record Origin(
-    Caller caller,
-    long tokenSerial,
-    Optional<Ticket> ticket,
-    Optional<String> requestId,
-    String digest) {
+    Caller caller, long tokenSerial, Optional<String> requestId, IfMatch ifMatch, String digest) {
+
   public static Origin of(Caller caller, long tokenSerial) {
-    return new Origin(caller, tokenSerial, Optional.empty(), Optional.empty(), "");
+    return new Origin(caller, tokenSerial, Optional.empty(), IfMatch.MISSING, "");
   }
 
-  public Origin withTicket(Ticket given, String ofRequest) {
-    return new Origin(caller, tokenSerial, Optional.of(given), requestId, ofRequest);
+  public Origin withDigest(String ofRequest) {
+    return new Origin(caller, tokenSerial, requestId, ifMatch, ofRequest);
   }
 
-  /** Refuses an empty id, which is what a script sends that failed to get one. */
-  public Origin withRequestId(Optional<String> id) {
-    if (id.filter(String::isEmpty).isPresent()) {
+  public Origin decidedOn(long version) {
+    return new Origin(caller, tokenSerial, requestId, IfMatch.of(version), digest);
+  }
+
+  /** Refuses an empty id, which is what a script sends that failed to draw one. */
+  public Origin withRequestId(String id) {
+    if (id.isEmpty()) {
       throw Refusal.badRequest("the request_id is empty");
     }
-    return new Origin(caller, tokenSerial, ticket, id, digest);
+    return new Origin(caller, tokenSerial, Optional.of(id), ifMatch, digest);
   }
 }

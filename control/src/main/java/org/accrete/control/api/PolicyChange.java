@@ -12,6 +12,10 @@ public record PolicyChange(
     Optional<Long> maxQuotaBytes,
     Optional<ClusterPolicy.Revocation> revocation,
     Optional<Long> newSerial) {
+  public boolean setsLimits() {
+    return maxTimeMillis.isPresent() || maxQuotaBytes.isPresent();
+  }
+
   public static PolicyChange ofLimits(Optional<Long> maxTimeMillis, Optional<Long> maxQuotaBytes) {
     return new PolicyChange(maxTimeMillis, maxQuotaBytes, Optional.empty(), Optional.empty());
   }

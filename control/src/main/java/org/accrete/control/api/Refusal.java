@@ -36,7 +36,13 @@ public final class Refusal extends RuntimeException {
     UNAVAILABLE,
     /** As {@code UNAVAILABLE}, about a query that was running when this node last heard. */
     @Tag(8)
-    STALLED;
+    STALLED,
+    /** The change would destroy something, and names no version. */
+    @Tag(9)
+    PRECONDITION_REQUIRED,
+    /** Its target has changed since the version that it names. */
+    @Tag(10)
+    PRECONDITION_FAILED;
 
     public boolean isWorthRepeating() {
       return this == UNAVAILABLE || this == STALLED;

@@ -45,7 +45,7 @@ public final class CatalogueGc {
 
   private static final long SURPLUS_RESULT_MILLIS = 60_000;
   private static final long SNAPSHOT_MILLIS = 120_000;
-  private static final long OLD_DROPS_BYTES = 1 << 20;
+
   private static final int MOST_CACHED_INDEXES = 1000;
   private static final long BUSY_PERIOD_MILLIS = 250;
   private static final long IDLE_PERIOD_MILLIS = 10_000;
@@ -70,7 +70,12 @@ public final class CatalogueGc {
     sweptEditCount = workingState.editCount();
     expireResults(now);
     removeIf(PublishedSnapshot.class, published -> now - published.atMillis() > SNAPSHOT_MILLIS);
-    expireReceipts(now);
+    removeIf(
+        RequestReceipt.class,
+        receipt ->
+            now - receipt.atMillis() > RequestReceipt.KEPT_MILLIS
+                && !receipt.isKeptForGood()
+                && !isOfKeptQuery(receipt));
     Set<Long> wanted = referencedTables();
     removeIf(
         CachedIndex.class,
@@ -143,39 +148,6 @@ public final class CatalogueGc {
         surplus--;
       }
     }
-  }
-
-  /** A drop that acted again would lose data, so its receipt stays while there is room. */
-  private void expireReceipts(long now) {
-    Map<String, List<RequestReceipt>> oldDrops = new TreeMap<>();
-    for (RequestReceipt receipt : state.all(RequestReceipt.class)) {
-      if (now - receipt.atMillis() <= RequestReceipt.KEPT_MILLIS || isOfKeptQuery(receipt)) {
-        continue;
-      }
-      if (receipt.isOfDrop()) {
-        oldDrops.computeIfAbsent(receipt.analyst(), _ -> new ArrayList<>()).add(receipt);
-      } else {
-        workingState.remove(receipt);
-      }
-    }
-    List<Long> holdings = oldDrops.values().stream().map(CatalogueGc::bytesOf).toList();
-    long share = FairShare.level(holdings, OLD_DROPS_BYTES);
-    oldDrops.values().forEach(own -> keepNewest(own, share));
-  }
-
-  private void keepNewest(List<RequestReceipt> receipts, long bytes) {
-    long surplus = bytesOf(receipts) - bytes;
-    if (surplus > 0) {
-      receipts.sort(Comparator.comparingLong(RequestReceipt::atMillis));
-    }
-    for (int i = 0; surplus > 0; i++) {
-      surplus -= receipts.get(i).heapBytes();
-      workingState.remove(receipts.get(i));
-    }
-  }
-
-  private static long bytesOf(List<RequestReceipt> receipts) {
-    return receipts.stream().mapToLong(RequestReceipt::heapBytes).sum();
   }
 
   private boolean isOfKeptQuery(RequestReceipt receipt) {

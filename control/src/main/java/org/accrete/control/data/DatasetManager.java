@@ -18,8 +18,10 @@ import java.util.stream.Stream;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.IfMatch;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Versioned;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.LeaderReply;
@@ -133,29 +135,9 @@ public final class DatasetManager {
     }
   }
 
-  /** Refuses unless the caller could save a query's outputs in this data set. */
-  public void checkSave(Caller caller, String name, List<RelationSchema> outputs, boolean replace) {
-    checkAddition(caller, name, List.of(), false);
-    budget.checkShare(caller.analyst());
-    if (outputs.isEmpty()) {
-      throw Refusal.badRequest("the program has no .output, so there is nothing to save");
-    }
-    for (RelationSchema output : outputs) {
-      if (!replace
-          && state
-              .find(DatasetEntry.class, name)
-              .flatMap(found -> found.find(output.relation()))
-              .isPresent()) {
-        throw Refusal.badRequest(
-            "data set %s already has %s; replace it (--replace), or save under another name"
-                .formatted(name, output.relation()));
-      }
-    }
-  }
-
-  /** Makes each table all of its relation, whatever that was. It has passed {@link #checkSave}. */
-  public void save(Caller caller, String name, List<RelationSchema> outputs, List<Long> tables) {
-    put(caller, name, outputs, tables, true);
+  /** Makes each table all of its relation, whatever that was. Returns the new version. */
+  long replace(Caller caller, String name, List<RelationSchema> outputs, List<Long> tables) {
+    return put(caller, name, outputs, tables, true);
   }
 
   /** Refuses unless a relation that is declared this way can be read from the stored one. */
@@ -208,7 +190,7 @@ public final class DatasetManager {
     put(caller, name, relations, tables, false);
   }
 
-  private void put(
+  private long put(
       Caller caller,
       String name,
       List<RelationSchema> relations,
@@ -234,6 +216,7 @@ public final class DatasetManager {
     }
     workingState.logAfterCommit(caller.analyst() + " added to data set " + name);
     workingState.put(dataset.with(List.copyOf(byName.values()), version));
+    return version;
   }
 
   /** A table with no rows changes no version, so it makes nothing stale. */
@@ -247,17 +230,15 @@ public final class DatasetManager {
         old.schema(), more, old.created(), hasRows ? version : old.version());
   }
 
-  /** Refuses unless the caller could drop this. */
-  public void checkDrop(Caller caller, String name, Optional<String> relation) {
+  /** Drops one relation, or else all. A data set goes with its last one. */
+  public void drop(Caller caller, String name, Optional<String> relation, IfMatch ifMatch) {
     DatasetEntry dataset = named(name);
     caller.mustOwn(dataset.owner(), "data set " + name);
-    relation.ifPresent(wanted -> stored(dataset, wanted));
-  }
-
-  /** Drops one relation, or else all. A data set goes with its last one. */
-  public void drop(Caller caller, String name, Optional<String> relation) {
-    checkDrop(caller, name, relation);
-    DatasetEntry dataset = named(name);
+    long changed =
+        relation.map(wanted -> stored(dataset, wanted).version()).orElse(dataset.version());
+    String target = relation.map(each -> each + " in ").orElse("") + "data set " + name;
+    ifMatch.require(target, new Versioned.Dataset(name).path());
+    ifMatch.check(target, changed, dataset.version());
     workingState.logAfterCommit(
         caller.analyst()
             + " dropped "
@@ -318,7 +299,7 @@ public final class DatasetManager {
             .toList();
     List<DatasetStatus.Relation> relations =
         dataset.relations().stream().map(this::status).toList();
-    return new DatasetStatus(dataset.name(), dataset.owner(), relations, views, Optional.empty());
+    return new DatasetStatus(dataset.name(), dataset.owner(), dataset.version(), relations, views, Optional.empty());
   }
 
   private DatasetStatus.View status(CachedIndex cached, DatasetEntry dataset) {

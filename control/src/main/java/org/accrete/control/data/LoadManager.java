@@ -172,6 +172,14 @@ public final class LoadManager {
   }
 
   public DeferredReply commit(Caller caller, long id, long blocks) {
+    if (isForgotten(caller, id)) {
+      // A final refusal would say that no earlier copy of this request has committed it.
+      throw Refusal.unavailable(
+          "load "
+              + id
+              + " ended over 30 minutes ago, and the cluster no longer knows how; start it again"
+              + " unless the data set has its rows");
+    }
     owned(caller, id);
     DeferredReply safe =
         () -> isClosed(owned(caller, id), blocks) ? acknowledge(find(id)) : Optional.empty();
@@ -199,7 +207,7 @@ public final class LoadManager {
     if (load.filter(found -> found.phase() == LoadEntry.Phase.COMMITTED).isPresent()) {
       throw Refusal.badRequest("load " + id + " is committed, so it is too late to abort it");
     }
-    load.ifPresent(this::discard);
+    load.ifPresent(found -> end(found, Refusal.notFound("load " + id + " was aborted")));
   }
 
   /** Must be called after whatever may raise the report version, and before that is committed. */
@@ -235,7 +243,17 @@ public final class LoadManager {
             load.phase() != LoadEntry.Phase.COMMITTED
                 || idleMillis(load.id()) > RequestReceipt.KEPT_MILLIS)
         .toList()
-        .forEach(this::discard);
+        .forEach(this::expire);
+  }
+
+  private void expire(LoadEntry load) {
+    if (load.phase() == LoadEntry.Phase.COMMITTED) {
+      discard(load);
+    } else {
+      end(
+          load,
+          Refusal.notFound("load " + load.id() + " was left idle for 15 minutes; start it again"));
+    }
   }
 
   private long idleMillis(long load) {
@@ -319,12 +337,22 @@ public final class LoadManager {
   }
 
   private LeaderReply fail(LoadEntry load, String reason) {
-    discard(load);
     Refusal failure = Refusal.failed(reason + "; nothing was loaded");
-    workingState.put(
-        RequestReceipt.refused(
-            failureOf(load.caller(), load.id()), failure, workingState.millis()));
+    end(load, failure);
     return new LeaderReply.Refused(failure.kind(), failure.getMessage());
+  }
+
+  /** Gives up a load, whose later requests are refused for this reason. */
+  private void end(LoadEntry load, Refusal why) {
+    discard(load);
+    workingState.put(
+        RequestReceipt.refused(failureOf(load.caller(), load.id()), why, workingState.millis()));
+  }
+
+  private boolean isForgotten(Caller caller, long id) {
+    return id < state.counters().nextTable()
+        && state.find(LoadEntry.class, id).isEmpty()
+        && state.find(RequestReceipt.class, failureOf(caller, id)).isEmpty();
   }
 
   /** Names the receipt that says why a load failed, for a client that did not hear it at once. */

@@ -26,8 +26,8 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
-import org.accrete.control.api.Ticket;
 import org.accrete.control.api.Timeline;
+import org.accrete.control.api.Versioned;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.message.Page;
@@ -90,13 +90,16 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<Ticket> admit() {
-    return ask(new LeaderRequest.Admit(), LeaderReply.Admitted.class, LeaderReply.Admitted::ticket);
+  public CompletableFuture<Void> admit() {
+    return order(new LeaderRequest.Admit());
   }
 
   @Override
-  public CompletableFuture<String> dateRequestId() {
-    return ask(new LeaderRequest.DateRequestId(), LeaderReply.Text.class, LeaderReply.Text::text);
+  public CompletableFuture<Long> version(Versioned subject) {
+    return ask(
+        new LeaderRequest.FindVersion(subject),
+        LeaderReply.Version.class,
+        LeaderReply.Version::version);
   }
 
   @Override

@@ -7,11 +7,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
+import org.accrete.control.api.IfMatch;
+import org.accrete.control.api.Origin;
 import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Versioned;
 import org.accrete.control.data.CatalogueGc;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.data.LoadManager;
@@ -54,6 +58,7 @@ public final class Leader {
   private final StageDecisions decisions;
   private final PendingRequests requests;
   private final RequestLedger ledger;
+  private final SettingVersions settings;
   private long flushBy = Long.MAX_VALUE;
 
   /**
@@ -89,7 +94,8 @@ public final class Leader {
             predecessorSilentNanos);
     decisions = queries.decisions(membership);
     requests = new PendingRequests(workingState, context.sender());
-    ledger = new RequestLedger(workingState, context.scheduler(), author);
+    ledger = new RequestLedger(workingState);
+    settings = new SettingVersions(workingState);
   }
 
   public boolean isDeposed() {
@@ -155,11 +161,12 @@ public final class Leader {
             workingState.state().policy().checkToken(origin.caller(), origin.tokenSerial()));
     LeaderRequest request = call.request();
     requireRightFolders(call);
+    IfMatch ifMatch = call.origin().map(Origin::ifMatch).orElse(IfMatch.NOT_REQUIRED);
+    Supplier<DeferredReply> begin = () -> begin(from, request, ifMatch);
     DeferredReply reply =
         Change.of(request, call.origin())
-            .map(change ->
-                ledger.once(change, () -> beginChange(from, change), id -> repeat(request, id)))
-            .orElseGet(() -> begin(from, request));
+            .map(change -> ledger.once(change, begin, id -> repeat(request, id)))
+            .orElseGet(begin);
     return () -> {
       Optional<LeaderReply> ready = reply.poll();
       ready.ifPresent(_ -> requireRightFolders(call));
@@ -177,6 +184,8 @@ public final class Leader {
         switch (call.request()) {
           case LeaderRequest.DescribeCluster _, LeaderRequest.Admit _ -> true;
           case LeaderRequest.Drain drain -> membership.isInConflict(drain.node());
+          case LeaderRequest.FindVersion(Versioned.Drain(NodeId node)) ->
+              membership.isInConflict(node);
           default -> false;
         };
     if (analyst || !neededToResolve) {
@@ -194,29 +203,14 @@ public final class Leader {
     };
   }
 
-  /** With no id, nothing tells a copy that a proxy has held back from a new request. */
-  private DeferredReply beginChange(NodeId from, Change change) {
-    if (change.isAnonymous() && change.destroysData()) {
-      if (change.request() instanceof LeaderRequest.Drop r) {
-        datasets.checkDrop(r.caller(), r.dataset(), r.relation());
-      }
-      throw Refusal.badRequest(
-          "a drop or a replacement needs a request_id, so that a late copy cannot destroy newer"
-              + " data; get one from POST /api/v1/request-ids, and add ?request_id=ID");
-    }
-    return begin(from, change.request());
-  }
-
-  private DeferredReply begin(NodeId from, LeaderRequest request) {
+  private DeferredReply begin(NodeId from, LeaderRequest request, IfMatch ifMatch) {
     return switch (request) {
-      case LeaderRequest.Admit _ ->
-          DeferredReply.of(new LeaderReply.Admitted(ledger.issueTicket()));
-      case LeaderRequest.DateRequestId _ -> DeferredReply.of(new LeaderReply.Text(ledger.dateId()));
+      case LeaderRequest.Admit _ -> DeferredReply.of(new LeaderReply.Done());
+      case LeaderRequest.FindVersion r ->
+          DeferredReply.of(new LeaderReply.Version(version(r.subject())));
       case LeaderRequest.DescribeCluster _ -> DeferredReply.of(new LeaderReply.Cluster(describe()));
-      case LeaderRequest.Drain r when membership.isInConflict(r.node()) ->
-          done(() -> membership.waiveConflict(r.caller(), r.node(), r.draining()));
       case LeaderRequest.Drain r ->
-          done(() -> membership.drain(r.caller(), r.node(), r.draining()));
+          settings.change(new Versioned.Drain(r.node()), ifMatch, () -> done(() -> drain(r)));
       case LeaderRequest.BeginLoad r -> {
         queries.checkRoom(r.caller());
         yield loads.begin(r.caller(), r.load());
@@ -230,13 +224,14 @@ public final class Leader {
           DeferredReply.of(datasets.list(r.after(), r.mostBytes()));
       case LeaderRequest.FindSchemas r ->
           DeferredReply.of(new LeaderReply.Schemas(datasets.schemas(r.dataset())));
-      case LeaderRequest.Drop r -> done(() -> datasets.drop(r.caller(), r.dataset(), r.relation()));
+      case LeaderRequest.Drop r ->
+          done(() -> datasets.drop(r.caller(), r.dataset(), r.relation(), ifMatch));
       case LeaderRequest.DropViews r ->
           done(() -> datasets.dropViews(r.caller(), r.dataset(), r.id()));
       case LeaderRequest.LocateRelation r ->
           DeferredReply.of(
               new LeaderReply.StoredRelation(datasets.locate(r.dataset(), r.relation())));
-      case LeaderRequest.Submit r -> queries.submit(r.caller(), r.query());
+      case LeaderRequest.Submit r -> queries.submit(r.caller(), r.query(), ifMatch);
       case LeaderRequest.RefuseSubmission r -> throw r.reason().toRefusal();
       case LeaderRequest.Explain r -> queries.explain(r.caller(), r.query());
       case LeaderRequest.Await r -> queries.await(r.query(), r.timeoutNanos());
@@ -245,6 +240,10 @@ public final class Leader {
       case LeaderRequest.FindTimeline r -> DeferredReply.of(queries.timeline(r.query()));
       case LeaderRequest.FindPolicy _ ->
           DeferredReply.of(new LeaderReply.Policy(workingState.state().policy()));
+      case LeaderRequest.ChangePolicy r when r.change().setsLimits() ->
+          DeferredReply.of(
+              settings.change(
+                  new Versioned.Limits(), ifMatch, () -> changePolicy(r.caller(), r.change())));
       case LeaderRequest.ChangePolicy r -> DeferredReply.of(changePolicy(r.caller(), r.change()));
       case LeaderRequest.ListQueries r -> DeferredReply.of(queries.list(r.after(), r.mostBytes()));
       case LeaderRequest.Cancel r -> DeferredReply.of(queries.cancel(r.caller(), r.query()));
@@ -255,6 +254,20 @@ public final class Leader {
           DeferredReply.of(queries.snapshot(r.query(), r.sequence()));
       case LeaderRequest.FindResult r -> DeferredReply.of(queries.result(r.query()));
     };
+  }
+
+  private long version(Versioned subject) {
+    return subject instanceof Versioned.Dataset(String name)
+        ? datasets.named(name).version()
+        : settings.of(subject);
+  }
+
+  private void drain(LeaderRequest.Drain request) {
+    if (membership.isInConflict(request.node())) {
+      membership.waiveConflict(request.caller(), request.node(), request.draining());
+    } else {
+      membership.drain(request.caller(), request.node(), request.draining());
+    }
   }
 
   private LeaderReply changePolicy(Caller caller, PolicyChange change) {

@@ -11,7 +11,6 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
-import org.accrete.control.api.Ticket;
 import org.accrete.control.api.Timeline;
 import org.accrete.core.rows.RelationSchema;
 
@@ -31,7 +30,7 @@ public sealed interface LeaderReply {
 
   record Done() implements LeaderReply {}
 
-  record Admitted(Ticket ticket) implements LeaderReply {}
+  record Version(long version) implements LeaderReply {}
 
   record Cluster(ClusterReport status) implements LeaderReply {}
 

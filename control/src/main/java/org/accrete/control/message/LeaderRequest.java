@@ -8,6 +8,7 @@ import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Versioned;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.core.columns.Type;
@@ -96,5 +97,5 @@ public sealed interface LeaderRequest {
 
   record ChangePolicy(Caller caller, PolicyChange change) implements LeaderRequest {}
 
-  record DateRequestId() implements LeaderRequest {}
+  record FindVersion(Versioned subject) implements LeaderRequest {}
 }

@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -13,7 +12,7 @@ import org.accrete.compiler.program.EmptyOutputs;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.Refusal;
-import org.accrete.control.data.DatasetManager;
+import org.accrete.control.data.SavedRelations;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.PublishedSnapshot;
@@ -25,24 +24,23 @@ import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableDescription;
 import org.accrete.core.plan.Table;
 import org.accrete.core.query.QueryState;
-import org.accrete.core.rows.RelationSchema;
 
 /** The edits with which a query ends. Whatever it alone named is then swept away. */
 final class QueryFinisher {
   private final WorkingState workingState;
   private final Catalogue state;
-  private final DatasetManager datasets;
+  private final SavedRelations saves;
   private final StageLifecycle stages;
   private final HistoryRecorder historyRecorder;
 
   QueryFinisher(
       WorkingState workingState,
-      DatasetManager datasets,
+      SavedRelations saves,
       StageLifecycle stages,
       HistoryRecorder historyRecorder) {
     this.workingState = workingState;
     this.state = workingState.state();
-    this.datasets = datasets;
+    this.saves = saves;
     this.stages = stages;
     this.historyRecorder = historyRecorder;
   }
@@ -58,29 +56,27 @@ final class QueryFinisher {
     SubmissionEntry submission = run.submission;
     Map<String, Long> tables = new TreeMap<>();
     answers.forEach((relation, table) -> tables.put(relation, table.id()));
-    Optional<String> saveAs = submission.request().saveAs();
-    if (saveAs.isPresent()) {
+    List<String> notes = notes(run, answers);
+    if (submission.request().saveAs().isPresent()) {
       try {
-        datasets.checkSave(
-            submission.caller(),
-            saveAs.get(),
-            submission.outputs(),
-            submission.request().replace());
-      } catch (Refusal taken) {
-        stop(run, QueryState.FAILED, taken.getMessage());
+        saves.commit(submission, tables);
+      } catch (Refusal refusal) {
+        // A client that waits for `complete` must not take the outputs for saved.
+        String reason =
+            "nothing was saved, because %s. The answer can still be fetched: accrete fetch %d"
+                .formatted(refusal.getMessage(), run.id());
+        dropSamples(answers);
+        end(run, QueryState.FAILED, reason, tables, notes);
         return;
       }
-      List<Long> saved =
-          submission.outputs().stream().map(RelationSchema::relation).map(tables::get).toList();
-      datasets.save(submission.caller(), saveAs.get(), submission.outputs(), saved);
     } else if (submission.request().clusterKeys().isEmpty()) {
-      answers
-          .values()
-          .forEach(
-              table -> workingState.put(new TableDescription(StageLifecycle.withoutSample(table))));
+      dropSamples(answers);
     }
-    end(run, QueryState.COMPLETE, "", tables, notes(run, answers));
-  }
+    end(run, QueryState.COMPLETE, "", tables, notes); }
+
+private void dropSamples(Map<String, Table> answers) {
+answers.values().forEach(table -> workingState.put(new TableDescription(StageLifecycle.withoutSample(table))));
+}
 
   private List<String> notes(ActiveQuery run, Map<String, Table> answers) {
     CompiledQuery compiled = run.compiled.resultNow();

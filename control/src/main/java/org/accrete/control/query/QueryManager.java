@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.IfMatch;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
@@ -12,6 +13,7 @@ import org.accrete.control.api.Timeline;
 import org.accrete.control.data.CatalogueGc;
 import org.accrete.control.data.ClusteringQueries;
 import org.accrete.control.data.DatasetManager;
+import org.accrete.control.data.SavedRelations;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -26,6 +28,7 @@ import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SaveTarget;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.columns.RowBlock;
@@ -42,6 +45,7 @@ public final class QueryManager implements ClusteringQueries {
   private final WorkingState workingState;
   private final Catalogue state;
   private final DatasetManager datasets;
+  private final SavedRelations saves;
   private final HistoryRecorder historyRecorder;
   private final StageLifecycle stages;
   private final QueryScheduler queryScheduler;
@@ -65,7 +69,8 @@ public final class QueryManager implements ClusteringQueries {
     historyRecorder = new HistoryRecorder(context, workingState, rebalancer);
     budget = new SubmissionBudget(workingState);
     stages = new StageLifecycle(workingState, historyRecorder, budget);
-    QueryFinisher finisher = new QueryFinisher(workingState, datasets, stages, historyRecorder);
+    saves = new SavedRelations(workingState, datasets);
+    QueryFinisher finisher = new QueryFinisher(workingState, saves, stages, historyRecorder);
 
     queryScheduler =
         new QueryScheduler(
@@ -129,14 +134,14 @@ public final class QueryManager implements ClusteringQueries {
     budget.checkRoom(caller.analyst(), 0);
   }
 
-  public DeferredReply submit(Caller caller, QueryRequest request) {
+  public DeferredReply submit(Caller caller, QueryRequest request, IfMatch ifMatch) {
     long atMillis = workingState.millis();
     String name = RequestReceipt.name("submit", caller, request.requestId());
     return intake.submit(
         caller,
         request,
         compiled -> {
-          long query = accept(caller, request, compiled, atMillis);
+          long query = accept(caller, request, ifMatch, compiled, atMillis);
           workingState.put(new RequestReceipt(name, query, atMillis));
           return status(query);
         });
@@ -148,7 +153,13 @@ public final class QueryManager implements ClusteringQueries {
     Map<String, List<Long>> stored = new TreeMap<>();
     load.tables().forEach(table -> stored.put(load.relationOf(table), List.of(table)));
     stored.keySet().retainAll(request.clusterKeys().keySet());
-    return add(load.caller(), request, CompiledQuery.of(request), stored, workingState.millis());
+    return add(
+        load.caller(),
+        request,
+        CompiledQuery.of(request),
+        stored,
+        SaveTarget.NONE,
+        workingState.millis());
   }
 
   @Override
@@ -239,17 +250,15 @@ public final class QueryManager implements ClusteringQueries {
     return new StageDecisionHandler(stages, queryScheduler, snapshots, membership);
   }
 
-  private long accept(Caller caller, QueryRequest request, CompiledQuery compiled, long atMillis) {
+  private long accept(
+      Caller caller, QueryRequest request, IfMatch ifMatch, CompiledQuery compiled, long atMillis) {
 
     Map<String, List<Long>> stored =
         compiled.bind(request.dataset().map(datasets::named), datasets::named);
-    request
-        .saveAs()
-        .ifPresent(name -> datasets.checkSave(caller, name, compiled.outputs(), request.replace()));
-    request.saveAs().ifPresent(_ -> datasets.diskShares().checkRoomToStore(caller));
+    SaveTarget target = saves.prepare(caller, request, compiled.outputs(), ifMatch);
     datasets.diskShares().checkRoomForAnswer(caller);
     QueryLimitPolicy.check(caller, request, stored, state);
-    return add(caller, request, compiled, stored, atMillis);
+    return add(caller, request, compiled, stored, target, atMillis);
   }
 
   private long add(
@@ -257,6 +266,7 @@ public final class QueryManager implements ClusteringQueries {
       QueryRequest request,
       CompiledQuery compiled,
       Map<String, List<Long>> stored,
+      SaveTarget target,
       long atMillis) {
     long query = workingState.issueQuery();
     queryScheduler.add(
@@ -267,7 +277,8 @@ public final class QueryManager implements ClusteringQueries {
             atMillis,
             context.wallClock().millis(),
             stored,
-            compiled.outputs()),
+            compiled.outputs(),
+            target),
         compiled);
     return query;
   }

@@ -156,7 +156,7 @@ final class SnapshotManager {
             .orElseThrow(() ->
                 Refusal.failed(
                     "query " + query + " is not complete; wait for it, or take a snapshot"));
-    if (outcome.state() != QueryState.COMPLETE) {
+    if (outcome.state() != QueryState.COMPLETE && outcome.answers().isEmpty()) {
       throw Refusal.failed("query " + query + " has no answer: " + outcome.reason());
     }
     return answer(submission, true, outcome.sequence(), outcome.answers());

@@ -21,6 +21,7 @@ public sealed interface CatalogueEntry
         TableDescription,
         DatasetEntry,
         Recipe,
+        SettingVersion,
         CachedIndex,
         SubmissionEntry,
         SealedWork,

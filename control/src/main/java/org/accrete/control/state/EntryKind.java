@@ -55,6 +55,8 @@ public enum EntryKind {
   TIMELINE(TimelineEntry.class, false),
   @Tag(20)
   RECIPE(Recipe.class, false),
+  @Tag(21)
+  SETTING_VERSION(SettingVersion.class, false),
   @Tag(18)
   RECEIPT(RequestReceipt.class, false),
   @Tag(19)

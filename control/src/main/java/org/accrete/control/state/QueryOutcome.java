@@ -9,7 +9,8 @@ import org.accrete.core.wire.Tag;
 /**
  * How a query ended. It never changes.
  *
- * @param answers by output or counted relation, its table; none unless the query is complete
+ * @param answers by output or counted relation, its table; none unless the query is complete, or
+ *     only its save was refused
  * @param sequence higher than that of any snapshot taken while it ran
  * @param notes why outputs are empty
  */

@@ -20,6 +20,9 @@ public record RequestReceipt(
   /** Every receipt is kept for this long at least. */
   public static final long KEPT_MILLIS = 30 * 60_000;
 
+  /** The verb of a revocation of all of an analyst's tokens. */
+  public static final String REVOKE_ALL = "revoke-all";
+
   private static final int MOST_MESSAGE_CHARACTERS = 2_000;
 
   /** Why a request was refused. */
@@ -59,8 +62,12 @@ public record RequestReceipt(
     return request.split(" ", 3)[1];
   }
 
-  public boolean isOfDrop() {
-    return request.startsWith("drop ") || request.startsWith("refused-drop ");
+  /**
+   * A late copy of a revocation of all of an analyst's tokens would revoke newer ones. The policy
+   * keeps each such revocation for good, so its receipt can stay too.
+   */
+  public boolean isKeptForGood() {
+    return request.startsWith(REVOKE_ALL + " ");
   }
 
   @Override

@@ -22,7 +22,8 @@ public record SubmissionEntry(
     @Tag(4) long atMillis,
     @Tag(5) long wallMillis,
     @Tag(6) Map<String, List<Long>> stored,
-    @Tag(7) List<RelationSchema> outputs)
+    @Tag(7) List<RelationSchema> outputs,
+    @Tag(8) SaveTarget target)
     implements CatalogueEntry {
 
   public List<Long> storedTables() {
@@ -32,7 +33,14 @@ public record SubmissionEntry(
   /** Without what only a running query needs. */
   public SubmissionEntry ended() {
     return new SubmissionEntry(
-        query, caller, request.withoutFacts(), atMillis, wallMillis, Map.of(), outputs);
+        query,
+        caller,
+        request.withoutFacts(),
+        atMillis,
+        wallMillis,
+        Map.of(),
+        outputs,
+        SaveTarget.NONE);
   }
 
   @Override

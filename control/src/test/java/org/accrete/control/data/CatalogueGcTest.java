@@ -30,6 +30,7 @@ import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.SaveTarget;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
@@ -124,7 +125,9 @@ class CatalogueGcTest {
     for (long query : queries) {
       QueryRequest request = QueryRequest.of("request" + query, "", "sky");
       Map<String, Long> answers = Map.of("answer", query);
-      workingState.put(new SubmissionEntry(query, caller, request, began, 0, Map.of(), List.of()));
+      workingState.put(
+          new SubmissionEntry(
+              query, caller, request, began, 0, Map.of(), List.of(), SaveTarget.NONE));
       workingState.put(QueryHistoryEntry.empty(query));
       workingState.put(new TableParts(query, List.of()));
       workingState.put(

@@ -1,24 +1,28 @@
 package org.accrete.control.leader;
 
 import static org.accrete.control.api.Caller.OPERATOR;
+import static org.accrete.control.api.Refusal.Kind.PRECONDITION_FAILED;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterPolicy;
-import org.accrete.control.api.Invocation;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Versioned;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.DatasetEntry;
@@ -26,14 +30,16 @@ import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.RequestReceipt;
-import org.accrete.core.testing.ExpectedFailure;
+import org.accrete.core.query.QueryState;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that reach the leader after their clients have had an answer, or lost their tokens. */
 class LateCopiesTest extends QueryScenario {
   private static final LeaderRequest DROP_WEB = drop("web", "one-drop");
+  private static final Versioned WEB = new Versioned.Dataset("web");
+  private static final Versioned SKY = new Versioned.Dataset("sky");
+  private static final Versioned LIMITS = new Versioned.Limits();
+  private static final Versioned DRAIN = new Versioned.Drain(Members.id(3));
 
   @Test
   void aRefusedDropStaysRefusedUnderTheNextLeader() {
@@ -46,161 +52,166 @@ class LateCopiesTest extends QueryScenario {
   }
 
   @Test
-  void aCopyThatOutlivesItsReceiptDoesNothing() {
+  void aDropWhoseReplyWasLostIsReportedAsDoneUnderTheNextLeader() {
     cluster.load("web", 10);
-    Origin late = origin(ADA, "one-drop");
-    assertInstanceOf(LeaderReply.Done.class, ask(DROP_WEB, origin(ADA, "one-drop")));
-    cluster.load("web", 10);
-    cluster.pass(Duration.ofMinutes(33).toMillis());
-
-    assertRefused(Refusal.Kind.UNAVAILABLE, ask(DROP_WEB, late));
-    assertTrue(has("web"));
-  }
-
-  /** From a proxy, or a client that was suspended, so the node takes it for a new request. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDropThatIsSentAgainHoursLaterDoesNothing(boolean succeeded) {
-    if (succeeded) {
-      cluster.load("web", 10);
-    }
-    LeaderReply first = ask(DROP_WEB, origin(ADA, "one-drop"));
-    cluster.pass(Duration.ofMinutes(70).toMillis());
+    Origin copy = decided(ADA, "one-drop", WEB);
+    assertInstanceOf(LeaderReply.Done.class, ask(DROP_WEB, copy));
     cluster.load("web", 10);
     cluster.replaceLeader();
-
-    assertEquals(first, ask(DROP_WEB, origin(ADA, "one-drop")));
-    assertTrue(has("web"));
-  }
-
-  @Test
-  void norDoOthersDropsPushItsIdOut() {
-    ask(DROP_WEB, origin(ADA, "one-drop"));
-    dropThousandsOfTimes(BOB);
-    cluster.load("web", 10);
-
-    assertRefused(Refusal.Kind.NOT_FOUND, ask(DROP_WEB, origin(ADA, "one-drop")));
-    long bytes =
-        cluster.state().all(RequestReceipt.class).stream()
-            .filter(receipt -> receipt.analyst().equals(BOB.analyst()))
-            .mapToLong(RequestReceipt::heapBytes)
-            .sum();
-    assertTrue(bytes <= 1 << 20, bytes + " bytes are kept");
-  }
-
-  @Test
-  void norDoItsAnalystsOwn() {
-    ask(DROP_WEB, origin(ADA, "one-drop"));
-    dropThousandsOfTimes(ADA);
-    cluster.load("web", 10);
-
-    ask(DROP_WEB, origin(ADA, "one-drop"));
-    ExpectedFailure.of(
-        "bug-drop-repeated-much-later.md",
-        "was dropped",
-        () -> assertTrue(has("web"), "the later load was dropped"));
-  }
-
-  @Test
-  void aDropWithADatedIdActsOnceThoughItsReceiptHasGone() {
-    cluster.load("web", 10);
-    String id = datedId();
     cluster.pass(Duration.ofMinutes(29).toMillis());
-    assertInstanceOf(LeaderReply.Done.class, ask(drop("web", id), origin(ADA, id)));
-    dropThousandsOfTimes(ADA);
+
+    assertInstanceOf(LeaderReply.Done.class, ask(DROP_WEB, copy));
+    assertTrue(has("web"));
+  }
+
+  /** From a proxy, or from a client that was suspended. No receipt is left by then. */
+  @Test
+  void noChangeActsAgainAfterADayAndThousandsOfDropsAndANewLeader() {
     cluster.load("web", 10);
+    cluster.load("net", 10);
+    Map<LeaderRequest, Origin> copies = new LinkedHashMap<>();
+    copies.put(DROP_WEB, decided(ADA, "one-drop", WEB));
+    copies.put(
+        new LeaderRequest.Drop(ADA, "relation", "net", Optional.of("edge")),
+        decided(ADA, "relation", new Versioned.Dataset("net")));
+    copies.put(limit(1000), decided(OPERATOR, "short", LIMITS));
+    copies.put(drain(true), decided(OPERATOR, "drain", DRAIN));
+    copies.forEach(this::assertActs);
+    copies.put(drain(false), decided(OPERATOR, "undo", DRAIN));
+    assertActs(drain(false), decided(OPERATOR, "undo", DRAIN));
+    LeaderRequest replacement = new LeaderRequest.Submit(ADA, replacement("replace"));
+    copies.put(replacement, decided(ADA, "replace", SKY));
+    finishAndForget(ask(replacement, decided(ADA, "replace", SKY)));
+
+    assertActs(limit(9000), decided(OPERATOR, "long", LIMITS));
+    dropTenThousandTimes();
+    cluster.load("web", 10);
+    cluster.load("net", 10);
+    cluster.pass(Duration.ofDays(1).toMillis());
     cluster.replaceLeader();
+    List<DatasetEntry> datasets = cluster.state().all(DatasetEntry.class);
+    assertEquals(List.of(), cluster.state().all(RequestReceipt.class));
 
-    assertRefused(Refusal.Kind.UNAVAILABLE, ask(drop("web", id), origin(ADA, id)));
-    assertTrue(has("web"));
-  }
-
-  @Test
-  void soDoesAReplacementWhoseQueryHasBeenDeleted() {
-    assertRefused(Refusal.Kind.UNAVAILABLE, replaceAgainMuchLater(datedId()));
-  }
-
-  @Test
-  void andOneWhoseClientDrewItsId() {
-    LeaderReply late = replaceAgainMuchLater("drawn");
-    ExpectedFailure.of(
-        "bug-drop-repeated-much-later.md",
-        "Queries",
-        () -> assertRefused(Refusal.Kind.UNAVAILABLE, late));
-  }
-
-  /**
-   * A restarted leader's clock goes on from the last commit, and would date a receipt too early.
-   */
-  @Test
-  void anIdsDateIsCommittedBeforeItIsGivenOut() {
-    cluster.pass(Duration.ofMinutes(70).toMillis());
-    long date = Long.parseLong(datedId().split("-", 3)[1]);
-    assertTrue(cluster.committedState.asLogEntry().time().millis() >= date);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aCopyWithNoIdDoesNothingOnceItsTextHasBeenAnswered(boolean newLeader) {
-    Origin late = anonymous();
-    assertRefused(Refusal.Kind.NOT_FOUND, ask(drop("web", "second"), anonymous()));
-    cluster.load("web", 10);
-    if (newLeader) {
-      cluster.replaceLeader();
-    }
-
-    assertRefused(Refusal.Kind.UNAVAILABLE, ask(drop("web", "first"), late));
-    assertTrue(has("web"));
-    assertRefused(Refusal.Kind.BAD_REQUEST, ask(drop("web", "a new request"), anonymous()));
-  }
-
-  @Test
-  void aChangeThatDestroysNoDataNeedsNoIdAndMayBeMadeAgain() {
-    LeaderRequest dropViews = new LeaderRequest.DropViews(ADA, "first", "sky", Optional.empty());
-    Origin late = anonymous();
-    assertInstanceOf(LeaderReply.Done.class, ask(dropViews, anonymous()));
-    LeaderRequest again = new LeaderRequest.DropViews(ADA, "again", "sky", Optional.empty());
-    assertRefused(Refusal.Kind.UNAVAILABLE, ask(again, late));
-    assertInstanceOf(LeaderReply.Done.class, ask(again, anonymous()));
-  }
-
-  @Test
-  void aChangeThatItsClientGaveUpDoesNotUndoALaterOne() {
-    Origin drop = origin(ADA, "given up");
-    Origin limit = origin(OPERATOR, "given up");
-    cluster.load("web", 10);
-    ask(limit(9000), origin(OPERATOR, "afresh"));
-
-    assertRefused(Refusal.Kind.UNAVAILABLE, ask(drop("web", "given up"), drop));
-    assertRefused(Refusal.Kind.UNAVAILABLE, ask(limit(1000), limit));
-    assertTrue(has("web"));
-  }
-
-  @Test
-  void aCopyDoesNotPutBackALimitOrADrain() {
-    LeaderRequest drain = new LeaderRequest.Drain(OPERATOR, Members.id(3), true);
-    ask(limit(1000), origin(OPERATOR, "short"));
-    ask(drain, origin(OPERATOR, "drain"));
-    ask(limit(9000), origin(OPERATOR, "long"));
-    ask(new LeaderRequest.Drain(OPERATOR, Members.id(3), false), origin(OPERATOR, "undo"));
-
-    assertInstanceOf(LeaderReply.Policy.class, ask(limit(1000), origin(OPERATOR, "short")));
-    assertInstanceOf(LeaderReply.Done.class, ask(drain, origin(OPERATOR, "drain")));
+    copies.forEach((request, copy) -> assertRefused(PRECONDITION_FAILED, ask(request, copy)));
+    assertEquals(datasets, cluster.state().all(DatasetEntry.class));
     assertEquals(9000, cluster.state().policy().maxTimeMillis());
     assertTrue(cluster.state().all(Member.class).stream().noneMatch(Member::draining));
   }
 
-  /** A proxy's copy has a fresh ticket. */
   @Test
-  void norDoesOneWithNoIdThatAProxyHeld() {
-    ask(limit(1000), origin(OPERATOR, "short").withRequestId(Optional.empty()));
-    ask(limit(9000), origin(OPERATOR, "long"));
+  void norDoesADropThatWasRefusedAtFirst() {
+    cluster.load("web", 10);
+    Origin copy = decided(ADA, "one-drop", WEB);
+    assertActs(drop("web", "another"), decided(ADA, "another", WEB));
+    assertRefused(Refusal.Kind.NOT_FOUND, ask(DROP_WEB, copy));
+    cluster.pass(Duration.ofMinutes(70).toMillis());
+    cluster.load("web", 10);
 
-    ask(limit(1000), origin(OPERATOR, "short").withRequestId(Optional.empty()));
-    ExpectedFailure.of(
-        "bug-request-without-an-id.md",
-        "but was: <1000>",
-        () -> assertEquals(9000, cluster.state().policy().maxTimeMillis()));
+    assertRefused(PRECONDITION_FAILED, ask(DROP_WEB, copy));
+    assertTrue(has("web"));
+  }
+
+  @Test
+  void norDoesAReplacementWhoseRelationHasSinceBeenDropped() {
+    finish(submit(ADA, saving("other", "sky", REACH)));
+    LeaderRequest replacement = new LeaderRequest.Submit(ADA, replacement("replace"));
+    Origin copy = decided(ADA, "replace", SKY);
+    finishAndForget(ask(replacement, copy));
+    assertActs(
+        new LeaderRequest.Drop(ADA, "edge", "sky", Optional.of("edge")), decided(ADA, "edge", SKY));
+    cluster.pass(Duration.ofMinutes(33).toMillis());
+
+    assertRefused(PRECONDITION_FAILED, ask(replacement, copy));
+    assertActs(drop("sky", "all"), decided(ADA, "all", SKY));
+    cluster.load("sky", 10);
+    cluster.pass(Duration.ofMinutes(33).toMillis());
+    assertRefused(PRECONDITION_FAILED, ask(replacement, copy));
+  }
+
+  @Test
+  void norDoesARevocationOfAllOfAnAnalystsTokens() {
+    LeaderRequest revoke =
+        new LeaderRequest.ChangePolicy(
+            OPERATOR, PolicyChange.of(new ClusterPolicy.Revocation("ada", 0, 10)));
+    assertActs(revoke, origin(OPERATOR, "revoke"));
+    cluster.send(new LeaderRequest.ChangePolicy(OPERATOR, PolicyChange.ofNewToken(20)));
+    cluster.pass(Duration.ofMinutes(70).toMillis());
+
+    assertActs(revoke, origin(OPERATOR, "revoke"));
+    assertActs(new LeaderRequest.Admit(), Origin.of(ADA, 20));
+  }
+
+  @Test
+  void whatWouldDestroySomethingIsRefusedWithoutAVersion() {
+    List<DatasetEntry> datasets = cluster.state().all(DatasetEntry.class);
+    List<LeaderRequest> changes =
+        List.of(
+            drop("sky", "all"),
+            new LeaderRequest.Drop(ADA, "one", "sky", Optional.of("edge")),
+            new LeaderRequest.Submit(ADA, replacement("replace")),
+            limit(1000),
+            drain(true),
+            drain(false));
+    for (LeaderRequest change : changes) {
+      assertRefused(Refusal.Kind.PRECONDITION_REQUIRED, ask(change, origin(OPERATOR, "id")));
+    }
+    assertEquals(datasets, cluster.state().all(DatasetEntry.class));
+    assertEquals(ClusterPolicy.DEFAULT, cluster.state().policy());
+  }
+
+  @Test
+  void whatDestroysNothingNeedsNoVersion() {
+    assertActs(
+        new LeaderRequest.DropViews(ADA, "views", "sky", Optional.empty()), origin(ADA, "views"));
+    assertActs(new LeaderRequest.Submit(ADA, saving("save", "sky", REACH)), origin(ADA, "save"));
+  }
+
+  @Test
+  void aChangeThatItsClientGaveUpDoesNotUndoALaterOne() {
+    cluster.load("web", 10);
+    Origin drop = decided(ADA, "given up", WEB);
+    Origin limit = decided(OPERATOR, "given up", LIMITS);
+    long append = cluster.beginLoad("web", true);
+    cluster.putBlock(append, 0, 10);
+    cluster.ask(new LeaderRequest.CommitLoad(ADA, append, 1), LeaderReply.Datasets.class);
+    assertActs(limit(9000), decided(OPERATOR, "afresh", LIMITS));
+
+    assertRefused(PRECONDITION_FAILED, ask(drop("web", "given up"), drop));
+    assertRefused(PRECONDITION_FAILED, ask(limit(1000), limit));
+    assertTrue(has("web"));
+  }
+
+  @Test
+  void aVersionThatIsYetToComeIsRefused() {
+    assertRefused(
+        PRECONDITION_FAILED, ask(drop("sky", "guess"), origin(ADA, "guess").decidedOn(1 << 30)));
+  }
+
+  @Test
+  void aRelationIsDroppedThoughAnotherHasChanged() {
+    Origin drop = decided(ADA, "edge", SKY);
+    finish(submit(ADA, saving("other", "sky", REACH)));
+
+    assertRefused(PRECONDITION_FAILED, ask(drop("sky", "all"), drop));
+    assertActs(new LeaderRequest.Drop(ADA, "edge", "sky", Optional.of("edge")), drop);
+  }
+
+  @Test
+  void aCopyDoesNotPutBackALimitOrADrain() {
+    Origin limit = decided(OPERATOR, "short", LIMITS);
+    Origin drain = decided(OPERATOR, "drain", DRAIN);
+    assertActs(limit(1000), limit);
+    assertActs(drain(true), drain);
+    assertActs(limit(9000), decided(OPERATOR, "long", LIMITS));
+    assertActs(drain(false), decided(OPERATOR, "undo", DRAIN));
+
+    assertInstanceOf(LeaderReply.Policy.class, ask(limit(1000), limit));
+    assertInstanceOf(LeaderReply.Done.class, ask(drain(true), drain));
+    // A copy that has no id of its own is given a new one by each node.
+    assertRefused(PRECONDITION_FAILED, ask(limit(1000), limit.withRequestId("drawn")));
+    assertRefused(PRECONDITION_FAILED, ask(drain(true), drain.withRequestId("drawn")));
+    assertEquals(9000, cluster.state().policy().maxTimeMillis());
+    assertTrue(cluster.state().all(Member.class).stream().noneMatch(Member::draining));
   }
 
   @Test
@@ -239,7 +250,7 @@ class LateCopiesTest extends QueryScenario {
 
   @Test
   void aTokenThatIsRevokedOnTheWayDoesNothing() {
-    Origin admitted = origin(ADA, "stolen");
+    Origin admitted = decided(ADA, "stolen", SKY);
     var revocation = new ClusterPolicy.Revocation("ada", 0, 10);
     cluster.send(new LeaderRequest.ChangePolicy(OPERATOR, PolicyChange.of(revocation)));
 
@@ -274,7 +285,8 @@ class LateCopiesTest extends QueryScenario {
     for (int i = 0; i < 11_000; i++) {
       cluster.deliver(wait, Optional.of(Origin.of(ADA, 1)));
     }
-    assertInstanceOf(LeaderReply.Policy.class, ask(limit(9000), origin(OPERATOR, "limit")));
+    assertInstanceOf(
+        LeaderReply.Policy.class, ask(limit(9000), decided(OPERATOR, "limit", LIMITS)));
     cluster.ask(new LeaderRequest.ListDatasets(), LeaderReply.Datasets.class);
   }
 
@@ -293,11 +305,11 @@ class LateCopiesTest extends QueryScenario {
   }
 
   @Test
-  void aCommitThatSucceededSaysSoForAsLongAsItsIdIsGood() {
+  void aCommitThatSucceededIsNeverSaidToHaveFailed() {
     long load = cluster.beginLoad("web", false);
     cluster.putBlock(load, 0, 10);
     LeaderRequest commit = new LeaderRequest.CommitLoad(ADA, load, 1);
-    String id = datedId();
+    String id = "commit";
     assertInstanceOf(LeaderReply.Datasets.class, ask(commit, origin(ADA, id)));
 
     cluster.pass(Duration.ofMinutes(29).toMillis());
@@ -305,7 +317,14 @@ class LateCopiesTest extends QueryScenario {
     cluster.pass(Duration.ofMinutes(33).toMillis());
     assertRefused(Refusal.Kind.UNAVAILABLE, ask(commit, origin(ADA, id)));
     assertTrue(cluster.state().all(LoadEntry.class).isEmpty());
-    assertTrue(cluster.refusal(commit).message().contains("or was committed"));
+  }
+
+  @Test
+  void aCommitOfAnAbortedLoadIsRefusedForGood() {
+    long load = cluster.beginLoad("web", false);
+    cluster.ask(new LeaderRequest.AbortLoad(ADA, load), LeaderReply.Done.class);
+    assertEquals(
+        Refusal.Kind.NOT_FOUND, cluster.refusal(new LeaderRequest.CommitLoad(ADA, load, 0)).kind());
   }
 
   /** A clustered load's first table goes in the same way. */
@@ -314,7 +333,7 @@ class LateCopiesTest extends QueryScenario {
     long load = cluster.beginLoad("web", false);
     cluster.putBlock(load, 0, 10);
     cluster.ask(new LeaderRequest.CommitLoad(ADA, load, 1), LeaderReply.Datasets.class);
-    ask(DROP_WEB, origin(ADA, "one-drop"));
+    assertActs(DROP_WEB, decided(ADA, "one-drop", WEB));
     cluster.pass(70_000);
 
     LeaderRequest copy =
@@ -345,38 +364,27 @@ class LateCopiesTest extends QueryScenario {
     assertTrue(has("web"));
   }
 
-  private LeaderReply replaceAgainMuchLater(String id) {
-    QueryRequest replacement =
-        new QueryRequest(
-            id,
-            "p.dl",
-            ".decl edge(x: number) .output edge edge(1).",
-            Optional.empty(),
-            Map.of(),
-            Optional.of("sky"),
-            0,
-            0,
-            true,
-            Map.of(),
-            Invocation.NONE);
-    long query = submit(ADA, replacement);
-    finish(query);
+  private static QueryRequest replacement(String id) {
+    return saving(id, "sky", ".decl edge(x: number) .output edge edge(1).");
+  }
+
+  private void finishAndForget(LeaderReply submitted) {
+    long query = assertInstanceOf(LeaderReply.Queries.class, submitted).statuses().getFirst().id();
+    assertEquals(QueryState.COMPLETE, finish(query).state());
     cluster.ask(new LeaderRequest.Forget(ADA, query), LeaderReply.Done.class);
-    cluster.pass(Duration.ofMinutes(33).toMillis());
-    return ask(new LeaderRequest.Submit(ADA, replacement), origin(ADA, id));
   }
 
-  private String datedId() {
-    return cluster.ask(new LeaderRequest.DateRequestId(), LeaderReply.Text.class).text() + "random";
-  }
-
-  private void dropThousandsOfTimes(Caller caller) {
-    for (int i = 0; i < 5_000; i++) {
-      String id = new UUID(0, i).toString();
-      cluster.deliver(
-          new LeaderRequest.Drop(caller, id, "none", Optional.empty()), Optional.empty());
+  private void dropTenThousandTimes() {
+    for (int i = 0; i < 10_000; i++) {
+      cluster.deliver(drop("none", new UUID(0, i).toString()), Optional.empty());
+      if (i % 2000 == 0) {
+        cluster.pass(5);
+      }
     }
-    cluster.pass(Duration.ofMinutes(33).toMillis());
+  }
+
+  private static LeaderRequest drain(boolean draining) {
+    return new LeaderRequest.Drain(OPERATOR, Members.id(3), draining);
   }
 
   private static LeaderRequest drop(String dataset, String id) {
@@ -388,18 +396,19 @@ class LateCopiesTest extends QueryScenario {
         OPERATOR, PolicyChange.ofLimits(Optional.of(millis), Optional.empty()));
   }
 
-  private Origin anonymous() {
-    return admitted(ADA);
+  private static Origin origin(Caller caller, String id) {
+    return Origin.of(caller, 1).withRequestId(id);
   }
 
-  private Origin origin(Caller caller, String id) {
-    return admitted(caller).withRequestId(Optional.of(id));
+  /** For a change that is decided now. */
+  private Origin decided(Caller caller, String id, Versioned subject) {
+    LeaderRequest find = new LeaderRequest.FindVersion(subject);
+    return origin(caller, id).decidedOn(cluster.ask(find, LeaderReply.Version.class).version());
   }
 
-  private Origin admitted(Caller caller) {
-    Origin origin = Origin.of(caller, 1);
-    LeaderReply reply = ask(new LeaderRequest.Admit(), origin);
-    return origin.withTicket(assertInstanceOf(LeaderReply.Admitted.class, reply).ticket(), "text");
+  private void assertActs(LeaderRequest request, Origin origin) {
+    LeaderReply reply = ask(request, origin);
+    assertFalse(reply instanceof LeaderReply.Refused, reply::toString);
   }
 
   private LeaderReply ask(LeaderRequest request, Origin origin) {

@@ -3,9 +3,11 @@ package org.accrete.control.leader;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.Invocation;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
@@ -157,6 +159,22 @@ abstract class QueryScenario {
 
   QueryRequest request(String program) {
     return QueryRequest.of("request" + requests++, program, "sky");
+  }
+
+  /** A query over {@code sky} whose outputs replace those of their names in a data set. */
+  static QueryRequest saving(String id, String dataset, String program) {
+    return new QueryRequest(
+        id,
+        "program.dl",
+        program,
+        Optional.of("sky"),
+        Map.of(),
+        Optional.of(dataset),
+        0,
+        0,
+        true,
+        Map.of(),
+        Invocation.NONE);
   }
 
   long submit(Caller caller, QueryRequest request) {

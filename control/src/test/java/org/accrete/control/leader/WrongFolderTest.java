@@ -222,7 +222,7 @@ class WrongFolderTest extends QueryScenario {
         cluster.deliver(new LeaderRequest.Admit(), Optional.of(Origin.of(Caller.OPERATOR, 0)));
     cluster.pass(50);
     assertUnavailable(analyst.get().orElseThrow());
-    assertInstanceOf(LeaderReply.Admitted.class, operator.get().orElseThrow());
+    assertInstanceOf(LeaderReply.Done.class, operator.get().orElseThrow());
   }
 
   @Test

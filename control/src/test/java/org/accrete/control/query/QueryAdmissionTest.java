@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.control.state.SaveTarget;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.plan.StagePlan;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,8 @@ final class QueryAdmissionTest {
   private static ActiveQuery query(long id) {
     QueryRequest request = QueryRequest.of("request" + id, "", "sky");
     return new ActiveQuery(
-        new SubmissionEntry(id, new Caller("ada", false), request, 0, 0, Map.of(), List.of()),
+        new SubmissionEntry(
+            id, new Caller("ada", false), request, 0, 0, Map.of(), List.of(), SaveTarget.NONE),
         new CompletableFuture<>());
   }
 }

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.accrete.compiler.planner.stage.StateEstimate;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.control.state.SaveTarget;
 import org.accrete.control.state.SubmissionEntry;
 import org.junit.jupiter.api.Test;
 
@@ -73,7 +74,7 @@ final class SpaceAdmissionTest {
     Caller analyst = new Caller(name, false);
     QueryRequest request = QueryRequest.of("request" + id, "", "sky");
     return new ActiveQuery(
-        new SubmissionEntry(id, analyst, request, 0, 0, Map.of(), List.of()),
+        new SubmissionEntry(id, analyst, request, 0, 0, Map.of(), List.of(), SaveTarget.NONE),
         new CompletableFuture<>());
   }
 }

@@ -45,12 +45,10 @@ final class BlockingRequestReader extends SimpleChannelInboundHandler<HttpObject
   private final Channel channel;
   private final AtomicInteger unreadRequests = new AtomicInteger();
   private boolean sawChunked;
-  private long emptyAtNanos;
 
-  /** The connection was made no earlier than {@code openedNanos}. */
-  BlockingRequestReader(Channel channel, long openedNanos) {
+  BlockingRequestReader(Channel channel) {
     this.channel = channel;
-    emptyAtNanos = openedNanos;
+
     channel.config().setAutoRead(false);
     channel
         .closeFuture()
@@ -58,18 +56,6 @@ final class BlockingRequestReader extends SimpleChannelInboundHandler<HttpObject
           pieces.clear();
           pieces.add(new Closed());
         });
-  }
-
-  /** To be called as a reply is about to be sent, which a client awaits before it asks again. */
-  void replying() {
-    if (pieces.isEmpty()) {
-      emptyAtNanos = System.nanoTime();
-    }
-  }
-
-  /** The request that is being answered was sent no earlier. */
-  long earliestSendNanos() {
-    return emptyAtNanos;
   }
 
   /** Whether the connection is open, once the event loop has looked at the socket again. */

@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.accrete.client.BoundToken;
@@ -99,8 +98,7 @@ final class HttpConnection {
         new RequestHandler.Head(
             request.method(),
             target,
-            token,
-            (InetSocketAddress) channel.localAddress(),
+            token, request.ifMatch(), (InetSocketAddress) channel.localAddress(),
             takesWholeTokens);
     proof =
         request.challenge().isEmpty() ? Optional.empty() : handler.prove(head, request.challenge());
@@ -173,11 +171,6 @@ final class HttpConnection {
     }
 
     @Override
-    public Duration greatestAge() {
-      return Duration.ofNanos(System.nanoTime() - reader.earliestSendNanos());
-    }
-
-    @Override
     public void reply(HttpReply reply) throws IOException, InterruptedException {
       if (unread) {
         skipBodyAndWrite(reply);
@@ -220,7 +213,9 @@ final class HttpConnection {
             BoundToken.PROOF + ", " + HttpChecksum.HEADER)
         .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600);
     proof.ifPresent(each -> response.headers().set(BoundToken.PROOF, each));
-    reader.replying();
+    if (!reply.version().isEmpty()) {
+      response.headers().set(HttpHeaderNames.ETAG, "\"" + reply.version() + "\"");
+    }
     channel.write(response);
     int at = 0;
     for (; body.length - at > WRITE_BYTES; at += WRITE_BYTES) {

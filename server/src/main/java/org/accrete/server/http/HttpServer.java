@@ -8,9 +8,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.locks.LockSupport;
 import org.accrete.server.transport.AnonymousConnections;
-import org.accrete.server.transport.TcpTransport;
 
 /**
  * Serves each connection on a thread of its own. They are platform threads because handlers also
@@ -32,12 +30,11 @@ public final class HttpServer implements AutoCloseable {
       new Limits(new AnonymousConnections(MOST_ANONYMOUS), new ConnectionShares());
 
   private final ThreadStarter starter = new ThreadStarter(MOST_WITHOUT_THREADS);
-  private final PauseDetector pauses = new PauseDetector(System.nanoTime());
 
   public HttpServer(RequestHandler handler, boolean insecurePlaintext) {
     this.insecurePlaintext = insecurePlaintext;
     this.handler = handler;
-    threads.execute(this::watchForPauses);
+
     threads.execute(starter::run);
   }
 
@@ -47,11 +44,7 @@ public final class HttpServer implements AutoCloseable {
       pipeline.channel().close();
       return;
     }
-    long openedNanos =
-        Math.min(
-            pipeline.channel().attr(TcpTransport.ACCEPTED_NANOS).get(),
-            pauses.earliestArrival(System.nanoTime()));
-    BlockingRequestReader reader = new BlockingRequestReader(pipeline.channel(), openedNanos);
+    BlockingRequestReader reader = new BlockingRequestReader(pipeline.channel());
     HttpDecoderConfig decoding =
         new HttpDecoderConfig()
             .setMaxChunkSize(1 << 20)
@@ -76,12 +69,5 @@ public final class HttpServer implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow();
-  }
-
-  private void watchForPauses() {
-    while (!threads.isShutdown()) {
-      LockSupport.parkNanos(PauseDetector.TICK_NANOS);
-      pauses.tick(System.nanoTime());
-    }
   }
 }

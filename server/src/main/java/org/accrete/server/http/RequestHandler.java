@@ -2,7 +2,6 @@ package org.accrete.server.http;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Optional;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.Caller;
@@ -32,11 +31,6 @@ public interface RequestHandler {
     /** False if the client closed its connection before this call. */
     boolean isClientConnected() throws InterruptedException;
 
-    /**
-     * The longest that the request can have been on its way, or lain here unread, and waited since.
-     */
-    Duration greatestAge();
-
     /** Skips the body if it has not been read. */
     void reply(HttpReply reply) throws IOException, InterruptedException;
   }
@@ -44,14 +38,14 @@ public interface RequestHandler {
   /**
    * A request's first line and its token, which is empty if it has none.
    *
+   * @param ifMatch that header, or empty
    * @param local the address at which the client reached this node
    * @param takesWholeToken whether the connection has TLS, or the operator has chosen to do without
    */
   record Head(
       String method,
       String target,
-      String token,
-      InetSocketAddress local,
+      String token, String ifMatch, InetSocketAddress local,
       boolean takesWholeToken) {}
 
   /** What the headers of a request show. */

@@ -5,13 +5,11 @@ import static org.accrete.server.routes.Futures.await;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
-import org.accrete.control.api.Ticket;
 import org.accrete.server.http.RequestHandler;
 import org.accrete.server.security.TokenSigner;
 
@@ -20,16 +18,12 @@ import org.accrete.server.security.TokenSigner;
  * neither whether the token has been revoked, nor whether the client has had its answer elsewhere.
  */
 record Admission(ClusterService service) {
-  /** A client does not give a node up, and get its answer from another, in less time. */
-  private static final Duration PROMPT = Duration.ofMillis(250);
-
   /** These take the token to the leader themselves, and have something to say if there is none. */
   private static final Pattern EXEMPT =
       Pattern.compile("(/api/v1/queries/[^/?]+|/metrics)(\\?.*)?");
 
   /**
-   * Refuses a revoked token, and a change whose client has gone. The client is looked for after the
-   * ticket is issued: if it is still there, it had no answer when the ticket was issued.
+   * Refuses a revoked token, and a change whose client has gone.
    *
    * @param content the body, as far as it tells this request from others
    */
@@ -46,19 +40,19 @@ record Admission(ClusterService service) {
       }
       return origin;
     }
-    Ticket ticket = await(service.from(origin).admit());
+    await(service.from(origin).admit());
     if (!exchange.isClientConnected()) {
       throw Refusal.unavailable("the client has gone");
     }
-    Duration age = exchange.greatestAge();
-    return origin.withTicket(
-        age.compareTo(PROMPT) < 0 ? ticket : ticket.earlierBy(age), digest(head, content));
+    Origin known = origin.withDigest(digest(head, content));
+    return head.ifMatch().isEmpty() ? known : known.decidedOn(RouteRequest.version(head.ifMatch()));
   }
 
   private static String digest(RequestHandler.Head head, byte[] content) {
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update((head.method() + " " + head.target() + "\n").getBytes(UTF_8));
+      digest.update(
+          (head.method() + " " + head.target() + " " + head.ifMatch() + "\n").getBytes(UTF_8));
       return HexFormat.of().formatHex(digest.digest(content), 0, 16);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);

@@ -47,6 +47,7 @@ final class ClusterResponses {
     return new DatasetInfo(
         status.name(),
         status.owner(),
+        Long.toString(status.version()),
         status.relations().stream().map(ClusterResponses::stored).toList(),
         status.indexes(),
         status.indexBytes(),

@@ -4,14 +4,15 @@ import static org.accrete.server.routes.Futures.await;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
-import org.accrete.client.api.IssuedId;
+import org.accrete.client.api.HttpReply;
+import org.accrete.client.api.VersionInfo;
 import org.accrete.client.api.ViewInfo;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Versioned;
 import org.accrete.core.env.NodeId;
 
 /** Nodes and data sets. */
@@ -33,11 +34,18 @@ final class ClusterRoutes {
     routeTable.add("POST", "/api/v1/nodes/{node}/drain", request -> drain(request, true));
     routeTable.add("DELETE", "/api/v1/nodes/{node}/drain", request -> drain(request, false));
 
-    routeTable.add("POST", "/api/v1/request-ids", this::issueId);
+    routeTable.add(
+        "GET",
+        "/api/v1/nodes/{node}/drain",
+        request -> version(new Versioned.Drain(new NodeId(request.text("node")))));
     routeTable.add(
         "GET", "/api/v1/datasets", request -> new DatasetInfo.Listing(datasets(request)));
     routeTable.add("GET", "/api/v1/datasets/{dataset}", this::dataset);
     routeTable.add("DELETE", "/api/v1/datasets/{dataset}", this::drop);
+    routeTable.add(
+        "GET",
+        "/api/v1/datasets/{dataset}/version",
+        request -> version(new Versioned.Dataset(request.text("dataset"))));
     routeTable.add("DELETE", "/api/v1/datasets/{dataset}/relations/{relation}", this::dropRelation);
     routeTable.add("GET", "/api/v1/datasets/{dataset}/views", this::views);
     routeTable.add("DELETE", "/api/v1/datasets/{dataset}/views/{view}", this::dropViews);
@@ -65,8 +73,9 @@ final class ClusterRoutes {
     return status();
   }
 
-  private IssuedId issueId(RouteRequest request) {
-    return new IssuedId(await(service.from(request.origin()).dateRequestId()) + UUID.randomUUID());
+  private HttpReply version(Versioned subject) {
+    long version = await(service.version(subject));
+    return HttpReply.json(new VersionInfo(Long.toString(version)), version);
   }
 
   private List<DatasetInfo> datasets(RouteRequest request) {
@@ -75,8 +84,9 @@ final class ClusterRoutes {
         .toList();
   }
 
-  private DatasetInfo dataset(RouteRequest request) {
-    return ClusterResponses.dataset(named(request));
+  private HttpReply dataset(RouteRequest request) {
+    DatasetStatus status = named(request);
+    return HttpReply.json(ClusterResponses.dataset(status), status.version());
   }
 
   private DatasetStatus named(RouteRequest request) {
@@ -105,7 +115,7 @@ final class ClusterRoutes {
     await(
         service
             .from(request.origin())
-            .dropViews(request.caller(), requestId(request), request.text("dataset"), id));
+            .dropViews(request.caller(), request.requestId(), request.text("dataset"), id));
     return RouteTable.DONE;
   }
 
@@ -115,21 +125,17 @@ final class ClusterRoutes {
             .from(request.origin())
             .dropRelation(
                 request.caller(),
-                requestId(request),
+                request.requestId(),
                 request.text("dataset"),
                 request.text("relation")));
     return RouteTable.DONE;
-  }
-
-  private static String requestId(RouteRequest request) {
-    return request.optional("request_id").orElseGet(() -> UUID.randomUUID().toString());
   }
 
   private Object drop(RouteRequest request) {
     await(
         service
             .from(request.origin())
-            .drop(request.caller(), requestId(request), request.text("dataset")));
+            .drop(request.caller(), request.requestId(), request.text("dataset")));
     return RouteTable.DONE;
   }
 }

@@ -210,6 +210,8 @@ public final class HttpApi implements RequestHandler {
       case FAILED -> HttpReply.of(ErrorResponse.Kind.FAILED, message);
       case UNAVAILABLE -> HttpReply.of(ErrorResponse.Kind.UNAVAILABLE, withObstacle(message));
       case CONFLICT -> HttpReply.of(ErrorResponse.Kind.CONFLICT, message);
+      case PRECONDITION_FAILED -> HttpReply.of(ErrorResponse.Kind.PRECONDITION_FAILED, message);
+      case PRECONDITION_REQUIRED -> HttpReply.of(ErrorResponse.Kind.PRECONDITION_REQUIRED, message);
       case STALLED -> HttpReply.of(ErrorResponse.Kind.STALLED, withObstacle(message));
     };
   }

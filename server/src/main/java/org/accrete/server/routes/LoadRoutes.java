@@ -4,7 +4,6 @@ import static org.accrete.server.routes.Futures.await;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -98,7 +97,7 @@ final class LoadRoutes {
             begin.append(),
             Objects.requireNonNullElse(begin.clusterBy(), List.of()),
             Boolean.TRUE.equals(begin.repeatable()));
-    Origin origin = request.origin().withRequestId(Optional.of(begin.requestId()));
+    Origin origin = request.origin().withRequestId(begin.requestId());
     return new LoadApi(
         Long.toString(await(service.from(origin).beginLoad(request.caller(), load))));
   }

@@ -8,12 +8,14 @@ import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Optional;
 import org.accrete.client.api.AccessToken;
+import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.QueryLimits;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Versioned;
 import org.accrete.server.security.TokenSigner;
 
 /** What the operator decides about analysts: their tokens, and the ceilings on their queries. */
@@ -24,7 +26,7 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
   void addTo(RouteTable routeTable) {
     routeTable.add("POST", "/api/v1/tokens", this::mint);
     routeTable.add("POST", "/api/v1/tokens/revoke", this::revoke);
-    routeTable.add("GET", "/api/v1/limits", _ -> limits(await(service.policy())));
+    routeTable.add("GET", "/api/v1/limits", _ -> limits());
     routeTable.add("POST", "/api/v1/limits", this::setLimits);
   }
 
@@ -69,7 +71,7 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
     return RouteTable.DONE;
   }
 
-  private QueryLimits setLimits(RouteRequest request) {
+  private HttpReply setLimits(RouteRequest request) {
     request.mustBeOperator("set limits");
     QueryLimits wanted = request.json(QueryLimits.class);
     Optional<Long> millis =
@@ -79,7 +81,8 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
     if (millis.orElse(1L) <= 0 || bytes.orElse(0L) < 0) {
       throw Refusal.badRequest("the time must be positive, and the quota positive or 0");
     }
-    return limits(change(request, PolicyChange.ofLimits(millis, bytes)));
+    change(request, PolicyChange.ofLimits(millis, bytes));
+    return limits();
   }
 
   private ClusterPolicy change(RouteRequest request, PolicyChange change) {
@@ -91,7 +94,13 @@ record PolicyRoutes(ClusterService service, TokenSigner tokens) {
     return ABOVE_SERIALS_OF_0_1_0 + ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
-  private static QueryLimits limits(ClusterPolicy policy) {
-    return new QueryLimits(policy.maxTimeMillis() / 1e3, policy.maxQuotaBytes());
+  /** The version is read first, so it is never newer than the limits that it is shown with. */
+  private HttpReply limits() {
+    long version = await(service.version(new Versioned.Limits()));
+    ClusterPolicy policy = await(service.policy());
+    return HttpReply.json(
+        new QueryLimits(
+            policy.maxTimeMillis() / 1e3, policy.maxQuotaBytes(), Long.toString(version)),
+        version);
   }
 }

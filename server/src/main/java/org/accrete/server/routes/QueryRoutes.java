@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -107,7 +106,10 @@ final class QueryRoutes {
     }
     Origin origin = originOf(request, given);
     try {
-      return await(service.from(origin).refuseSubmission(request.caller(), requestId(origin), why));
+      return await(
+          service
+              .from(origin)
+              .refuseSubmission(request.caller(), origin.requestId().orElseThrow(), why));
     } catch (Refusal refusal) {
       throw refusal.kind().isWorthRepeating() ? refusal : failure;
     }
@@ -116,20 +118,14 @@ final class QueryRoutes {
   /** Equal submissions that have no id and save nothing may well come at once, and do no harm. */
   private static boolean hasNoCopies(RouteRequest request, QuerySubmission given) {
     return given.requestId() == null
-        && request.origin().requestId().isEmpty()
+        && request.optional("request_id").isEmpty()
         && given.saveAs() == null;
   }
 
   private static Origin originOf(RouteRequest request, QuerySubmission given) {
-    Origin origin = request.origin();
-    return origin.withRequestId(
-        hasNoCopies(request, given)
-            ? Optional.of(UUID.randomUUID().toString())
-            : Optional.ofNullable(given.requestId()).or(origin::requestId));
-  }
-
-  private static String requestId(Origin origin) {
-    return origin.requestId().orElseGet(() -> UUID.randomUUID().toString());
+    return request
+        .origin()
+        .withRequestId(Objects.requireNonNullElse(given.requestId(), request.requestId()));
   }
 
   private QueryStatus.Listing list(RouteRequest request) {
@@ -178,10 +174,10 @@ final class QueryRoutes {
 
   private QueryStatus view(
       RouteRequest request, QueryReport status, List<ErrorResponse.Diagnostic> warnings) {
-    boolean complete = status.state() == QueryState.COMPLETE;
+    boolean hasAnswer = status.state() == QueryState.COMPLETE || !status.outputs().isEmpty();
     return QueryResponses.status(
         status,
-        complete ? Optional.of(results.result(request, status.id())) : Optional.empty(),
+        hasAnswer ? Optional.of(results.result(request, status.id())) : Optional.empty(),
         warnings);
   }
 
@@ -197,7 +193,8 @@ final class QueryRoutes {
           }
           ProgramLinker.Linked linked = linker.link(given);
           Origin origin = originOf(request, given);
-          return new Compiled(origin, query(requestId(origin), given, linked), linked.warnings());
+          return new Compiled(
+              origin, query(origin.requestId().orElseThrow(), given, linked), linked.warnings());
         });
   }
 

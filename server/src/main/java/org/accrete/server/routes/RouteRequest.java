@@ -23,6 +23,20 @@ record RouteRequest(
     return origin.caller();
   }
 
+  /** Reads a version as JSON gives it, or in the quotes of an {@code ETag}. */
+  static long version(String text) {
+    if (!text.matches("(\"?)[0-9]{1,18}\\1")) {
+      throw Refusal.badRequest(
+          "If-Match takes one version, as an ETag or a `version` field gave it");
+    }
+    return Long.parseLong(text.replace("\"", ""));
+  }
+
+  /** The client's own, or else one that this node has drawn. */
+  String requestId() {
+    return origin.requestId().orElseThrow();
+  }
+
   Optional<String> optional(String name) {
     return Optional.ofNullable(values.get(name));
   }

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.UUID;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
@@ -37,12 +37,7 @@ final class RouteTable {
       Map<String, String> values = new HashMap<>();
       if (route.method().equals(method) && matches(route.path().split("/"), segments, values)) {
         url.parameters().forEach((name, given) -> values.putIfAbsent(name, given.getFirst()));
-        RouteRequest request =
-            new RouteRequest(
-                origin.withRequestId(Optional.ofNullable(values.get("request_id"))),
-                values,
-                body,
-                room);
+        RouteRequest request = new RouteRequest(withParameters(origin, values), values, body, room);
         request.verifyBody();
         Object answer = route.action().run(request);
         return answer instanceof HttpReply reply ? reply : HttpReply.json(answer);
@@ -50,6 +45,14 @@ final class RouteTable {
     }
     throw Refusal.notFound(
         "the API has no " + method + " " + url.rawPath() + "; see /openapi.yaml for what it has");
+  }
+
+  /** The node itself may repeat a change to the leader, so every request needs an id. */
+  private static Origin withParameters(Origin origin, Map<String, String> values) {
+    String id = values.get("request_id");
+    Origin named = origin.withRequestId(id == null ? UUID.randomUUID().toString() : id);
+    String version = values.get("if_match");
+    return version == null ? named : named.decidedOn(RouteRequest.version(version));
   }
 
   private static boolean matches(String[] pattern, String[] segments, Map<String, String> values) {

@@ -30,7 +30,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   private final BuildMismatches buildMismatches;
   private final Function<NodeId, FrameReader> readers;
   private final Consumer<ChannelPipeline> clients;
-  private final long acceptedNanos = System.nanoTime();
+
   private @Nullable Future<?> deadline;
   private @Nullable Opening opening;
 
@@ -69,7 +69,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
       PeerHandshake.decode(PeerHandshake.Response.class, in)
           .ifPresent(response -> admit(context, in, begun, response));
     } else if (in.getByte(in.readerIndex()) != (byte) (PeerHandshake.MAGIC >>> 24)) {
-      context.channel().attr(TcpTransport.ACCEPTED_NANOS).set(acceptedNanos);
+
       clients.accept(context.pipeline());
       context.pipeline().remove(this);
     } else if (in.readableBytes() >= Integer.BYTES

@@ -1,7 +1,6 @@
 package org.accrete.server.transport;
 
 import io.netty.channel.ChannelPipeline;
-import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -21,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * The real {@link Network}, on the one port that a node shares between its peers and its clients.
  */
 public final class TcpTransport implements Network, AutoCloseable {
-  /** When a client's connection was accepted, which may be long before its first bytes come. */
-  public static final AttributeKey<Long> ACCEPTED_NANOS = AttributeKey.valueOf("acceptedNanos");
-
   /** Longer than any lane lets data go unacknowledged. */
   private static final Duration LONGEST_IDLE = Duration.ofSeconds(15);
 

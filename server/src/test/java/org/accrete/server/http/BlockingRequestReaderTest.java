@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class BlockingRequestReaderTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
-  private final BlockingRequestReader reader = new BlockingRequestReader(channel, 0);
+  private final BlockingRequestReader reader = new BlockingRequestReader(channel);
 
   @Test
   void aRequestWhoseClientHasGoneIsNotRead() {

@@ -64,7 +64,7 @@ class AuthenticatorTest {
   }
 
   private static RequestHandler.Head showing(String token) {
-    return new RequestHandler.Head("POST", "/api/v1/invitations", token, NODE, true);
+    return new RequestHandler.Head("POST", "/api/v1/invitations", token, "", NODE, true);
   }
 
   private static ClusterService unusedService() {

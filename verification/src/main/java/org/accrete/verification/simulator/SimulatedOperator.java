@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.Origin;
 import org.accrete.verification.simulator.promises.Observation;
 
 /** Looks after the cluster between the analysts' spells of work, and knows what is really alive. */
@@ -63,8 +64,11 @@ record SimulatedOperator(SimulatedCluster cluster, SimulatedClient client, Promi
                             client.call(
                                 "dropping",
                                 service ->
-                                    service.drop(
-                                        Caller.OPERATOR, dataset.name(), dataset.name())))));
+                                    service
+                                        .from(
+                                            Origin.of(Caller.OPERATOR, 0)
+                                                .decidedOn(dataset.version()))
+                                        .drop(Caller.OPERATOR, dataset.name(), dataset.name())))));
     return CompletableFuture.allOf(forgotten, dropped).thenCompose(_ -> inspect(deadline));
   }
 

@@ -26,7 +26,7 @@ public final class FetchCommand extends Subcommand {
   public Integer call() throws IOException {
     Client client = connect();
     FinishedQuery finished = new FinishedQuery(client, terminal(), client.status(query));
-    if (!finished.complete()) {
+    if (!finished.status().hasAnswer()) {
       QueryState state = finished.status().state();
       throw new CommandFailure(
           CommandFailure.FAILED,
@@ -39,6 +39,6 @@ public final class FetchCommand extends Subcommand {
     output.defaultToWorkingFolder();
     output.prepare(terminal());
     finished.write(output, OutputOptions.Content.ANSWER);
-    return finished.report(output.printed());
+    return finished.reportAnswer(output.printed());
   }
 }

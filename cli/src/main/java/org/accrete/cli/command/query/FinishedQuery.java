@@ -61,6 +61,11 @@ public record FinishedQuery(Client client, Terminal terminal, QueryStatus status
       terminal.result(status, "");
       return CommandFailure.FAILED;
     }
+    return reportAnswer(aside);
+  }
+
+  /** As {@link #report}, for a command that has what it wanted even if a save was refused. */
+  int reportAnswer(boolean aside) {
     status.notes().forEach(note -> terminal.note("note: " + note));
     StringBuilder sizes = new StringBuilder();
     status.sizes().forEach((relation, rows) -> sizes.append(relation + "\t" + rows + "\n"));

@@ -65,7 +65,7 @@ public final class QueryCommand extends Subcommand {
             file,
             program.facts(),
             input.open(file),
-            saveAs == null ? null : new QueryOptions.Save(saveAs, replace, this::connect));
+            saveAs == null ? null : new QueryOptions.Save(saveAs, replace));
     output.prepare(terminal());
     Client client = connect();
     QueryStatus submitted = client.submit(submission);
@@ -78,7 +78,7 @@ public final class QueryCommand extends Subcommand {
     }
     terminal().note("Submitted query " + submitted.id() + ".");
     FinishedQuery finished = FinishedQuery.follow(client, terminal(), submitted.id());
-    if (finished.complete()) {
+    if (finished.status().hasAnswer()) {
       if (output.wanted()) {
         finished.write(output, OutputOptions.Content.OWN_ANSWER);
       } else if (saveAs == null && !finished.status().outputs().isEmpty()) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import org.accrete.cli.command.ClientSupplier;
 import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.files.ProgramFile;
 import org.accrete.cli.terminal.CommandFailure;
@@ -36,7 +35,7 @@ public final class QueryOptions {
   private @Nullable Long quotaBytes;
 
   /** Where to keep a query's outputs, and whether they replace relations of the same names. */
-  public record Save(String dataset, boolean replace, ClientSupplier cluster) {}
+  public record Save(String dataset, boolean replace) {}
 
   /** Reads the sources, which must be small, into the submission. */
   public QuerySubmission submission(
@@ -62,9 +61,7 @@ public final class QueryOptions {
       }
     }
     return new QuerySubmission(
-        save != null && save.replace()
-            ? save.cluster().issueRequestId()
-            : UUID.randomUUID().toString(),
+        UUID.randomUUID().toString(),
         program.source(),
         null,
         facts,

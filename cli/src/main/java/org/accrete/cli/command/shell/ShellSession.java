@@ -206,7 +206,7 @@ final class ShellSession {
             run(
                 "",
                 require(name, arguments, "\\S+ \\S+").getFirst(),
-                new QueryOptions.Save(arguments.getLast(), true, () -> client));
+                new QueryOptions.Save(arguments.getLast(), true));
         terminal.print(
             "Saved in "
                 + arguments.getLast()

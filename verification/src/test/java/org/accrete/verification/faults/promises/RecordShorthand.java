@@ -55,7 +55,7 @@ final class RecordShorthand {
             .filter(fields::containsKey)
             .map(each -> new DatasetInfo.Stored(each, List.of(), 0, false, number(fields, each), 0))
             .toList();
-    return new DatasetInfo(name, "vera", stored, 0, 0, null, null, null);
+    return new DatasetInfo(name, "vera", "1", stored, 0, 0, null, null, null);
   }
 
   private static Object cluster(Map<String, String> fields) {

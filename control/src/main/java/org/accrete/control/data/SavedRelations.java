@@ -1,0 +1,106 @@
+package org.accrete.control.data;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.IfMatch;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Versioned;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.SaveTarget;
+import org.accrete.control.state.SubmissionEntry;
+import org.accrete.core.rows.RelationSchema;
+
+/**
+ * Saves queries' outputs in data sets. A save replaces only what its client saw: the target is
+ * checked against the client's version when the query is accepted, and must be the same when it
+ * ends.
+ */
+public final class SavedRelations {
+  private final Catalogue state;
+  private final DatasetManager datasets;
+
+  public SavedRelations(WorkingState workingState, DatasetManager datasets) {
+    this.state = workingState.state();
+    this.datasets = datasets;
+  }
+
+  /** Refuses unless the caller could save these outputs now, if the request saves them at all. */
+  public SaveTarget prepare(
+      Caller caller, QueryRequest request, List<RelationSchema> outputs, IfMatch ifMatch) {
+    if (request.saveAs().isEmpty()) {
+      return SaveTarget.NONE;
+    }
+    String name = request.saveAs().get();
+    checkPermitted(caller, name);
+    datasets.diskShares().checkRoomToStore(caller);
+    if (outputs.isEmpty()) {
+      throw Refusal.badRequest("the program has no .output, so there is nothing to save");
+    }
+    Optional<DatasetEntry> dataset = state.find(DatasetEntry.class, name);
+    if (dataset.isEmpty() && ifMatch.version().isPresent()) {
+      throw ifMatch.failure("data set " + name);
+    }
+    dataset.ifPresent(found ->
+        outputs.forEach(output -> check(found, output.relation(), request.replace(), ifMatch)));
+    return target(name, outputs);
+  }
+
+  /** Saves a query's answers, in one step, or refuses and changes nothing. */
+  public void commit(SubmissionEntry submission, Map<String, Long> answers) {
+    String name = submission.request().saveAs().orElseThrow();
+    SaveTarget then = submission.target();
+    SaveTarget now = target(name, submission.outputs());
+    if (then.created().isPresent() && !then.created().equals(now.created())) {
+      throw Refusal.failed("data set " + name + " was dropped while the query ran");
+    }
+    List<String> relations = submission.outputs().stream().map(RelationSchema::relation).toList();
+    for (String relation : relations) {
+      if (!Objects.equals(then.replaced().get(relation), now.replaced().get(relation))) {
+        throw Refusal.failed(
+            "%s in data set %s was changed while the query ran".formatted(relation, name));
+      }
+    }
+    checkPermitted(submission.caller(), name);
+    List<Long> tables = relations.stream().map(answers::get).toList();
+    datasets.replace(submission.caller(), name, submission.outputs(), tables);
+  }
+
+  private void checkPermitted(Caller caller, String name) {
+    datasets.checkAddition(caller, name, List.of(), false);
+    datasets.budget().checkShare(caller.analyst());
+  }
+
+  /** A relation that is absent may have been dropped, at the latest with the last drop. */
+  private static void check(
+      DatasetEntry dataset, String relation, boolean replace, IfMatch ifMatch) {
+    Optional<DatasetEntry.StoredRelation> stored = dataset.find(relation);
+    String target = relation + " in data set " + dataset.name();
+    if (stored.isPresent() && !replace) {
+      throw Refusal.badRequest(
+          "data set %s already has %s; replace it (--replace), or save under another name"
+              .formatted(dataset.name(), relation));
+    } else if (stored.isPresent()) {
+      ifMatch.require(target, new Versioned.Dataset(dataset.name()).path());
+    }
+    long changed = stored.map(DatasetEntry.StoredRelation::version).orElse(dataset.lastDrop());
+    ifMatch.check(target, changed, dataset.version());
+  }
+
+  private SaveTarget target(String name, List<RelationSchema> outputs) {
+    Optional<DatasetEntry> dataset = state.find(DatasetEntry.class, name);
+    Map<String, Long> replaced = new TreeMap<>();
+    for (RelationSchema output : outputs) {
+      dataset
+          .flatMap(found -> found.find(output.relation()))
+          .ifPresent(stored -> replaced.put(stored.name(), stored.version()));
+    }
+    return new SaveTarget(dataset.map(DatasetEntry::created), replaced);
+  }
+}
