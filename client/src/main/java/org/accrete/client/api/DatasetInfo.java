@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record DatasetInfo(
     String name,
-    String owner, String version, List<Stored> relations,
+    String owner,
+    String version,
+    List<Stored> relations,
     int indexes,
     long indexBytes,
     @JsonInclude(NON_NULL) @Nullable Long networkBytes,

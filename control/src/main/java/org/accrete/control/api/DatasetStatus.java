@@ -14,7 +14,9 @@ import org.accrete.core.usage.ResourceUsage;
  */
 public record DatasetStatus(
     String name,
-    String owner, long version, List<Relation> relations,
+    String owner,
+    long version,
+    List<Relation> relations,
     List<View> views,
     Optional<ResourceUsage> loadUsage) {
   /** A materialised view or an index, by its table's id. */

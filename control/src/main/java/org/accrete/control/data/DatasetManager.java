@@ -299,7 +299,8 @@ public final class DatasetManager {
             .toList();
     List<DatasetStatus.Relation> relations =
         dataset.relations().stream().map(this::status).toList();
-    return new DatasetStatus(dataset.name(), dataset.owner(), dataset.version(), relations, views, Optional.empty());
+    return new DatasetStatus(
+        dataset.name(), dataset.owner(), dataset.version(), relations, views, Optional.empty());
   }
 
   private DatasetStatus.View status(CachedIndex cached, DatasetEntry dataset) {

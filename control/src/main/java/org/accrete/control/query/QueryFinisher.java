@@ -72,11 +72,15 @@ final class QueryFinisher {
     } else if (submission.request().clusterKeys().isEmpty()) {
       dropSamples(answers);
     }
-    end(run, QueryState.COMPLETE, "", tables, notes); }
+    end(run, QueryState.COMPLETE, "", tables, notes);
+  }
 
-private void dropSamples(Map<String, Table> answers) {
-answers.values().forEach(table -> workingState.put(new TableDescription(StageLifecycle.withoutSample(table))));
-}
+  private void dropSamples(Map<String, Table> answers) {
+    answers
+        .values()
+        .forEach(
+            table -> workingState.put(new TableDescription(StageLifecycle.withoutSample(table))));
+  }
 
   private List<String> notes(ActiveQuery run, Map<String, Table> answers) {
     CompiledQuery compiled = run.compiled.resultNow();

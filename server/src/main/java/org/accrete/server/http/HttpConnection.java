@@ -98,7 +98,9 @@ final class HttpConnection {
         new RequestHandler.Head(
             request.method(),
             target,
-            token, request.ifMatch(), (InetSocketAddress) channel.localAddress(),
+            token,
+            request.ifMatch(),
+            (InetSocketAddress) channel.localAddress(),
             takesWholeTokens);
     proof =
         request.challenge().isEmpty() ? Optional.empty() : handler.prove(head, request.challenge());

@@ -45,7 +45,9 @@ public interface RequestHandler {
   record Head(
       String method,
       String target,
-      String token, String ifMatch, InetSocketAddress local,
+      String token,
+      String ifMatch,
+      InetSocketAddress local,
       boolean takesWholeToken) {}
 
   /** What the headers of a request show. */

@@ -129,7 +129,11 @@ final class AnalystSession {
   }
 
   void requestOnce(String path) throws InterruptedException {
-    transport.requestOnce(random.pick(target.addresses()), "GET", path);
+    requestOnce("GET", path);
+  }
+
+  void requestOnce(String method, String path) throws InterruptedException {
+    transport.requestOnce(random.pick(target.addresses()), method, path);
   }
 
   /** Makes a request under another analyst's token, and under a forged one. */

@@ -32,6 +32,7 @@ final class ReplacingAnalyst {
   private final Map<String, Long> stored = new TreeMap<>();
 
   private long versions;
+  private long changes;
 
   ReplacingAnalyst(AnalystSession session, long mostRows) {
     this.session = session;
@@ -43,15 +44,27 @@ final class ReplacingAnalyst {
     while (!closing.get()) {
       // This one is accepted before the change, so it must not see it.
       Optional<SubmittedQuery> earlier = read();
+      Optional<String> before = version();
+      long changesBefore = changes;
       if (stored.containsKey("second") && session.random.chance(0.25)) {
         dropSecond();
       } else {
         replace();
       }
+      if (before.isPresent() && changes > changesBefore) {
+        // A drop that was decided before the change. If it acted, the next listing would show it.
+        session.requestOnce("DELETE", "datasets/" + dataset + "?if_match=" + before.get());
+      }
       earlier.ifPresent(ReplacingAnalyst::finish);
       session.requestOnce("datasets");
     }
     read().ifPresent(ReplacingAnalyst::finish);
+  }
+
+  private Optional<String> version() {
+    return stored.isEmpty()
+        ? Optional.empty()
+        : session.attempt(Action.FOLLOW, dataset, client -> client.dataset(dataset).version());
   }
 
   private void replace() throws InterruptedException {
@@ -106,6 +119,7 @@ final class ReplacingAnalyst {
   private void note(long begun, Map<String, Long> after) {
     session.recorder.write(new Changed(begun, Recorder.now(), dataset, after));
     session.noteChanged(dataset);
+    changes++;
     stored.clear();
     stored.putAll(after);
   }

@@ -106,7 +106,9 @@ public final class History {
                 seen.value().queries().stream()
                     .map(status -> new TimedReply<>(seen.exchange(), status)));
     return Stream.concat(
-            listed, replies("POST queries(/[^/]+/cancel)?|GET queries/[^/]+", QueryStatus.class))
+            listed,
+            replies(
+                "POST queries(/[^/]+/cancel|\\?if_match=.*)?|GET queries/[^/]+", QueryStatus.class))
         .sorted(Comparator.comparingLong(TimedReply::answered));
   }
 }
