@@ -167,7 +167,9 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [python gave up on a task that took over a minute](bug-python-gives-up-on-long-tasks.md) | fixed |
 | [a power cut emptied a new key and certificate](bug-tls-files-not-synced.md) | fixed |
 | [the sign-in code was in a process's arguments](bug-sign-in-code-in-arguments.md) | fixed |
-| [a listener on a dead node's port could forge answers](bug-forged-answers-on-loopback.md) | fixed, except for curl and Prometheus, where no fix is possible |
+| [a listener on a dead node's port could forge answers](bug-forged-answers-on-loopback.md) | fixed |
+| [every user of a machine could read its tables](bug-readable-folders.md) | fixed |
+| [the console ran something other than what it showed](bug-console-ran-something-else.md) | fixed |
 | [clients sent the whole token to an impostor](bug-token-sent-to-an-impostor.md) | fixed |
 | [whoever listened on a dead node's port could act as a node](bug-peer-secret-replayed.md) | fixed |
 | [a stranger ended nodes with pipelined headers](bug-stranger-fills-the-heap.md) | fixed |

@@ -62,6 +62,18 @@ def doomed(tmp_path):
 
 
 @pytest.fixture
+def browser():
+    from browser import Browser  # It skips the test if there is no Selenium.
+
+    opened = Browser()
+    try:
+        yield opened
+        assert opened.complaints() == []
+    finally:
+        opened.driver.quit()
+
+
+@pytest.fixture
 def trees():
     return real_data("merger-trees")
 

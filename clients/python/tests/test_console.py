@@ -5,20 +5,9 @@ import os
 import signal
 
 import pytest
-from browser import Browser
 from support import ENDLESS, copying, counting, eventually
 
 import accrete
-
-
-@pytest.fixture
-def browser():
-    opened = Browser()
-    try:
-        yield opened
-        assert opened.complaints() == []
-    finally:
-        opened.driver.quit()
 
 
 def test_the_browser_is_not_given_the_link_as_an_argument(browser, cluster, folder, tmp_path):

@@ -24,7 +24,11 @@ def test_a_profile_names_each_rule_with_its_line(cluster):
     assert by_line[5]["rule"] == "pair(x, y) :- few(x), few(y), x < y."
     assert by_line[5]["rows"] >= 44_850 and by_line[5]["seconds"] > 0
     assert sum(each["joined"] for each in answer.profile()) == answer.status["tuples_joined"] > 0
-    assert sum(each["disk_bytes"] for each in answer.status["stages"]) == answer.status["disk_bytes"] > 0
+    assert (
+        sum(each["disk_bytes"] for each in answer.status["stages"])
+        == answer.status["disk_bytes"]
+        > 0
+    )
 
 
 def test_wide_rows_arrive_whole_in_shorter_pages(cluster):

@@ -1,7 +1,7 @@
 // The HTTP API. The page outlives the node that served it: a request that gets no answer goes to
-// the next node. The token stays in this tab's session storage, and never enters an address.
+// the next node. The token never enters an address.
 
-import { bindToNode, expectedProof, isSafeToAsk } from "./bound-token.js";
+import { bindToNode, expectedProof, isSafeToAsk, mustBeNode } from "./bound-token.js";
 import { checkedFetch } from "./checksum.js";
 
 export const UNAUTHENTICATED = 401;
@@ -14,6 +14,9 @@ const COSTLY_SILENCE_MILLIS = 30_000;
 const origins = new Set([location.origin]);
 const boundTokens = new Map();
 
+/** When this page's own node has restarted it is asked first again, which renews what is stored. */
+let ownPid;
+
 export class Refusal extends Error {
   constructor(status, { message, diagnostics = [] }) {
     super(message);
@@ -22,10 +25,25 @@ export class Refusal extends Error {
   }
 }
 
+let wholeToken;
+
+/**
+ * Whoever takes this node's port can serve a page that reads the tab's storage. So without TLS the
+ * storage holds only the token that is bound to this node's process, which `restore` exchanges.
+ */
 export const token = {
-  get: () => sessionStorage.getItem("token"),
-  set: (value) => sessionStorage.setItem("token", value),
-  forget: () => sessionStorage.removeItem("token"),
+  get: () => wholeToken,
+  set: (value) => (wholeToken = value),
+  forget() {
+    wholeToken = undefined;
+    sessionStorage.removeItem("token");
+  },
+  async restore() {
+    const stored = sessionStorage.getItem("token");
+    if (!stored?.includes(".~")) return token.set(stored);
+    const { url } = await ask(location.origin, "invitations", stored, { method: "POST" });
+    await redeem(url.split("#invitation=")[1]);
+  },
 };
 
 export const get = (path) => call("GET", path, undefined, SILENCE_MILLIS);
@@ -41,7 +59,16 @@ export async function survey() {
   const cluster = await get("cluster");
   const named = cluster.nodes.map((node) => `${location.protocol}//${node.id}`);
   for (const origin of named.filter(isSafeToAsk)) origins.add(origin);
+  const pid = cluster.nodes.find((node) => node.id === location.host)?.pid;
+  if (pid !== ownPid) putFirst(location.origin);
+  ownPid = pid;
   return cluster;
+}
+
+function putFirst(origin) {
+  const all = [origin, ...origins];
+  origins.clear();
+  for (const each of all) origins.add(each);
 }
 
 export async function redeem(code) {
@@ -56,6 +83,7 @@ async function call(method, path, body, silence) {
   for (const [origin, limit] of attempts) {
     try {
       const signal = AbortSignal.timeout(limit);
+      if (body) await mustBeNode(token.get(), origin, newRequestId(), signal);
       const send = (bearer) => ask(origin, path, bearer, { method, body, signal }, token.get());
       return await withToken(origin, signal, send);
     } catch (error) {
@@ -83,6 +111,7 @@ async function withToken(origin, signal, send) {
   }
   const bound = await bindToNode(token.get(), origin, signal);
   boundTokens.set(origin, { token: token.get(), bound });
+  if (origin === location.origin) sessionStorage.setItem("token", bound);
   return send(bound);
 }
 

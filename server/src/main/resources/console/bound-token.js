@@ -19,10 +19,24 @@ export function isSafeToAsk(origin) {
 
 export async function bindToNode(token, origin, signal) {
   const address = boundAddress(origin);
-  if (!address || !token.includes(".")) return token;
+  if (!address) return token;
 
   const { nonce } = await (await fetch(`${origin}/health`, { signal })).json();
+  return bind(token, address, nonce);
+}
+
+async function bind(token, address, nonce) {
   return `${token.slice(0, token.lastIndexOf(".") + 1)}~${await sign(token, `${address} ${nonce}`)}`;
+}
+
+/** Fails unless a node listens at this origin now. */
+export async function mustBeNode(token, origin, challenge, signal) {
+  const proof = await expectedProof(token, origin, challenge);
+  if (!proof) return;
+  const greeting = await bind(token, boundAddress(origin), "");
+  const headers = { Authorization: `Bearer ${encodeURI(greeting)}`, "Accrete-Challenge": challenge };
+  const response = await fetch(`${origin}/health`, { headers, signal });
+  if (response.headers.get("Accrete-Proof") !== proof) throw new Error("it is not a node");
 }
 
 /** What a node at this origin answers to the challenge, or undefined if it need not. */

@@ -2,7 +2,7 @@
 
 import { get, getRows } from "./api.js";
 import { button, h } from "./dom.js";
-import { draft } from "./editor/page.js";
+import { draft } from "./editor/draft.js";
 import { rowBrowser } from "./rows.js";
 import { bytes, several } from "./units.js";
 
@@ -16,7 +16,7 @@ export function datasetPage(name) {
   let dataset;
 
   const query = button("button", "Query it", errors, () => {
-    draft.set({ ...draft.get(), dataset: name });
+    draft.change({ datasets: [name], use: {} });
     location.hash = "#/editor";
   });
 

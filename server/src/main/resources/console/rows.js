@@ -2,6 +2,7 @@
 
 import { getRows } from "./api.js";
 import { button, h, patch, table } from "./dom.js";
+import { symbol } from "./symbol.js";
 import { exact, several } from "./units.js";
 
 const PAGE_ROWS = 20;
@@ -37,7 +38,9 @@ export function rowBrowser({ name, columns, rows: total, path, partial = false }
     page = next;
     const range = lastPage > 0 ? `${exact(from + 1)}–${exact(to)} of ` : "";
     patch(position, range + several(total, "row") + (partial ? " so far" : ""));
-    patch(content, table(headings, rows, "No rows."));
+    const cell = (value, at) => (columns[at].type === "symbol" ? symbol(value) : value);
+    const cells = rows.map((row) => row.map(cell));
+    patch(content, table(headings, cells, "No rows."));
     patch(errors);
   }
 

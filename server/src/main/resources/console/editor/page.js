@@ -3,32 +3,19 @@
 import { get, newRequestId, post } from "../api.js";
 import { button, card, h, patch } from "../dom.js";
 import { codeArea } from "./code.js";
+import { draft } from "./draft.js";
+import { parameterFields, sourceFields } from "./inputs.js";
 
 const TYPING_PAUSE_MILLIS = 250;
-const FIRST_DRAFT = {
-  name: "untitled.dl",
-  text: `// Write rules here, or take a program from the library.
-.decl square(n: number, value: number)
-.output square
-square(1, 1).
-square(n + 1, v + 2 * n + 1) :- square(n, v), n < 100.
-`,
-  dataset: "",
-  facts: "",
-};
-
-/** What is being written, which outlasts a visit to another page. */
-export const draft = {
-  get: () => JSON.parse(sessionStorage.getItem("draft")) ?? FIRST_DRAFT,
-  set: (value) => sessionStorage.setItem("draft", JSON.stringify(value)),
-};
+const MOST_FACT_LINES_SHOWN = 8;
 
 export function editorPage() {
+  const opened = draft.get();
   const [library, verdict, outlet] = [h("div.library"), h("div.verdict"), h("div")];
-  const name = h("input", { name: "name", oninput: save });
-  const dataset = h("select", { name: "dataset", onchange: edited });
-  const facts = h("textarea", { name: "facts", rows: 1, placeholder: "galaxy(42)" });
-  const parameters = h("div.row.controls.parameters");
+  const name = h("input", { name: "name", oninput: edited });
+  const sources = sourceFields(opened, edited);
+  const facts = h("textarea", { name: "facts", placeholder: "galaxy(42)", oninput: edited });
+  const parameters = parameterFields(opened.parameters, edited);
   const code = codeArea(
     () => {
       typed = true;
@@ -39,60 +26,48 @@ export function editorPage() {
   const program = () => ({ name: name.value, text: code.text() });
   let timer;
   let listed = false;
-  let typed = draft.get().typed;
+  let typed = opened.typed;
+  /** A reply to a request that was sent before the last edit is about something else. */
+  let edits = 0;
 
   function save() {
-    const chosen = listed ? dataset.value : draft.get().dataset;
-    draft.set({ ...program(), dataset: chosen, facts: facts.value, typed });
+    const inputs = { ...sources.values(), facts: facts.value, parameters: parameters.values() };
+    draft.change({ ...program(), ...inputs, typed });
   }
 
   function edited() {
-    save();
+    edits++;
+    patch(outlet);
+    facts.rows = Math.min(facts.value.split("\n").length, MOST_FACT_LINES_SHOWN);
     clearTimeout(timer);
     timer = setTimeout(check, TYPING_PAUSE_MILLIS);
+    save();
   }
 
   function open(source) {
     name.value = source.name;
     code.setText(source.text);
-    patch(outlet);
     edited();
   }
 
   async function check() {
-    const asked = program();
-    const chosen = listed ? dataset.value : draft.get().dataset;
-    const context = { datasets: chosen ? [chosen] : [], supplied: facts.value.match(/^\s*\w+/gm) };
-    context.supplied = context.supplied?.map((relation) => relation.trim());
-    const outcome = await post("check", { ...asked, ...context }).catch((error) => error);
-    if (asked.text !== code.text()) return;
+    const [asked, askedAt] = [program(), edits];
+    const { datasets, use } = sources.values();
+    const supplied = facts.value.match(/^\s*[\w.?]+/gm)?.map((relation) => relation.trim());
+    const outcome = await post("check", { ...asked, datasets, use, supplied }).catch((e) => e);
+    if (askedAt !== edits || !sheet.isConnected) return;
     const here = (diagnostics = []) => diagnostics.filter((each) => each.file === asked.name);
     code.mark(here(outcome.diagnostics), here(outcome.warnings));
-    if (outcome.parameters) offer(outcome.parameters);
+    if (outcome.parameters) parameters.offer(outcome.parameters);
+    save();
     patch(verdict, outcome instanceof Error ? complaints(outcome) : signature(outcome));
   }
 
-  /** A field for each parameter. One that is left empty keeps its default. */
-  function offer(declared) {
-    const given = givenParameters();
-    const field = ({ name, value }) =>
-      h("label", name, h("input", { name, placeholder: value, value: given[name] ?? "" }));
-    parameters.replaceChildren(...declared.map(field));
-  }
-
-  function givenParameters() {
-    const fields = [...parameters.querySelectorAll("input")].filter((field) => field.value);
-    return Object.fromEntries(fields.map((field) => [field.name, field.value]));
-  }
-
   function submission() {
+    if (draft.get().missing) throw new Error("First say whether to go on without those facts.");
     const lines = facts.value.split("\n").filter((line) => line.trim());
-    return {
-      program: program(),
-      dataset: dataset.value || null,
-      facts: lines,
-      parameters: givenParameters(),
-    };
+    const inputs = { ...sources.values(), facts: lines, parameters: parameters.values() };
+    return { program: program(), ...inputs };
   }
 
   const run = button("button.primary", "Run", outlet, async () => {
@@ -100,15 +75,25 @@ export function editorPage() {
     location.hash = `#/queries/${query.id}`;
   });
   const explain = button("button", "Explain", outlet, async () => {
-    patch(outlet, h("pre.listing", (await post("explain", submission())).plan));
+    const askedAt = edits;
+    const { plan } = await post("explain", submission());
+    if (askedAt === edits) patch(outlet, h("pre.listing", plan));
   });
+  const goOn = button("button", "Go on without them", outlet, () => {
+    draft.change({ missing: null });
+    missing.remove();
+    patch(outlet);
+  });
+  const missing = opened.missing && h("p.notice.warning.missing", opened.missing, " ", goOn);
 
   function libraryButton(entry) {
     const label = [h("strong", entry.name), h("span.quiet", entry.summary)];
     return button("button", label, outlet, async () => {
       if (typed && !confirm(`Replace your rules by ${entry.name}?`)) return;
+      const source = await get(`rules/${entry.name}`);
       typed = false;
-      open(await get(`rules/${entry.name}`));
+      parameters.clear();
+      open(source);
     });
   }
 
@@ -116,24 +101,22 @@ export function editorPage() {
     if (listed) return;
     const [{ rules }, { datasets }] = await Promise.all([get("rules"), get("datasets")]);
     library.append(...rules.map(libraryButton));
-    const options = datasets.map((each) => new Option(each.name, each.name));
-    dataset.append(new Option("none", ""), ...options);
-    dataset.value = draft.get().dataset ?? "";
+    sources.offer(datasets.map((each) => each.name));
     listed = true;
   }
 
-  facts.addEventListener("input", edited);
-  facts.value = draft.get().facts;
-  open(draft.get());
+  facts.value = opened.facts;
+  open(opened);
   const controls = h(
     "div.row.controls",
     h("label", "Name", name),
-    h("label", "Data set", dataset),
+    sources.elements,
     h("label.grow", "Facts for this query, one a line", facts),
     explain,
     run,
   );
-  const sheet = h("section.card", controls, parameters, outlet, code.element, verdict);
+  const above = [controls, parameters.element, missing, outlet];
+  const sheet = h("section.card", above, code.element, verdict);
   return { title: "New query", element: h("div.editor", card("Library", library), sheet), refresh };
 }
 

@@ -2,21 +2,22 @@
 
 import { get, newRequestId, post } from "../api.js";
 import { badge, button, card, h, patch } from "../dom.js";
-import { draft } from "../editor/page.js";
+import { copyQuery } from "../editor/draft.js";
 import { bytes, count, hasEnded, seconds } from "../units.js";
+import { inputs } from "./inputs.js";
 import { profile } from "./profile.js";
 import { results } from "./results.js";
 import { tracks } from "./tracks.js";
 
 export function queryPage(id) {
   const [heading, errors, body, rules] = [h("div.grow"), h("div"), h("div"), h("div")];
+  const given = h("div");
   const outputs = results(id);
   const timeline = tracks();
-  let query;
   let settled = false;
 
   const edit = button("button", "Edit a copy", errors, async () => {
-    draft.set({ ...(await get(`queries/${id}/program`)), dataset: query?.dataset, facts: "" });
+    await copyQuery(id);
     location.hash = "#/editor";
   });
   const cancel = button("button", "Cancel", errors, async () => {
@@ -27,7 +28,8 @@ export function queryPage(id) {
 
   async function refresh(cluster) {
     if (settled) return;
-    query = await get(`queries/${id}`);
+    const query = await get(`queries/${id}`);
+    if (!given.hasChildNodes()) patch(given, await inputs(id));
     const [series, costs] = await Promise.all([
       get(`queries/${id}/timeline`),
       get(`queries/${id}/profile`),
@@ -53,6 +55,7 @@ export function queryPage(id) {
     errors,
     body,
     timeline.element,
+    card("Inputs", given),
     card("Results", outputs.element),
     card("Time of all workers, rows derived and tuples joined, by rule", rules),
   );

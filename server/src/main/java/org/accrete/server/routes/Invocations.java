@@ -77,7 +77,13 @@ final class Invocations {
         given.only(),
         given.facts(),
         given.factRows(),
-        given.listsEveryFact());
+        given.listsEveryFact() && !isOfAnEarlierRelease(request));
+  }
+
+  /** Such a query shows that it had options, but has no record of them, nor of its facts. */
+  private static boolean isOfAnEarlierRelease(QueryRequest request) {
+    return request.invocation().equals(Invocation.NONE)
+        && (request.dataset().isPresent() || request.program().contains("\n#line 1 \"<"));
   }
 
   /** Clients send a library program's text, which the command has given its included files. */

@@ -61,9 +61,9 @@ final class ClusterStartCommand extends Subcommand {
 
   @Mixin private NodeFolderOptions folders;
 
-  // Keeps tokens from an impostor on a dead node's port. Off by default because the cluster is on
-  // loopback, clients then need its certificate, and first runs took up to a fifth longer. Turn it
-  // on if the machine is shared. See journal/bug-forged-answers-on-loopback.md and
+  // Lets a browser tell the console from an impostor on a dead node's port. Off by default because
+  // browsers warn of the certificate, and first runs took up to a fifth longer. Turn it on to use
+  // the console on a shared machine. See journal/bug-forged-answers-on-loopback.md and
   // journal/performance-runs.md.
   @Option(names = "--tls", description = "Encrypt all traffic, as a cluster of real machines does.")
   private boolean tls;

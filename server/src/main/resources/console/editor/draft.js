@@ -1,0 +1,60 @@
+// What is being written. It outlasts a reload, and a visit to another page.
+
+import { get } from "../api.js";
+
+/** `missing` says which facts a copied query had that the cluster did not keep. */
+const BLANK = {
+  name: "untitled.dl",
+  text: `// Write rules here, or take a program from the library.
+.decl square(n: number, value: number)
+.output square
+square(1, 1).
+square(n + 1, v + 2 * n + 1) :- square(n, v), n < 100.
+`,
+  typed: false,
+  datasets: [],
+  use: {},
+  only: [],
+  parameters: {},
+  facts: "",
+  missing: null,
+};
+
+/** What linking adds to a program's end. The last section ties each input to a data set. */
+const LINKED_SECTION = /\n#line 1 "<(parameters|outputs|stored relations)>"\n(?:\..*\n)+$/;
+
+export const draft = {
+  get: () => ({ ...BLANK, ...JSON.parse(sessionStorage.getItem("draft")) }),
+  change: (fields) => sessionStorage.setItem("draft", JSON.stringify({ ...draft.get(), ...fields })),
+};
+
+/** Makes the draft a query's program, with everything that the query was given. */
+export async function copyQuery(id) {
+  const given = await get(`queries/${id}/submission`);
+  const { program, library, source, datasets, use, only, parameters, facts } = given;
+  const text = library ? (await get(`rules/${library}`)).text : (source ?? unlinked(given));
+  const copy = { name: program.name, text, datasets, use, only, parameters };
+  const missing = given.all_facts ? null : missingFacts(given);
+  draft.change({ ...BLANK, ...copy, facts: facts.join("\n"), missing });
+}
+
+/** Describes the facts that came with a query, but that the cluster cannot list. */
+export function missingFacts({ facts, fact_rows: rows }) {
+  const unlisted = Object.entries(rows).filter(([, count]) => !count || !facts.length);
+  const counts = unlisted.map(([relation, count]) => `${relation} (${count} rows)`);
+  return counts.length
+    ? `The query was given ${counts.join(", ")}, which the cluster does not keep as text.`
+    : "An earlier release ran the query, and did not keep its facts.";
+}
+
+/** A query of an earlier release has its options nowhere but in its text, so there they stay. */
+function unlinked({ program, parameters, only }) {
+  const recorded = {
+    "stored relations": true,
+    outputs: only.length > 0,
+    parameters: Object.keys(parameters).length > 0,
+  };
+  let text = program.text;
+  while (recorded[text.match(LINKED_SECTION)?.[1]]) text = text.replace(LINKED_SECTION, "");
+  return text;
+}

@@ -1,0 +1,45 @@
+// What a query was given, since its answer means nothing without that.
+
+import { get, post } from "../api.js";
+import { h } from "../dom.js";
+import { missingFacts } from "../editor/draft.js";
+import { highlight } from "../editor/highlight.js";
+import { symbol } from "../symbol.js";
+
+export async function inputs(id) {
+  const given = await get(`queries/${id}/submission`);
+  // Only the program knows its defaults. One of an earlier release may no longer compile.
+  const { parameters = [] } = await post("check", given.program).catch(() => ({}));
+  const defaults = parameters.filter(({ name }) => !Object.hasOwn(given.parameters, name));
+  const setting = (name, value) => h("div", `${name} = `, symbol(value));
+  const link = (name) => h("div", h("a", { href: `#/datasets/${name}` }, name));
+  const entry = (title, kind, ...content) => {
+    const present = content.flat().filter(Boolean);
+    return [h("dt.quiet", title), h(`dd.${kind}`, present.length ? present : "none")];
+  };
+  return [
+    h(
+      "dl.inputs",
+      entry(
+        "Data sets",
+        "datasets",
+        given.datasets.map(link),
+        Object.entries(given.use).map(([name, from]) => h("div", `${name} is from ${from}`)),
+      ),
+      entry(
+        "Parameters",
+        "parameters",
+        Object.entries(given.parameters).map(([name, value]) => setting(name, value)),
+        defaults.map(({ name, value }) => setting(name, value)),
+      ),
+      entry(
+        "Facts",
+        "facts",
+        given.facts.map((fact) => h("div", fact)),
+        !given.all_facts && h("div.quiet", missingFacts(given)),
+      ),
+      given.only.length > 0 && entry("Only these outputs", "only", given.only.join(", ")),
+    ),
+    h("details", h("summary", "Program"), h("pre.listing", highlight(given.program.text))),
+  ];
+}
