@@ -24,4 +24,18 @@ as `-0.00` failed `v >= 0`, and `round(-0.3)` had a histogram bin to itself. C, 
 `range` needs nothing, because a sum is -0.0 only if both terms are. The printer still writes `-0`, since answers that
 were finished before the change keep their bytes. The reference evaluator normalises by itself, in `Value.Real`.
 
-**Tests.** `operators.txt`, `zeros` in `corners.dl`, and `SilentChangesTest`.
+## Tables that were stored before
+
+They may hold -0.0, even beside 0.0 in rows that are otherwise equal, and a clustered or saved table is routed and keyed by those bits.
+
+| option | verdict |
+| --- | --- |
+| Rewrite them during the upgrade | The lasting answer, but it belongs in a conversion of the table format, so that data is rewritten only once. |
+| Put a rule that adds 0.0 in front of each such relation | Not built. It touches only the compiler, but a derived relation has no cached indexes, so each query would shuffle it again. |
+| Normalise in scans, and plan such a table as a plain load | Chosen. The planner already expects repeats in a loaded table, and never probes one. The indexes that it builds are normalised, and cached. |
+
+`Table.zerosNormalized` reads as false in older entries, and a table's bounds often rule -0.0 out, as for masses. The sample is normalised too, because the planner
+turns a relation of one row into constants. Once old tables have been converted, delete `zerosNormalized`, `mayHoldNegativeZero`, and the
+calls of `Type.normalize` in `TableScan` and `RelationSource`. Until then, a listing counts both zeros of such a table.
+
+**Tests.** `operators.txt`, `zeros` in `corners.dl`, `SilentChangesTest`, and `NegativeZeroUpgradeTest`, which opens a folder that format 3's release wrote.

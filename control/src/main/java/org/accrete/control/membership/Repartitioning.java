@@ -56,14 +56,7 @@ final class Repartitioning {
     for (TableDescription description : workingState.state().all(TableDescription.class)) {
       Table table = description.table();
       if (!(table.route() instanceof Route.Anywhere && table.key().isEmpty())) {
-        workingState.put(
-            new TableDescription(
-                new Table(
-                    table.id(),
-                    table.types(),
-                    new Route.Anywhere(),
-                    List.of(),
-                    table.statistics())));
+        workingState.put(new TableDescription(table.asLoaded()));
       }
     }
   }

@@ -80,12 +80,7 @@ public record RowBlock(List<Type> types, long[][] columns, int rows, SymbolDicti
   /** Turns each -0.0 into 0.0, in place. Rows from outside pass through this on their way in. */
   public RowBlock normalizeZeros() {
     for (int column = 0; column < columns.length; column++) {
-      if (types.get(column) == Type.FLOAT) {
-        long[] values = columns[column];
-        for (int row = 0; row < rows; row++) {
-          values[row] = Values.ofFloat(Double.longBitsToDouble(values[row]));
-        }
-      }
+      types.get(column).normalize(columns[column], rows);
     }
     return this;
   }

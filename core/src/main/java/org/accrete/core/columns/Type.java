@@ -29,6 +29,18 @@ public enum Type {
     };
   }
 
+  /** The value as the engine holds it, which differs only for -0.0. */
+  public long normalize(long value) {
+    return this == FLOAT ? Values.ofFloat(Double.longBitsToDouble(value)) : value;
+  }
+
+  /** Normalizes the first {@code count} values in place. */
+  public void normalize(long[] values, int count) {
+    for (int row = 0; this == FLOAT && row < count; row++) {
+      values[row] = normalize(values[row]);
+    }
+  }
+
   /** The bits of a value that are the same on every node, and so may be hashed for routing. */
   public long portableBits() {
     return this == SYMBOL ? SymbolDictionary.CONTENT_BITS : -1L;

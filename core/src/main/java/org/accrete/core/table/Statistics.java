@@ -67,6 +67,10 @@ public record Statistics(
       return new ColumnBounds(least, greatest);
     }
 
+    public boolean admit(long sortable) {
+      return least <= sortable && sortable <= greatest;
+    }
+
     ColumnBounds union(ColumnBounds other) {
       return new ColumnBounds(Math.min(least, other.least), Math.max(greatest, other.greatest));
     }

@@ -60,6 +60,8 @@ final class TableScan implements FactSource {
     } else {
       files.get(file).read(column, first, count, values);
     }
+    // Only for the tables that Table.mayHoldNegativeZero speaks of; it changes nothing in others.
+    files.get(file).types().get(column).normalize(values, count);
   }
 
   private int length(TableFile part) {

@@ -71,7 +71,8 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
             table.route(),
             table.key(),
             table.statistics(),
-            Optional.of(derivation)),
+            Optional.of(derivation),
+            true),
         partitions);
   }
 

@@ -52,7 +52,9 @@ public sealed interface RelationSource {
   record OfTable(Table table, List<Integer> columns, Optional<Shared> shared)
       implements RelationSource {
     public static OfTable loaded(Table table) {
-      return whole(table, Optional.of(new Shared(Long.toString(table.id()), List.of(table.id()))));
+      return whole(
+          table.mayHoldNegativeZero() ? table.asLoaded() : table,
+          Optional.of(new Shared(Long.toString(table.id()), List.of(table.id()))));
     }
 
     public static OfTable whole(Table table, Optional<Shared> shared) {
@@ -80,7 +82,10 @@ public sealed interface RelationSource {
       List<Statistics.Sampled> sample = table.statistics().sample();
       for (Statistics.Sampled sampled : sample.subList(0, Math.min(count, sample.size()))) {
         long[] row = new long[columns.size()];
-        Arrays.setAll(row, column -> sampled.values()[columns.get(column)]);
+        for (int column = 0; column < row.length; column++) {
+          int stored = columns.get(column);
+          row[column] = table.types().get(stored).normalize(sampled.values()[stored]);
+        }
         rows.add(row);
       }
       return rows;

@@ -1,0 +1,60 @@
+package org.accrete.verification.endtoend;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens what {@code verification/stored-formats/make-negative-zero} kept. */
+class NegativeZeroUpgradeTest {
+  private static final Path ARCHIVE = Path.of("stored-formats/negative-zero.tar.gz");
+
+  /** Scans, probes by either column, a count, a negation, and a relation of one row. */
+  private static final String QUESTIONS =
+      """
+      ?- speed(h, v).
+      ?- speed(h, 0).
+      ?- speed(15, v).
+      ?- speed(a, v), speed(b, v), a < b.
+      ?- n = count : { speed(_, _) }.
+      ?- h = range(0, 30), n = count : { speed(h, _) }, !speed(h, 0).
+      ?- rest(v), speed(h, v).
+      ?- rest(v), v >= 0.
+      """;
+
+  @Test
+  void oldDataSetsAnswerAsAFreshLoadDoesAndOldAnswersKeepTheirBytes(@TempDir Path folder)
+      throws Exception {
+    Shell shell = new Shell(folder);
+    shell.script("tar -xzf " + ARCHIVE.toAbsolutePath()).expect(0);
+    shell.write("questions.dl", QUESTIONS);
+    String address = Files.readString(shell.path("address")).strip();
+    Process node =
+        shell.start(
+            "node --data data --threads 2 --memory 512M --allow backup --listen %s --coordinators %s"
+                .formatted(address, address));
+    try {
+      Shell client = shell.with("ACCRETE_CLUSTER", address);
+      client.until("cluster status", now -> now.get("ready").asBoolean());
+      client.json("fetch 1 -D fetched");
+      assertEquals(shell.sortedLines("answer/speed.csv"), shell.sortedLines("fetched/speed.csv"));
+
+      client.json("load fresh --schema read.dl -F .");
+      JsonNode fresh = client.json("query questions.dl --dataset fresh").get("outputs");
+      assertEquals(
+          List.of("300", "20", "1", "190", "1", "10", "20", "1"), fresh.findValuesAsText("rows"));
+
+      client.json("restore restored backup");
+      for (String dataset : List.of("plain", "saved", "by-speed", "by-id", "restored")) {
+        assertEquals(
+            fresh, client.json("query questions.dl --dataset " + dataset).get("outputs"), dataset);
+      }
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+  }
+}
