@@ -17,6 +17,12 @@ public final class ConstructedAnswers {
     GeneratorKind kind = GeneratorKind.labelled(spec.kind());
     if (kind == GeneratorKind.UNIVERSE && program == DirectSolver.LINEAGE) {
       return Optional.of(new ParticleMembership(spec).lineage());
+    } else if (kind == GeneratorKind.REALISTIC_UNIVERSE && program == DirectSolver.LINEAGE) {
+      return Optional.of(new ClumpLineage(new RealisticUniverse(spec)).outputs());
+    } else if (kind == GeneratorKind.REALISTIC_GRAPH && program == DirectSolver.COMPONENTS) {
+      return Optional.of(Map.of("component", new RealisticGraph(spec).components()));
+    } else if (kind == GeneratorKind.REALISTIC_GRAPH && program == DirectSolver.SHORTEST_PATHS) {
+      return Optional.of(Map.of("distance", new RealisticGraph(spec).distances()));
     } else if (kind != GeneratorKind.DEEP_FOREST) {
       return Optional.empty();
     }

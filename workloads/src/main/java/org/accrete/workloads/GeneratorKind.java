@@ -9,6 +9,9 @@ import org.accrete.core.rows.RowSource;
 /** The kinds of data that can be generated. */
 public enum GeneratorKind {
   UNIVERSE("particles in merging haloes: member, galaxy"),
+  REALISTIC_UNIVERSE(
+      "the same with the statistics of a real run, in 100 snapshots: member, galaxy"),
+  REALISTIC_GRAPH("a deep graph with many routes and one giant component: edge, source"),
   HALO_GRAPH("a universe's haloes, linked to progenitors and satellites: edge, source"),
   DEEP_FOREST("merger trees as a deep graph, in shuffled order: edge, source"),
   GRAPH("a weighted power-law graph, with a giant hub if you like: edge, source"),
@@ -35,8 +38,10 @@ public enum GeneratorKind {
 
   public List<GeneratorOption> options() {
     return switch (this) {
-      case UNIVERSE, HALO_GRAPH, DEEP_FOREST ->
+      case UNIVERSE, HALO_GRAPH, DEEP_FOREST, REALISTIC_GRAPH ->
           List.of(MergerHistory.SNAPSHOTS, MergerHistory.GALAXIES);
+      case REALISTIC_UNIVERSE ->
+          List.of(RealisticUniverse.SNAPSHOTS, MergerHistory.GALAXIES, RealisticUniverse.ONLY);
       case GRAPH -> List.of(PowerLawGraph.HUB, PowerLawGraph.HUB_DIRECTION);
       case PATH -> List.of(LongPath.ORDER);
       case FAMILIES, CITATIONS, POINTERS -> List.of(ClusteredLinks.CLUSTER);
@@ -46,6 +51,8 @@ public enum GeneratorKind {
   List<RowSource> sources(GeneratorSpec spec) {
     return switch (this) {
       case UNIVERSE -> new ParticleMembership(spec).sources();
+      case REALISTIC_UNIVERSE -> new RealisticUniverse(spec).sources();
+      case REALISTIC_GRAPH -> new RealisticGraph(spec).sources();
       case HALO_GRAPH -> new HaloGraph(spec).sources();
       case DEEP_FOREST -> new DeepForest(spec).sources();
       case GRAPH -> new PowerLawGraph(spec).sources();

@@ -2,6 +2,8 @@ package org.accrete.workloads;
 
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
 
@@ -14,6 +16,7 @@ import org.accrete.core.rows.RowSource;
  */
 public record GeneratorSpec(String kind, long seed, long rows, Map<String, String> options) {
   private static final long MOST_ROWS = 100_000_000_000L;
+  private static final Pattern RANGE = Pattern.compile("(\\d{1,9})(?:-(\\d{1,9}))?");
 
   /**
    * The data set's relations, the largest first.
@@ -40,7 +43,7 @@ public record GeneratorSpec(String kind, long seed, long rows, Map<String, Strin
       case UNIVERSE -> MergerHistory.heapBytes(this, ParticleMembership.ROWS_PER_CELL);
       case HALO_GRAPH -> MergerHistory.heapBytes(this, HaloGraph.TRIAL_ROWS_PER_CELL);
       case DEEP_FOREST -> 2L * Integer.BYTES * Math.clamp(rows, 0, DeepForest.TILE_EDGES);
-      case GRAPH, PATH, FAMILIES, CITATIONS, POINTERS -> 0;
+      case REALISTIC_UNIVERSE, REALISTIC_GRAPH, GRAPH, PATH, FAMILIES, CITATIONS, POINTERS -> 0;
     };
   }
 
@@ -56,6 +59,25 @@ public record GeneratorSpec(String kind, long seed, long rows, Map<String, Strin
     } catch (NumberFormatException e) {
       throw error(option.name() + " cannot be " + text, remedy);
     }
+  }
+
+  /** Both ends are included. */
+  record Range(int first, int last) {}
+
+  /** One number, two with a dash between them, or by default all from 0. */
+  Range range(GeneratorOption option, int most) {
+    String text = text(option);
+    Matcher ends = RANGE.matcher(text.equals(option.fallback()) ? "0-" + most : text);
+    if (ends.matches()) {
+      int first = Integer.parseInt(ends.group(1));
+      int last = ends.group(2) == null ? first : Integer.parseInt(ends.group(2));
+      if (first <= last && last <= most) {
+        return new Range(first, last);
+      }
+    }
+    throw error(
+        option.name() + " cannot be " + text,
+        "Give a number from 0 to " + most + ", or a range such as 0-" + most + ".");
   }
 
   String choice(GeneratorOption option, String... choices) {

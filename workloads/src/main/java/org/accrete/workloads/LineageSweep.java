@@ -12,7 +12,7 @@ import org.accrete.workloads.direct.OutputDigest;
  * size.
  */
 final class LineageSweep {
-  private static final int FEWEST_SHARED = 10;
+  static final int FEWEST_SHARED = 10;
   private static final int NONE = ParticleMembership.NO_HALO;
 
   private final ParticleMembership universe;
@@ -112,7 +112,7 @@ final class LineageSweep {
     return halo != NONE && galaxiesOf[0][halo] != null;
   }
 
-  private static int[] union(int[] left, int[] right) {
+  static int[] union(int[] left, int[] right) {
     return IntStream.concat(IntStream.of(left), IntStream.of(right)).sorted().distinct().toArray();
   }
 }

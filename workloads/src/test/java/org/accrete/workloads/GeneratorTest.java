@@ -51,7 +51,10 @@ class GeneratorTest {
         sample.sources().stream().mapToLong(s -> sample.rows(s.schema().relation()).size()).sum();
     assertEquals(400_000, (double) rows, 40_000);
     List<List<Long>> first = GeneratedSample.split(sample.sources().getFirst(), 0);
-    assertTrue(first.stream().allMatch(row -> Math.abs((double) row.getFirst()) > 1e9));
+    // A simulation numbers its particles from 1.
+    assertEquals(
+        kind != GeneratorKind.REALISTIC_UNIVERSE,
+        first.stream().allMatch(row -> Math.abs((double) row.getFirst()) > 1e9));
     assertNotEquals(
         first,
         GeneratedSample.split(
@@ -137,7 +140,16 @@ class GeneratorTest {
     "COMPONENTS, deep-forest, 1200000, 900, 25",
     "SHORTEST_PATHS, deep-forest, 1200000, 900, 30",
     "HEIGHT, deep-forest, 1200000, 900, 25",
-    "SHORTEST_PATHS, deep-forest, 50, 2, 100"
+    "SHORTEST_PATHS, deep-forest, 50, 2, 100",
+    "LINEAGE, realistic-universe, 3000000, 100, 25",
+    "LINEAGE, realistic-universe, 2000000, 24, 100",
+    "LINEAGE, realistic-universe, 1, 2, 100",
+    "COMPONENTS, realistic-graph, 1200000, 900, 25",
+    "COMPONENTS, realistic-graph, 300000, 51, 25",
+    "COMPONENTS, realistic-graph, 1, 2, 25",
+    "SHORTEST_PATHS, realistic-graph, 1200000, 900, 30",
+    "SHORTEST_PATHS, realistic-graph, 1200000, 5, 1",
+    "SHORTEST_PATHS, realistic-graph, 1, 2, 100"
   })
   void constructedAnswersAgreeWithTheDirectAlgorithms(
       DirectSolver program, String kind, long rows, String snapshots, String galaxies) {
