@@ -38,6 +38,7 @@ final class AccreteTrial {
   private final Random random;
   private final Path files;
   private final String dataset;
+  private long rows;
 
   /** The folder holds the input as text, if the settings ask for that. */
   AccreteTrial(
@@ -90,13 +91,20 @@ final class AccreteTrial {
         options.text
             ? loader.upload(WorkloadFiles.open(files, instance.sources()))
             : loader.generate(instance.spec());
+    double acknowledged = TimedRun.secondsSince(start);
+    testbed.awaitHealth();
     double seconds = TimedRun.secondsSince(start);
+    rows = loaded.relations().stream().mapToLong(DatasetInfo.Stored::loadedRows).sum();
     String size =
-        Units.count(loaded.relations().stream().mapToLong(DatasetInfo.Stored::rows).sum())
+        Units.count(rows)
             + (options.text ? " rows of text, " : " generated rows, ")
             + Units.bytes(loaded.relations().stream().mapToLong(DatasetInfo.Stored::bytes).sum())
-            + " a copy";
-    report.add(TimedRun.load(instance.workload(), TimedRun.ACCRETE, seconds, size));
+            + " a copy, acknowledged at "
+            + BenchmarkReport.seconds(acknowledged)
+            + " s";
+    report.add(
+        TimedRun.load(
+            instance.workload(), TimedRun.ACCRETE, seconds, RowCost.of(loaded, rows), size));
   }
 
   private TimedRun faultFree(Phase phase) throws IOException, InterruptedException {
@@ -203,7 +211,7 @@ final class AccreteTrial {
         phase,
         status.seconds(),
         status.tuplesJoined(),
-        status.bytesSent(),
+        RowCost.of(status, rows),
         answers,
         note);
   }

@@ -116,7 +116,7 @@ public final class Benchmark implements Callable<Integer> {
         Folders.delete(input);
       }
     }
-    report.finish(List.of(Phase.KEPT, Phase.KEPT_LOST, Phase.FIRST, Phase.LOST));
+    report.finish(List.of(Phase.LOAD, Phase.KEPT, Phase.KEPT_LOST, Phase.FIRST, Phase.LOST));
     return 0;
   }
 

@@ -12,7 +12,8 @@ import org.accrete.cli.terminal.Units;
 
 /** Prints every run as it ends, and the geometric mean last, if every answer has earned it. */
 final class BenchmarkReport {
-  private static final String COLUMNS = "%-18s %-10s %-9s %8s %8s %10s  %-10s %s";
+  private static final String COLUMNS = "%-20s %-10s %-9s %8s %8s %30s  %-10s %s";
+  private static final String COSTS = "%6s %7s %8s %6s";
 
   private final Terminal terminal;
   private final List<TimedRun> runs = new ArrayList<>();
@@ -30,7 +31,15 @@ final class BenchmarkReport {
                 setting.entrySet().stream().map(e -> e.getKey() + " " + e.getValue()).toList())
             + "\n\n"
             + COLUMNS
-                .formatted("workload", "system", "run", "seconds", "joined", "sent", "answer", "")
+                .formatted(
+                    "workload",
+                    "system",
+                    "run",
+                    "seconds",
+                    "joined",
+                    COSTS.formatted("ns/row", "net/row", "disk/row", "hops"),
+                    "answer",
+                    "")
                 .strip());
   }
 
@@ -45,7 +54,7 @@ final class BenchmarkReport {
                 run.phase(),
                 seconds(run.seconds()),
                 run.tuplesJoined() == null ? "" : Units.count(run.tuplesJoined()),
-                run.bytesSent() == null ? "" : Units.bytes(run.bytesSent()),
+                run.perRow() == null ? "" : costs(run.perRow()),
                 run.verdict() == Verdict.UNCHECKED
                     ? ""
                     : run.verdict().name().toLowerCase(Locale.ROOT),
@@ -86,12 +95,21 @@ final class BenchmarkReport {
     return String.format(Locale.ROOT, "%.2f", seconds);
   }
 
+  private static String costs(RowCost cost) {
+    return COSTS.formatted(
+        Math.round(cost.cpuNanos()),
+        String.format(Locale.ROOT, "%.1f", cost.networkBytes()),
+        String.format(Locale.ROOT, "%.1f", cost.diskBytes()),
+        cost.hops() == 0 ? "" : cost.hops());
+  }
+
   private static String line(String what, double seconds) {
     return "  " + what + ": " + seconds(seconds) + " s\n";
   }
 
   private static String title(Phase phase) {
     return switch (phase) {
+      case LOAD -> "Loads, until the last copy exists";
       case FIRST -> "First runs, building indexes";
       case LOST -> "First runs with one machine lost mid-query";
       case KEPT_LOST -> "With indexes kept and one machine lost";

@@ -36,7 +36,8 @@ interface PeerEngine {
     Times times = time(instance, input, output, runs);
     List<Double> seconds = times.seconds();
     if (!seconds.isEmpty()) {
-      report.add(TimedRun.load(instance.workload(), name(), seconds.getFirst(), "into memory"));
+      report.add(
+          TimedRun.load(instance.workload(), name(), seconds.getFirst(), null, "into memory"));
     }
     if (times.trouble().isPresent()) {
       Phase phase = seconds.isEmpty() ? Phase.LOAD : seconds.size() == 1 ? Phase.FIRST : Phase.KEPT;

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One timed run.
  *
  * @param system accrete, one-thread, duckdb or spark
+ * @param perRow only for Accrete
  * @param note what was lost and when, or what went wrong
  */
 record TimedRun(
@@ -15,7 +16,7 @@ record TimedRun(
     Phase phase,
     double seconds,
     @Nullable Long tuplesJoined,
-    @Nullable Long bytesSent,
+    @Nullable RowCost perRow,
     Verdict verdict,
     String note) {
 
@@ -23,6 +24,7 @@ record TimedRun(
 
   /** What was timed. */
   enum Phase {
+    /** Until the last copy exists. */
     LOAD,
     /** The first query on fresh data, which builds whatever indexes it needs. */
     FIRST,
@@ -53,9 +55,10 @@ record TimedRun(
     UNCHECKED
   }
 
-  static TimedRun load(Workload workload, String system, double seconds, String note) {
+  static TimedRun load(
+      Workload workload, String system, double seconds, @Nullable RowCost perRow, String note) {
     return new TimedRun(
-        workload.toString(), system, Phase.LOAD, seconds, null, null, Verdict.UNCHECKED, note);
+        workload.toString(), system, Phase.LOAD, seconds, null, perRow, Verdict.UNCHECKED, note);
   }
 
   static double secondsSince(long nanos) {

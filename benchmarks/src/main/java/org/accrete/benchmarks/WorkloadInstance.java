@@ -84,7 +84,7 @@ final class WorkloadInstance {
       Phase phase,
       double seconds,
       @Nullable Long joined,
-      @Nullable Long sent,
+      @Nullable RowCost perRow,
       Map<String, OutputDigest> answers,
       String note) {
     expected = expected.or(() -> Optional.of(answers));
@@ -96,7 +96,7 @@ final class WorkloadInstance {
         phase,
         seconds,
         joined,
-        sent,
+        perRow,
         right ? (independent ? Verdict.EXACT : Verdict.CONSISTENT) : Verdict.WRONG,
         right ? note : (difference + " " + note).strip());
   }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.client.api.Json;
@@ -44,6 +45,11 @@ class BenchmarkTest {
             .filter(run -> run.verdict() == TimedRun.Verdict.EXACT)
             .toList();
     assertEquals(5 * Workload.values().length, exact.size(), "two each of two systems, one direct");
+    assertTrue(
+        exact.stream()
+            .filter(run -> run.system().equals(TimedRun.ACCRETE))
+            .map(run -> Objects.requireNonNull(run.perRow()))
+            .allMatch(cost -> cost.networkBytes() > 0 && cost.diskBytes() > 0));
   }
 
   /** A scenario stops the command at its first wrong answer. */
