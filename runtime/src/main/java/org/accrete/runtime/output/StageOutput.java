@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.storage.DurablePart;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.runtime.port.StageDecisions.WrittenTable;
 
 /**
@@ -33,6 +35,19 @@ public record StageOutput(
         bothStores,
         Stream.concat(inlineRows.stream(), other.inlineRows.stream()).toList(),
         bothErrors);
+  }
+
+  /** What it took to store these parts, if that node made them all. */
+  public ResourceUsage costOfStoring(NodeId maker) {
+    ResourceUsage cost = ResourceUsage.NONE;
+    for (DurablePart durable :
+        stores.values().stream().flatMap(table -> table.parts().stream()).toList()) {
+      long bytes = durable.part().bytes();
+      for (NodeId holder : durable.holders()) {
+        cost = cost.plus(new ResourceUsage(holder.equals(maker) ? 0 : bytes, bytes, 0));
+      }
+    }
+    return cost;
   }
 
   private static WrittenTable join(WrittenTable left, WrittenTable right) {

@@ -3,6 +3,7 @@ package org.accrete.runtime.port;
 import java.util.List;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Hub;
+import org.accrete.core.usage.ResourceUsage;
 
 /**
  * A stage as the last wave saw it. Counts include work that was done twice, and work of nodes that
@@ -49,6 +50,33 @@ public record StageProgress(
   /** Whether facts that a rewind made pending are still to be fired again. */
   public boolean redoing() {
     return redoneEpoch < epoch;
+  }
+
+  /** With a cost that no wave has seen. */
+  public StageProgress plus(ResourceUsage more) {
+    StageUsage sum =
+        new StageUsage(
+            usage.work(),
+            usage.busiestWork(),
+            usage.peakBytes(),
+            usage.hops(),
+            usage.resources().plus(more));
+    return new StageProgress(
+        epoch,
+        phase,
+        redoneEpoch,
+        pending,
+        unsealed,
+        effort,
+        bytesSent,
+        memoryBytes,
+        pipelines,
+        rowsByStore,
+        nodes,
+        sum,
+        hubs,
+        copyingPercent,
+        generationNanos);
   }
 
   public long joined() {

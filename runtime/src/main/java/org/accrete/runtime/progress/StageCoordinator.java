@@ -231,8 +231,12 @@ final class StageCoordinator {
       pacer.sendNow(nowNanos);
     } else {
       long stage = order.id();
+      StageProgress last = metrics.record(epoch, phase, report, generations.lengthNanos(nowNanos));
       var _ =
-          gathered.thenAccept(all -> decisions.sealed(stage, epoch, all.stores(), all.errors()));
+          gathered.thenAccept(all -> {
+            publish.accept(last.plus(all.costOfStoring(orders.leader())));
+            decisions.sealed(stage, epoch, all.stores(), all.errors());
+          });
       pacer.delay(nowNanos, SECOND_NANOS);
     }
   }
