@@ -44,6 +44,7 @@ TLS was slower in every turn, by about 0.08 s, which is less than the 0.3 s that
   The challenge on each request went, and so did the clients' caches of bound tokens and their second try after a 401.
 - **The Java client speaks HTTP on a socket of its own.** A check before the request is worthless with `HttpURLConnection`: when a kept
   connection has died it connects again without saying so, and that is exactly when the port may have changed hands. It has no socket factory for plain HTTP.
+- **The API's example gives curl its token through a pipe.** As an argument, any user could read it with `ps`.
 - **The console** challenges a node just before it sends a body. Its tab used to store the whole token, which a listener's page could read after a
   reload, since the origin is the same. It now stores the token that is bound to its own node, and exchanges that for the whole one as it loads.
 

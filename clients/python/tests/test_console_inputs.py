@@ -36,6 +36,7 @@ def edit_a_copy(browser, cluster, query):
 def run(browser):
     browser.click("Run")
     browser.sees(".final .output", " row")
+    browser.sees(".inputs")
     return browser.texts(".final td")
 
 
@@ -62,6 +63,13 @@ def test_a_copy_keeps_several_data_sets_and_its_choices_among_them(browser, plai
     edit_a_copy(browser, plain, query)
     assert (value(browser, "use"), value(browser, "only")) == ("n=high", "a")
     assert run(browser) == ["4"]
+
+
+def test_a_data_set_that_the_rules_name_is_shown(browser, plain):
+    edit_a_copy(browser, plain, plain.query('.input m(dataset="high")\n?- m(x).', "low"))
+    browser.sees(".verdict .warning", "name the data set high")
+    assert run(browser) == ["4"]
+    assert browser.texts(".inputs .datasets a") == ["low", "high"]
 
 
 @pytest.mark.parametrize(("label", "shown"), [("", '""'), ("two\nlines", r'"two\nlines"')])

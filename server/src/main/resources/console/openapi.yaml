@@ -321,6 +321,7 @@ paths:
                 properties:
                   inputs: *schemas
                   outputs: *schemas
+                  datasets: {type: array, items: *string, description: Those that the inputs name}
                   parameters: &parameters {type: array, items: {type: object, properties: {name: *string, type: *string, value: *string}}}
                   warnings: &diagnostics {type: array, items: {$ref: "#/components/schemas/Diagnostic"}}
         default: *problem

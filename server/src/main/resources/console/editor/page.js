@@ -60,7 +60,7 @@ export function editorPage() {
     code.mark(here(outcome.diagnostics), here(outcome.warnings));
     if (outcome.parameters) parameters.offer(outcome.parameters);
     save();
-    patch(verdict, outcome instanceof Error ? complaints(outcome) : signature(outcome));
+    patch(verdict, outcome instanceof Error ? complaints(outcome) : signature(outcome, datasets));
   }
 
   function submission() {
@@ -120,10 +120,12 @@ export function editorPage() {
   return { title: "New query", element: h("div.editor", card("Library", library), sheet), refresh };
 }
 
-function signature({ inputs, outputs, warnings }) {
+function signature({ inputs, outputs, datasets, warnings }, chosen) {
+  const others = datasets.filter((name) => !chosen.includes(name)).join(", ");
   const names = (schemas) => schemas.map((schema) => schema.name).join(", ") || "nothing";
   return [
     h("p.notice.good", `No errors. Reads ${names(inputs)}; gives ${names(outputs)}.`),
+    others && h("p.notice.warning", `The rules themselves name the data set ${others}.`),
     warnings.map((warning) => diagnostic("warning", warning)),
   ];
 }

@@ -8,8 +8,9 @@ import { symbol } from "../symbol.js";
 
 export async function inputs(id) {
   const given = await get(`queries/${id}/submission`);
-  // Only the program knows its defaults. One of an earlier release may no longer compile.
-  const { parameters = [] } = await post("check", given.program).catch(() => ({}));
+  // Only the program knows its defaults, and the data sets that it names.
+  const checked = await post("check", given.program).catch(() => null);
+  const { parameters, datasets } = checked ?? { parameters: [], datasets: [] };
   const defaults = parameters.filter(({ name }) => !Object.hasOwn(given.parameters, name));
   const setting = (name, value) => h("div", `${name} = `, symbol(value));
   const link = (name) => h("div", h("a", { href: `#/datasets/${name}` }, name));
@@ -23,7 +24,7 @@ export async function inputs(id) {
       entry(
         "Data sets",
         "datasets",
-        given.datasets.map(link),
+        [...new Set([...given.datasets, ...datasets])].map(link),
         Object.entries(given.use).map(([name, from]) => h("div", `${name} is from ${from}`)),
       ),
       entry(
@@ -40,6 +41,7 @@ export async function inputs(id) {
       ),
       given.only.length > 0 && entry("Only these outputs", "only", given.only.join(", ")),
     ),
+    !checked && h("p.quiet", "The program may have other parameters, and name other data sets."),
     h("details", h("summary", "Program"), h("pre.listing", highlight(given.program.text))),
   ];
 }

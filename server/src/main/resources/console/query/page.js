@@ -29,7 +29,6 @@ export function queryPage(id) {
   async function refresh(cluster) {
     if (settled) return;
     const query = await get(`queries/${id}`);
-    if (!given.hasChildNodes()) patch(given, await inputs(id));
     const [series, costs] = await Promise.all([
       get(`queries/${id}/timeline`),
       get(`queries/${id}/profile`),
@@ -45,6 +44,7 @@ export function queryPage(id) {
     timeline.update(query, series, cluster);
     patch(rules, profile(costs));
     outputs.update(query);
+    if (!given.hasChildNodes()) patch(given, await inputs(id));
     settled = hasEnded(query);
   }
 

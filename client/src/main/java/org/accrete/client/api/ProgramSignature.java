@@ -7,10 +7,15 @@ import java.util.Set;
 import org.accrete.core.columns.Type;
 import org.jspecify.annotations.Nullable;
 
-/** The answer of {@code POST /api/v1/check}: what a sound program takes and gives. */
+/**
+ * The answer of {@code POST /api/v1/check}: what a sound program takes and gives.
+ *
+ * @param datasets those that its inputs name, once it has been linked
+ */
 public record ProgramSignature(
     List<Schema> inputs,
     List<Schema> outputs,
+    List<String> datasets,
     List<Parameter> parameters,
     List<ErrorResponse.Diagnostic> warnings) {
   /** A {@code .param}, with its default or the value that it was given. */

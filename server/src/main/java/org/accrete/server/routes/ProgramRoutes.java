@@ -1,6 +1,7 @@
 package org.accrete.server.routes;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.accrete.client.api.ProgramSignature;
 import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.Schema;
@@ -27,6 +28,11 @@ final class ProgramRoutes {
     return new ProgramSignature(
         schemas(program.inputs()),
         schemas(program.outputs()),
+        program.inputs().stream()
+            .flatMap(relation -> relation.inputs().stream())
+            .flatMap(input -> Stream.ofNullable(input.parameters().get("dataset")))
+            .distinct()
+            .toList(),
         RuleLibrary.parameters(program),
         linked.warnings());
   }
