@@ -56,8 +56,10 @@ public final class ShellCommand extends Subcommand {
     return console != null && console.isTerminal() ? converse(session) : runScript(session);
   }
 
+  /** With {@code exec}, JLine would run the first {@code test} on the path, which may be ours. */
   private int converse(ShellSession session) throws IOException {
-    try (var screen = TerminalBuilder.builder().system(true).graphemeCluster(false).build()) {
+    try (var screen =
+        TerminalBuilder.builder().system(true).exec(false).graphemeCluster(false).build()) {
       LineReader reader =
           LineReaderBuilder.builder()
               .terminal(screen)
