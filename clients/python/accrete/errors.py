@@ -20,6 +20,8 @@ _KEYWORDS = {
     "--from": "files=",
     "-F": "folder=",
 }
+#: Whole commands end a message, and stay as a shell needs them.
+_COMMANDS = "\n  accrete query "
 _FLAG = re.compile(r"(?<![\w/-])(" + "|".join(map(re.escape, _KEYWORDS)) + r")(?![\w-])")
 
 
@@ -27,7 +29,8 @@ class AccreteError(Exception):
     """The base of every error that this package raises."""
 
     def __init__(self, message):
-        super().__init__(_FLAG.sub(lambda flag: _KEYWORDS[flag[1]], message))
+        words, start, commands = message.partition(_COMMANDS)
+        super().__init__(_FLAG.sub(lambda flag: _KEYWORDS[flag[1]], words) + start + commands)
 
 
 class InputError(AccreteError, ValueError):

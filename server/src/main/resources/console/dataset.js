@@ -22,7 +22,11 @@ export function datasetPage(name) {
 
   function relationCard(relation) {
     const path = `${address}/relations/${encodeURIComponent(relation.name)}?`;
-    const card = h("section.card");
+    const card = h(
+      "section.card",
+      relation.stale &&
+        h("p.notice.warning", `${relation.name} is stale: ${relation.stale_reason}.`),
+    );
     getRows(`${path}limit=0`).then(
       ({ version, columns, loaded_rows: rows }) => {
         const stored = { name: relation.name, columns, rows, path: `${path}version=${version}&` };

@@ -145,6 +145,14 @@ paths:
       parameters: *conditional
       responses: *done
 
+  /api/v1/datasets/{dataset}/relations/{relation}/recipe:
+    parameters: [{name: dataset, in: path, required: true, schema: *string}, {name: relation, in: path, required: true, schema: *string}]
+    get:
+      summary: How a saved relation was made
+      responses:
+        "200": {description: The recipe, content: {application/json: {schema: {$ref: "#/components/schemas/Recipe"}}}}
+        default: *problem
+
   /api/v1/loads:
     post:
       summary: Begin a load, of which nothing shows until it is committed
@@ -268,7 +276,7 @@ paths:
               schema:
                 type: object
                 properties:
-                  relations: &backedUp {type: array, items: {type: object, properties: {schema: {$ref: "#/components/schemas/Schema"}, rows: *integer}}}
+                  relations: &backedUp {type: array, items: {type: object, properties: {schema: {$ref: "#/components/schemas/Schema"}, rows: *integer, recipe: {type: object, description: "For a saved relation, what names and checks the file of its recipe"}}}}
                   tasks: {type: array, items: *string}
         default: *problem
   /api/v1/backups/tasks:
@@ -518,7 +526,20 @@ components:
         name: *string
         owner: *string
         version: {type: string, description: "What a drop or a replacement must name. It is never used again"}
-        relations: {type: array, items: {type: object, properties: {name: *string, columns: *columns, rows: *integer, bytes: *integer}}}
+        relations:
+          type: array
+          items:
+            type: object
+            properties:
+              name: *string
+              columns: *columns
+              rows: *integer
+              bytes: *integer
+              created: {type: string, description: The version since which it has only gained rows}
+              version: {type: string, description: The version at which its rows last changed}
+              saved: {type: boolean, description: Whether it has a recipe}
+              stale: {type: boolean, description: Whether something that it was made from has changed since}
+              stale_reason: {type: [string, "null"]}
         indexes: *integer
         index_bytes: *integer
         network_bytes: {type: integer, description: "With the next two, what a load cost; only in the answer to its commit"}
@@ -588,6 +609,16 @@ components:
         facts: {type: array, items: *string, description: "Facts and blocks, as a program would write them. Empty beyond 4,000 values or 32 KiB"}
         fact_rows: {type: object, additionalProperties: *integer, description: "By relation, how many rows came with the query"}
         all_facts: {type: boolean, description: Whether `facts` says everything that came with the query}
+    Recipe:
+      type: object
+      properties:
+        cluster_id: *string
+        version: *string
+        outputs: *names
+        submission: {$ref: "#/components/schemas/SubmissionInfo"}
+        blocks: {type: array, items: {type: object, properties: {relation: *string, rows: {type: string, contentEncoding: base64}}}}
+        inputs: {type: array, items: &input {type: object, properties: {dataset: *string, relation: *string, version: {type: [string, "null"]}}}}
+        superseded: {type: array, items: *input, description: "What the query read, but the save itself replaced or made stale"}
     Output:
       type: object
       properties:

@@ -96,7 +96,7 @@ function datasetTable(datasets) {
     dataset.relations.map((relation, i) => [
       i === 0 && h("a", { href: `#/datasets/${dataset.name}` }, dataset.name),
       i === 0 && dataset.owner,
-      h("code", declaration(relation)),
+      h("span", h("code", declaration(relation)), " ", relation.stale && badge("stalled", "stale")),
       rowCount(relation),
       bytes(relation.bytes),
     ]),

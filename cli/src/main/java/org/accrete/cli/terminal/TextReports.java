@@ -89,7 +89,7 @@ public final class TextReports {
             dataset.owner(),
             rows(relation),
             Units.bytes(relation.bytes()),
-            columns);
+            columns + (relation.stale() ? "  STALE: " + relation.staleReason() : ""));
       }
       if (dataset.indexes() > 0) {
         grid.row(

@@ -1,5 +1,6 @@
 package org.accrete.client.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,30 @@ public final class BackupApi {
   public record Commit(
       Target target, String dataset, List<Relation> relations, List<DataFile> files) {}
 
-  /** A relation, and how many rows its files hold. A row that was loaded twice counts twice. */
-  public record Relation(Schema schema, long rows) {}
+  /**
+   * A relation, and how many rows its files hold. A row that was loaded twice counts twice.
+   *
+   * @param recipe absent unless a query saved it
+   */
+  public record Relation(
+      Schema schema,
+      long rows,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RecipeFile recipe) {
+    public Relation(Schema schema, long rows) {
+      this(schema, rows, null);
+    }
+  }
+
+  /**
+   * The file {@code recipe-VERSION.json}, which holds a {@link RecipeInfo}. The commit writes it.
+   *
+   * @param outdatedInputs the data set's own relations that had changed since the recipe read them
+   */
+  public record RecipeFile(long version, int bytes, long crc32, List<String> outdatedInputs) {
+    public String fileName() {
+      return "recipe-" + version + ".json";
+    }
+  }
 
   /** One file of a backup, and the digest of its rows. */
   public record DataFile(String relation, String name, long rows, long bytes, String digest) {}

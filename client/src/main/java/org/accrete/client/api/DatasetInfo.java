@@ -32,6 +32,11 @@ public record DatasetInfo(
    *     distinct
    * @param loadedRows with a repeated row counted each time
    * @param bytes of one copy
+   * @param created the data set's version at which it was loaded, saved or replaced. Since then it
+   *     has only gained rows.
+   * @param version the data set's version at which its rows last changed
+   * @param saved whether a query made it, and its {@link RecipeInfo} is known
+   * @param stale whether something that it was made from has changed since
    */
   public record Stored(
       String name,
@@ -39,7 +44,12 @@ public record DatasetInfo(
       long rows,
       boolean exact,
       long loadedRows,
-      long bytes) {}
+      long bytes,
+      String created,
+      String version,
+      boolean saved,
+      boolean stale,
+      @Nullable String staleReason) {}
 
   /**
    * {@code GET /api/v1/datasets/NAME/relations/RELATION}: some rows, and the relation as it was

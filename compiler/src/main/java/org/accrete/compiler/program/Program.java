@@ -2,6 +2,8 @@ package org.accrete.compiler.program;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.accrete.core.columns.Type;
 
 /**
@@ -39,6 +41,21 @@ public record Program(
 
   public List<Relation> outputs() {
     return relations.stream().filter(Relation::isOutput).toList();
+  }
+
+  /** The relations on which an output, a printed size or an assertion depends. */
+  public Set<String> neededRelations() {
+    Set<String> needed = new TreeSet<>();
+    relations.stream().filter(Relation::isRequired).forEach(each -> needed.add(each.name()));
+    for (Stratum stratum : strata.reversed()) {
+      if (stratum.relations().stream().anyMatch(needed::contains)) {
+        stratum.rules().stream()
+            .flatMap(rule -> rule.body().stream())
+            .flatMap(Literal::relations)
+            .forEach(needed::add);
+      }
+    }
+    return needed;
   }
 
   public List<Fact> factsOf(String relation) {

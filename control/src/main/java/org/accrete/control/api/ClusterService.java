@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.accrete.control.state.Recipe;
+import org.accrete.control.state.RestoredRecipe;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
@@ -78,6 +80,15 @@ public interface ClusterService {
 
   /** The relations of one data set. Unlike a listing, this counts no rows. */
   CompletableFuture<List<RelationSchema>> schemas(String dataset);
+
+  /** The saves that made some of a data set's relations, oldest first. */
+  CompletableFuture<List<Save>> saves(String dataset);
+
+  /** How the save of this version was made, for as long as one of its relations is kept. */
+  CompletableFuture<Recipe> recipe(long version);
+
+  /** Adds a recipe to a load that restores a backup. */
+  CompletableFuture<Void> restoreRecipe(Caller caller, RestoredRecipe restored);
 
   /** Queries that already use the data set go on. */
   CompletableFuture<Void> drop(Caller caller, String requestId, String dataset);

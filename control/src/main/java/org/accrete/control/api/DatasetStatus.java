@@ -44,11 +44,20 @@ public record DatasetStatus(
       boolean exact,
       long loadedRows,
       long bytes,
-      List<Part> uncounted) {
+      List<Part> uncounted,
+      Provenance provenance) {
     public Relation counted(long distinctRows) {
-      return new Relation(schema, distinctRows, true, loadedRows, bytes, List.of());
+      return new Relation(schema, distinctRows, true, loadedRows, bytes, List.of(), provenance);
     }
   }
+
+  /**
+   * Where a relation's rows came from.
+   *
+   * @param created the version since which it has only gained rows
+   * @param staleness why it is stale, if it is
+   */
+  public record Provenance(long created, long version, boolean saved, Optional<String> staleness) {}
 
   public DatasetStatus with(List<Relation> others) {
     return new DatasetStatus(name, owner, version, others, views, loadUsage);

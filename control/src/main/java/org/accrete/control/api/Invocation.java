@@ -2,6 +2,8 @@ package org.accrete.control.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -25,6 +27,21 @@ public record Invocation(
 
   public static final Invocation NONE =
       new Invocation("", "", List.of(), Map.of(), Map.of(), List.of(), List.of(), Map.of());
+
+  /** The same options, with other names for their data sets. */
+  Invocation renaming(UnaryOperator<String> rename) {
+    Map<String, String> chosen = new TreeMap<>(use);
+    chosen.replaceAll((_, dataset) -> rename.apply(dataset));
+    return new Invocation(
+        library,
+        source,
+        datasets.stream().map(rename).toList(),
+        chosen,
+        parameters,
+        only,
+        facts,
+        factRows);
+  }
 
   /** Whether {@link #facts} says everything that came with the query. */
   public boolean listsEveryFact() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -100,6 +101,23 @@ public record QueryRequest(
   public static QueryRequest of(String requestId, String program, String dataset) {
     return new QueryRequest(
         requestId, "program.dl", program, Optional.of(dataset), Map.of(), Optional.empty(), 0, 0);
+  }
+
+  /** The same query, for a data set that has been restored under another name. */
+  public QueryRequest renaming(String former, String name) {
+    UnaryOperator<String> rename = each -> each.equals(former) ? name : each;
+    return new QueryRequest(
+        requestId,
+        programName,
+        program,
+        dataset.map(rename),
+        facts,
+        saveAs.map(rename),
+        timeLimitMillis,
+        quotaBytes,
+        replace,
+        clusterKeys,
+        invocation.renaming(rename));
   }
 
   public QueryRequest withoutFacts() {

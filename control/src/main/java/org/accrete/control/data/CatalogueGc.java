@@ -20,6 +20,7 @@ import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.Recipe;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
@@ -76,6 +77,10 @@ public final class CatalogueGc {
             now - receipt.atMillis() > RequestReceipt.KEPT_MILLIS
                 && !receipt.isKeptForGood()
                 && !isOfKeptQuery(receipt));
+    Set<Long> recipes = new HashSet<>();
+    state.all(DatasetEntry.class).forEach(dataset -> recipes.addAll(dataset.recipes()));
+    removeIf(Recipe.class, recipe -> !recipes.contains(recipe.version()));
+
     Set<Long> wanted = referencedTables();
     removeIf(
         CachedIndex.class,

@@ -29,6 +29,7 @@ import org.accrete.control.message.Page;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.Recipe;
 import org.accrete.control.state.TableDescription;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Route;
@@ -37,6 +38,7 @@ import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.wire.Footprint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Data sets. One changes only by gaining or losing whole tables, in one commit. A table that it has
@@ -56,6 +58,8 @@ public final class DatasetManager {
   private final Catalogue state;
   private final DatasetBudget budget;
   private final DiskShares diskShares;
+  private @Nullable Staleness staleness;
+  private long stalenessVersion;
 
   public DatasetManager(WorkingState workingState, ReplicaTracker replicaTracker) {
     diskShares = new DiskShares(workingState, replicaTracker);
@@ -83,6 +87,15 @@ public final class DatasetManager {
 
   public DiskShares diskShares() {
     return diskShares;
+  }
+
+  /** Is worked out again after each change of a data set, when it is first asked for. */
+  Staleness staleness() {
+    if (staleness == null || stalenessVersion != state.counters().lastVersion()) {
+      staleness = new Staleness(state);
+      stalenessVersion = state.counters().lastVersion();
+    }
+    return staleness;
   }
 
   DatasetBudget budget() {
@@ -245,9 +258,10 @@ public final class DatasetManager {
             + relation.map(each -> each + " from ").orElse("")
             + "data set "
             + name);
+    long version = workingState.issueVersion();
     if (relation.isPresent() && dataset.relations().size() > 1) {
       keptFrom(stored(dataset, relation.get()).tables()).forEach(workingState::remove);
-      workingState.put(dataset.without(relation.get(), workingState.issueVersion()));
+      workingState.put(dataset.without(relation.get(), version));
     } else {
       workingState.remove(dataset);
     }
@@ -298,7 +312,7 @@ public final class DatasetManager {
             .sorted(Comparator.comparingLong(DatasetStatus.View::id))
             .toList();
     List<DatasetStatus.Relation> relations =
-        dataset.relations().stream().map(this::status).toList();
+        dataset.relations().stream().map(stored -> status(dataset.name(), stored)).toList();
     return new DatasetStatus(
         dataset.name(), dataset.owner(), dataset.version(), relations, views, Optional.empty());
   }
@@ -319,7 +333,7 @@ public final class DatasetManager {
         total(List.of(table.id()), Part::bytes));
   }
 
-  private DatasetStatus.Relation status(DatasetEntry.StoredRelation stored) {
+  private DatasetStatus.Relation status(String dataset, DatasetEntry.StoredRelation stored) {
     List<Table> tables = stored.tables().stream().map(state::table).toList();
     // Tables with the same size and digest are the same rows, appended again.
     Map<List<Long>, Long> different = new LinkedHashMap<>();
@@ -341,7 +355,12 @@ public final class DatasetManager {
         total(stored.tables(), Part::bytes),
         exact || !isSmall
             ? List.of()
-            : counted.stream().flatMap(table -> state.parts(table).stream()).toList());
+            : counted.stream().flatMap(table -> state.parts(table).stream()).toList(),
+        new DatasetStatus.Provenance(
+            stored.created(),
+            stored.version(),
+            state.find(Recipe.class, stored.created()).isPresent(),
+            staleness().reason(dataset, stored.name())));
   }
 
   private List<CachedIndex> keptFrom(List<Long> tables) {

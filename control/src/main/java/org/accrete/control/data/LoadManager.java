@@ -20,6 +20,7 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.RequestReceipt;
+import org.accrete.control.state.RestoredRecipe;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
@@ -51,6 +52,7 @@ public final class LoadManager {
   private final Rebalancer rebalancer;
   private final DatasetManager datasets;
   private final LoadClustering clustering;
+  private final RestoredRecipes recipes;
   private final LoadUsage usage;
   private final Map<Long, LoadingTable> loadingTables = new HashMap<>();
   private final Map<Long, Long> touchedAtMillis = new TreeMap<>();
@@ -69,6 +71,7 @@ public final class LoadManager {
     this.rebalancer = rebalancer;
     this.datasets = datasets;
     usage = new LoadUsage(state);
+    recipes = new RestoredRecipes(workingState, datasets);
     clustering = new LoadClustering(state, replicaTracker, queries, catalogueGc);
     state
         .all(LoadEntry.class)
@@ -145,6 +148,17 @@ public final class LoadManager {
         return Optional.empty();
       }
       recordNow(request);
+      return Optional.of(new LeaderReply.Done());
+    };
+  }
+
+  /** A recipe with many facts waits for room in the log. */
+  public DeferredReply restore(Caller caller, RestoredRecipe restored) {
+    return () -> {
+      if (!workingState.tryReserveLog(restored.recipe().request().bytes())) {
+        return Optional.empty();
+      }
+      recipes.stage(owned(caller, restored.load()), restored);
       return Optional.of(new LeaderReply.Done());
     };
   }
@@ -310,6 +324,7 @@ public final class LoadManager {
       datasets.checkAddition(
           load.caller(), request.dataset(), request.relations(), request.append());
       datasets.add(load.caller(), request.dataset(), request.relations(), tables);
+      recipes.adopt(load);
       workingState.put(load.committed(usage.of(load)));
       usage.forget(load);
       clustering.end(load);
@@ -381,6 +396,7 @@ public final class LoadManager {
   }
 
   private void discard(LoadEntry load) {
+    recipes.discard(load);
     clustering.end(load);
     forgetBlocks(load);
     usage.forget(load);

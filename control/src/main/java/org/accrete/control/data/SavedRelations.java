@@ -1,5 +1,6 @@
 package org.accrete.control.data;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -7,12 +8,16 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.IfMatch;
+import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Save;
 import org.accrete.control.api.Versioned;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.Recipe;
 import org.accrete.control.state.SaveTarget;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.rows.RelationSchema;
@@ -23,17 +28,32 @@ import org.accrete.core.rows.RelationSchema;
  * ends.
  */
 public final class SavedRelations {
+  private static final int LONGEST_NOTE = QueryOutcome.LONGEST_REASON;
+
+  private final WorkingState workingState;
   private final Catalogue state;
   private final DatasetManager datasets;
 
   public SavedRelations(WorkingState workingState, DatasetManager datasets) {
+    this.workingState = workingState;
     this.state = workingState.state();
     this.datasets = datasets;
   }
 
+  /** Refuses a query that reads a relation which its data set has outgrown. Returns its notes. */
+  public List<String> checkReading(List<Recipe.Input> inputs) {
+    return datasets.staleness().checkReading(inputs).stream()
+        .map(note -> NameLimit.shortened(note, LONGEST_NOTE))
+        .toList();
+  }
+
   /** Refuses unless the caller could save these outputs now, if the request saves them at all. */
   public SaveTarget prepare(
-      Caller caller, QueryRequest request, List<RelationSchema> outputs, IfMatch ifMatch) {
+      Caller caller,
+      QueryRequest request,
+      List<Recipe.Input> inputs,
+      List<RelationSchema> outputs,
+      IfMatch ifMatch) {
     if (request.saveAs().isEmpty()) {
       return SaveTarget.NONE;
     }
@@ -49,14 +69,14 @@ public final class SavedRelations {
     }
     dataset.ifPresent(found ->
         outputs.forEach(output -> check(found, output.relation(), request.replace(), ifMatch)));
-    return target(name, outputs);
+    return target(name, outputs, inputs);
   }
 
-  /** Saves a query's answers, in one step, or refuses and changes nothing. */
-  public void commit(SubmissionEntry submission, Map<String, Long> answers) {
+  /** Saves a query's answers in one step and returns its notes, or refuses and changes nothing. */
+  public List<String> commit(SubmissionEntry submission, Map<String, Long> answers) {
     String name = submission.request().saveAs().orElseThrow();
     SaveTarget then = submission.target();
-    SaveTarget now = target(name, submission.outputs());
+    SaveTarget now = target(name, submission.outputs(), then.inputs());
     if (then.created().isPresent() && !then.created().equals(now.created())) {
       throw Refusal.failed("data set " + name + " was dropped while the query ran");
     }
@@ -69,7 +89,57 @@ public final class SavedRelations {
     }
     checkPermitted(submission.caller(), name);
     List<Long> tables = relations.stream().map(answers::get).toList();
-    datasets.replace(submission.caller(), name, submission.outputs(), tables);
+    RecipeInputs inputs =
+        RecipeInputs.of(state, datasets.staleness(), then.inputs(), name, now.replaced().keySet());
+    long version = datasets.replace(submission.caller(), name, submission.outputs(), tables);
+    keep(
+        name,
+        new Recipe(version, submission.request(), inputs.kept(), relations, inputs.superseded()));
+    return datasets
+        .staleness()
+        .reason(name, relations.getFirst())
+        .map(why -> "what was saved is stale already: " + why)
+        .stream()
+        .toList();
+  }
+
+  /** Oldest first. */
+  public List<Save> list(String dataset) {
+    Map<Long, List<String>> byVersion = new TreeMap<>();
+    for (DatasetEntry.StoredRelation stored : datasets.named(dataset).relations()) {
+      byVersion.computeIfAbsent(stored.created(), _ -> new ArrayList<>()).add(stored.name());
+    }
+    List<Save> saves = new ArrayList<>();
+    byVersion.forEach((version, relations) ->
+        state
+            .find(Recipe.class, version)
+            .ifPresent(recipe ->
+                saves.add(
+                    new Save(
+                        version,
+                        relations,
+                        outdatedInputs(dataset, recipe),
+                        state.bytesOf(recipe)))));
+    return saves;
+  }
+
+  public Recipe recipe(long version) {
+    return state
+        .find(Recipe.class, version)
+        .orElseThrow(() -> Refusal.notFound("the saved relation has been dropped or replaced"));
+  }
+
+  private List<String> outdatedInputs(String dataset, Recipe recipe) {
+    return recipe.inputs().stream()
+        .filter(input ->
+            input.dataset().equals(dataset) && datasets.staleness().changeOf(input).isPresent())
+        .map(Recipe.Input::relation)
+        .toList();
+  }
+
+  private void keep(String dataset, Recipe recipe) {
+    workingState.put(recipe);
+    datasets.budget().charge(datasets.named(dataset).owner(), state.bytesOf(recipe));
   }
 
   private void checkPermitted(Caller caller, String name) {
@@ -93,7 +163,7 @@ public final class SavedRelations {
     ifMatch.check(target, changed, dataset.version());
   }
 
-  private SaveTarget target(String name, List<RelationSchema> outputs) {
+  private SaveTarget target(String name, List<RelationSchema> outputs, List<Recipe.Input> inputs) {
     Optional<DatasetEntry> dataset = state.find(DatasetEntry.class, name);
     Map<String, Long> replaced = new TreeMap<>();
     for (RelationSchema output : outputs) {
@@ -101,6 +171,6 @@ public final class SavedRelations {
           .flatMap(found -> found.find(output.relation()))
           .ifPresent(stored -> replaced.put(stored.name(), stored.version()));
     }
-    return new SaveTarget(dataset.map(DatasetEntry::created), replaced);
+    return new SaveTarget(dataset.map(DatasetEntry::created), replaced, inputs);
   }
 }

@@ -26,12 +26,15 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Save;
 import org.accrete.control.api.Timeline;
 import org.accrete.control.api.Versioned;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.message.Page;
+import org.accrete.control.state.Recipe;
 import org.accrete.control.state.RequestReceipt;
+import org.accrete.control.state.RestoredRecipe;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
@@ -184,6 +187,25 @@ public final class Gateway implements ClusterService {
         new LeaderRequest.FindSchemas(dataset),
         LeaderReply.Schemas.class,
         LeaderReply.Schemas::relations);
+  }
+
+  @Override
+  public CompletableFuture<List<Save>> saves(String dataset) {
+    return ask(
+        new LeaderRequest.ListSaves(dataset), LeaderReply.Saves.class, LeaderReply.Saves::saves);
+  }
+
+  @Override
+  public CompletableFuture<Recipe> recipe(long version) {
+    return ask(
+        new LeaderRequest.FindRecipe(version),
+        LeaderReply.FoundRecipe.class,
+        LeaderReply.FoundRecipe::recipe);
+  }
+
+  @Override
+  public CompletableFuture<Void> restoreRecipe(Caller caller, RestoredRecipe restored) {
+    return order(new LeaderRequest.RestoreRecipe(caller, restored));
   }
 
   @Override

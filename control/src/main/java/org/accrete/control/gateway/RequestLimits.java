@@ -27,6 +27,10 @@ final class RequestLimits {
         switch (request) {
           case LeaderRequest.Submit submit -> check(submit.query());
           case LeaderRequest.Explain explain -> check(explain.query());
+          case LeaderRequest.RestoreRecipe restore -> {
+            check(restore.restored().recipe().request());
+            yield encodedBytes;
+          }
           case LeaderRequest.RecordBlock _ -> encodedBytes;
           case LeaderRequest.BeginLoad begin -> check(begin.load());
           case LeaderRequest.Drop drop -> checkId(drop.requestId());

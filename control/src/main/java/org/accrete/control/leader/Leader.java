@@ -19,6 +19,7 @@ import org.accrete.control.api.Versioned;
 import org.accrete.control.data.CatalogueGc;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.data.LoadManager;
+import org.accrete.control.data.SavedRelations;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -52,6 +53,7 @@ public final class Leader {
   private final Rebalancer rebalancer;
   private final MembershipManager membership;
   private final DatasetManager datasets;
+  private final SavedRelations saves;
   private final LoadManager loads;
   private final QueryManager queries;
   private final CatalogueGc catalogueGc;
@@ -80,6 +82,7 @@ public final class Leader {
     datasets = new DatasetManager(workingState, replicaTracker);
 
     queries = new QueryManager(context, workingState, replicaTracker, rebalancer, datasets);
+    saves = new SavedRelations(workingState, datasets);
     catalogueGc = new CatalogueGc(workingState);
     loads =
         new LoadManager(workingState, replicaTracker, rebalancer, datasets, queries, catalogueGc);
@@ -224,6 +227,11 @@ public final class Leader {
           DeferredReply.of(datasets.list(r.after(), r.mostBytes()));
       case LeaderRequest.FindSchemas r ->
           DeferredReply.of(new LeaderReply.Schemas(datasets.schemas(r.dataset())));
+      case LeaderRequest.ListSaves r ->
+          DeferredReply.of(new LeaderReply.Saves(saves.list(r.dataset())));
+      case LeaderRequest.FindRecipe r ->
+          DeferredReply.of(new LeaderReply.FoundRecipe(saves.recipe(r.version())));
+      case LeaderRequest.RestoreRecipe r -> loads.restore(r.caller(), r.restored());
       case LeaderRequest.Drop r ->
           done(() -> datasets.drop(r.caller(), r.dataset(), r.relation(), ifMatch));
       case LeaderRequest.DropViews r ->

@@ -11,7 +11,9 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Save;
 import org.accrete.control.api.Timeline;
+import org.accrete.control.state.Recipe;
 import org.accrete.core.rows.RelationSchema;
 
 /** The leader's answer to a {@link LeaderRequest}. */
@@ -62,6 +64,10 @@ public sealed interface LeaderReply {
       this(statuses, 0);
     }
   }
+
+  record Saves(List<Save> saves) implements LeaderReply {}
+
+  record FoundRecipe(Recipe recipe) implements LeaderReply {}
 
   record Text(String text) implements LeaderReply {}
 

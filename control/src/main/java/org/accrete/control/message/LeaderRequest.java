@@ -11,6 +11,7 @@ import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Versioned;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.RequestReceipt;
+import org.accrete.control.state.RestoredRecipe;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 
@@ -55,6 +56,12 @@ public sealed interface LeaderRequest {
   }
 
   record FindSchemas(String dataset) implements LeaderRequest {}
+
+  record ListSaves(String dataset) implements LeaderRequest {}
+
+  record FindRecipe(long version) implements LeaderRequest {}
+
+  record RestoreRecipe(Caller caller, RestoredRecipe restored) implements LeaderRequest {}
 
   record DropViews(Caller caller, String requestId, String dataset, Optional<Long> id)
       implements LeaderRequest {}

@@ -15,6 +15,7 @@ import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.Recipe;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
@@ -31,6 +32,16 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
   private static final int BYTES_PER_LITERAL = 400;
 
   private static final int BYTES_PER_FACT = 120;
+
+  /**
+   * A query's stored inputs.
+   *
+   * @param tables by the program's name for the relation
+   * @param read those on which its answer depends
+   */
+  record Binding(Map<String, List<Long>> tables, List<Recipe.Input> read) {}
+
+  private record Source(String dataset, DatasetEntry.StoredRelation stored) {}
 
   static CompiledQuery of(QueryRequest request) {
     if (request.facts().values().stream().flatMap(List::stream).mapToLong(RowBlock::valuesIn).sum()
@@ -80,38 +91,46 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
    *
    * @param usual where to look unless an {@code .input} names a data set
    */
-  Map<String, List<Long>> bind(
-      Optional<DatasetEntry> usual, Function<String, DatasetEntry> datasets) {
+  Binding bind(Optional<DatasetEntry> usual, Function<String, DatasetEntry> datasets) {
     Map<String, List<Long>> tables = new TreeMap<>();
+    Set<Recipe.Input> read = new LinkedHashSet<>();
+    Set<String> needed = program.neededRelations();
     for (Relation input : program.inputs()) {
-      String name = input.name();
-      if (supplied.containsKey(name)) {
-        continue;
+      List<Source> sources =
+          supplied.containsKey(input.name()) ? List.of() : sourcesOf(input, usual, datasets);
+      if (!sources.isEmpty()) {
+        tables.put(
+            input.name(),
+            sources.stream().flatMap(each -> each.stored().tables().stream()).distinct().toList());
       }
-      Set<Long> found = new LinkedHashSet<>();
-      for (IoDirective directive : input.inputs()) {
-        if (directive.namesDataset()) {
-          DatasetEntry dataset = datasets.apply(directive.parameters().getOrDefault("dataset", ""));
-          found.addAll(
-              tablesOf(
-                  input,
-                  Optional.of(dataset),
-                  directive.parameters().getOrDefault("relation", name)));
-        }
-      }
-      boolean factsWillDo =
-          usual.flatMap(dataset -> dataset.find(name)).isEmpty()
-              && !program.factsOf(name).isEmpty();
-      if (input.inputs().stream().anyMatch(IoDirective::namesDataset)) {
-        tables.put(name, List.copyOf(found));
-      } else if (!factsWillDo) {
-        tables.put(name, tablesOf(input, usual, name));
+      if (needed.contains(input.name())) {
+        sources.forEach(each ->
+            read.add(
+                new Recipe.Input(each.dataset(), each.stored().name(), each.stored().version())));
       }
     }
-    return tables;
+    return new Binding(tables, List.copyOf(read));
   }
 
-  private List<Long> tablesOf(Relation input, Optional<DatasetEntry> dataset, String name) {
+  private List<Source> sourcesOf(
+      Relation input, Optional<DatasetEntry> usual, Function<String, DatasetEntry> datasets) {
+    String name = input.name();
+    List<Source> named =
+        input.inputs().stream()
+            .filter(IoDirective::namesDataset)
+            .map(IoDirective::parameters)
+            .map(given ->
+                source(
+                    input,
+                    Optional.of(datasets.apply(given.getOrDefault("dataset", ""))),
+                    given.getOrDefault("relation", name)))
+            .toList();
+    boolean factsWillDo =
+        usual.flatMap(dataset -> dataset.find(name)).isEmpty() && !program.factsOf(name).isEmpty();
+    return !named.isEmpty() || factsWillDo ? named : List.of(source(input, usual, name));
+  }
+
+  private Source source(Relation input, Optional<DatasetEntry> dataset, String name) {
     String derived =
         program.rules().stream().anyMatch(rule -> rule.head().relation().equals(name))
             ? ". If its rules give all of its rows, declare it in their file, with no .input"
@@ -130,7 +149,7 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
                             derived)));
     DatasetManager.checkSchema(
         dataset.orElseThrow().name(), stored.schema(), schema(input, input.types()));
-    return stored.tables();
+    return new Source(dataset.orElseThrow().name(), stored);
   }
 
   private static RowBlock decode(Relation relation, byte[] bytes, SymbolDictionary symbols) {

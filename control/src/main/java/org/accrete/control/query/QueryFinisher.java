@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -56,10 +57,10 @@ final class QueryFinisher {
     SubmissionEntry submission = run.submission;
     Map<String, Long> tables = new TreeMap<>();
     answers.forEach((relation, table) -> tables.put(relation, table.id()));
-    List<String> notes = notes(run, answers);
+    List<String> notes = new ArrayList<>(notes(run, answers));
     if (submission.request().saveAs().isPresent()) {
       try {
-        saves.commit(submission, tables);
+        notes.addAll(saves.commit(submission, tables));
       } catch (Refusal refusal) {
         // A client that waits for `complete` must not take the outputs for saved.
         String reason =
@@ -93,7 +94,9 @@ final class QueryFinisher {
     List<String> merged =
         MergedRows.notes(
             compiled.program(), stored, compiled.supplied(), rows, run.scanCounts.byRule());
-    return Stream.concat(explainEmptyOutputs(run, answers).stream(), merged.stream()).toList();
+    return Stream.of(run.submission.notes(), explainEmptyOutputs(run, answers), merged)
+        .flatMap(List::stream)
+        .toList();
   }
 
   private List<String> explainEmptyOutputs(ActiveQuery run, Map<String, Table> answers) {

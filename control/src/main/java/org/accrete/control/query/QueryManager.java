@@ -159,6 +159,7 @@ public final class QueryManager implements ClusteringQueries {
         CompiledQuery.of(request),
         stored,
         SaveTarget.NONE,
+        List.of(),
         workingState.millis());
   }
 
@@ -253,12 +254,14 @@ public final class QueryManager implements ClusteringQueries {
   private long accept(
       Caller caller, QueryRequest request, IfMatch ifMatch, CompiledQuery compiled, long atMillis) {
 
-    Map<String, List<Long>> stored =
+    CompiledQuery.Binding binding =
         compiled.bind(request.dataset().map(datasets::named), datasets::named);
-    SaveTarget target = saves.prepare(caller, request, compiled.outputs(), ifMatch);
+    Map<String, List<Long>> stored = binding.tables();
+    List<String> notes = saves.checkReading(binding.read());
+    SaveTarget target = saves.prepare(caller, request, binding.read(), compiled.outputs(), ifMatch);
     datasets.diskShares().checkRoomForAnswer(caller);
     QueryLimitPolicy.check(caller, request, stored, state);
-    return add(caller, request, compiled, stored, target, atMillis);
+    return add(caller, request, compiled, stored, target, notes, atMillis);
   }
 
   private long add(
@@ -267,6 +270,7 @@ public final class QueryManager implements ClusteringQueries {
       CompiledQuery compiled,
       Map<String, List<Long>> stored,
       SaveTarget target,
+      List<String> notes,
       long atMillis) {
     long query = workingState.issueQuery();
     queryScheduler.add(
@@ -278,7 +282,8 @@ public final class QueryManager implements ClusteringQueries {
             context.wallClock().millis(),
             stored,
             compiled.outputs(),
-            target),
+            target,
+            notes),
         compiled);
     return query;
   }
@@ -291,7 +296,7 @@ public final class QueryManager implements ClusteringQueries {
         .filter(input -> input.inputs().stream().noneMatch(IoDirective::namesDataset))
         .filter(input -> dataset.flatMap(found -> found.find(input.name())).isEmpty())
         .forEach(input -> given.putIfAbsent(input.name(), List.of()));
-    return new CompiledQuery(compiled.program(), given).bind(dataset, datasets::named);
+    return new CompiledQuery(compiled.program(), given).bind(dataset, datasets::named).tables();
   }
 
   public LeaderReply status(long query) {

@@ -73,7 +73,7 @@ final class StatusReporter {
         state
             .find(RunningStage.class, query)
             .flatMap(stage -> queryScheduler.find(query).orElseThrow().timeLeft.secondsOf(stage)),
-        outcome.filter(_ -> detailed).map(QueryOutcome::notes).orElse(List.of()));
+        detailed ? outcome.map(QueryOutcome::notes).orElse(submission.notes()) : List.of());
   }
 
   /** With the running stage as far as it has got. */

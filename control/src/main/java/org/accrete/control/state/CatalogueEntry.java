@@ -22,6 +22,7 @@ public sealed interface CatalogueEntry
         DatasetEntry,
         Recipe,
         SettingVersion,
+        RestoredRecipe,
         CachedIndex,
         SubmissionEntry,
         SealedWork,

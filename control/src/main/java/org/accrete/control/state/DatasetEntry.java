@@ -40,6 +40,10 @@ public record DatasetEntry(
     public String name() {
       return schema.relation();
     }
+
+    public StoredRelation createdAt(long next) {
+      return new StoredRelation(schema, tables, next, next);
+    }
   }
 
   /** A data set that has no relations yet. */
@@ -61,6 +65,11 @@ public record DatasetEntry(
 
   public Optional<StoredRelation> find(String relation) {
     return relations.stream().filter(stored -> stored.name().equals(relation)).findAny();
+  }
+
+  /** The numbers that its relations' recipes have, for those that were saved. */
+  public List<Long> recipes() {
+    return relations.stream().map(StoredRelation::created).distinct().toList();
   }
 
   public List<Long> tables() {

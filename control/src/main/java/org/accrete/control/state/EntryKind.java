@@ -57,6 +57,8 @@ public enum EntryKind {
   RECIPE(Recipe.class, false),
   @Tag(21)
   SETTING_VERSION(SettingVersion.class, false),
+  @Tag(22)
+  RESTORED_RECIPE(RestoredRecipe.class, false),
   @Tag(18)
   RECEIPT(RequestReceipt.class, false),
   @Tag(19)

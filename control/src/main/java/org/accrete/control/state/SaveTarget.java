@@ -1,5 +1,6 @@
 package org.accrete.control.state;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.accrete.core.wire.Tag;
@@ -9,7 +10,11 @@ import org.accrete.core.wire.Tag;
  *
  * @param created the version with which the data set began, if it existed
  * @param replaced the version of each relation that the query is to replace
+ * @param inputs the stored relations that the query reads
  */
-public record SaveTarget(@Tag(1) Optional<Long> created, @Tag(2) Map<String, Long> replaced) {
-  public static final SaveTarget NONE = new SaveTarget(Optional.empty(), Map.of());
+public record SaveTarget(
+    @Tag(1) Optional<Long> created,
+    @Tag(2) Map<String, Long> replaced,
+    @Tag(3) List<Recipe.Input> inputs) {
+  public static final SaveTarget NONE = new SaveTarget(Optional.empty(), Map.of(), List.of());
 }

@@ -13,6 +13,7 @@ import org.accrete.core.wire.Tag;
  * @param wallMillis the date, to show to users
  * @param stored by relation, the data set's tables at that moment
  * @param outputs the relations with an {@code .output} directive
+ * @param notes on the stale relations that it reads
  */
 @Tag(12)
 public record SubmissionEntry(
@@ -23,7 +24,8 @@ public record SubmissionEntry(
     @Tag(5) long wallMillis,
     @Tag(6) Map<String, List<Long>> stored,
     @Tag(7) List<RelationSchema> outputs,
-    @Tag(8) SaveTarget target)
+    @Tag(8) SaveTarget target,
+    @Tag(9) List<String> notes)
     implements CatalogueEntry {
 
   public List<Long> storedTables() {
@@ -40,7 +42,8 @@ public record SubmissionEntry(
         wallMillis,
         Map.of(),
         outputs,
-        SaveTarget.NONE);
+        SaveTarget.NONE,
+        notes);
   }
 
   @Override

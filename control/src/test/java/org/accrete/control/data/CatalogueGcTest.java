@@ -127,7 +127,7 @@ class CatalogueGcTest {
       Map<String, Long> answers = Map.of("answer", query);
       workingState.put(
           new SubmissionEntry(
-              query, caller, request, began, 0, Map.of(), List.of(), SaveTarget.NONE));
+              query, caller, request, began, 0, Map.of(), List.of(), SaveTarget.NONE, List.of()));
       workingState.put(QueryHistoryEntry.empty(query));
       workingState.put(new TableParts(query, List.of()));
       workingState.put(

@@ -32,7 +32,15 @@ final class QueryAdmissionTest {
     QueryRequest request = QueryRequest.of("request" + id, "", "sky");
     return new ActiveQuery(
         new SubmissionEntry(
-            id, new Caller("ada", false), request, 0, 0, Map.of(), List.of(), SaveTarget.NONE),
+            id,
+            new Caller("ada", false),
+            request,
+            0,
+            0,
+            Map.of(),
+            List.of(),
+            SaveTarget.NONE,
+            List.of()),
         new CompletableFuture<>());
   }
 }

@@ -74,7 +74,8 @@ final class SpaceAdmissionTest {
     Caller analyst = new Caller(name, false);
     QueryRequest request = QueryRequest.of("request" + id, "", "sky");
     return new ActiveQuery(
-        new SubmissionEntry(id, analyst, request, 0, 0, Map.of(), List.of(), SaveTarget.NONE),
+        new SubmissionEntry(
+            id, analyst, request, 0, 0, Map.of(), List.of(), SaveTarget.NONE, List.of()),
         new CompletableFuture<>());
   }
 }

@@ -133,6 +133,16 @@ public final class BackupFolder implements AutoCloseable {
         schema.relation(), file, rows.get(), bytes, Digest.format(digest.get()));
   }
 
+  /** Writes a recipe, unless an earlier try has. */
+  public void writeRecipe(BackupApi.RecipeFile file, byte[] json) throws IOException {
+    requireUnderWay();
+    if (json.length != file.bytes() || BackupReader.checksum(json) != file.crc32()) {
+      throw Refusal.badRequest(
+          "the commit's relations are not those that /api/v1/backups gave out");
+    }
+    publish(file.fileName(), out -> out.write(json));
+  }
+
   /** Checks that every row is in a file, and then writes the manifest. */
   public BackupApi.Manifest commit(BackupApi.Commit commit) throws IOException {
     BackupApi.Manifest manifest =

@@ -10,8 +10,10 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.Json;
+import org.accrete.client.api.RecipeInfo;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.InputError;
@@ -51,6 +53,38 @@ public final class BackupReader implements RowSource {
             new BackupReader(
                 folder, relation.schema().toRelationSchema(), filesOf(relation, manifest), opener))
         .toList();
+  }
+
+  public static BackupApi.Manifest manifest(Path folder, FileOpener opener) {
+    Path file = manifestFile(folder);
+    return new InputVersions(List.of(file), opener).call(() -> manifest(file));
+  }
+
+  /** A recipe of the backup, once it has been checked against the manifest's description. */
+  public static RecipeInfo recipe(Path folder, BackupApi.RecipeFile expected, FileOpener opener) {
+    Path file = folder.resolve(expected.fileName());
+    if (!Files.isRegularFile(file) || file.toFile().length() != expected.bytes()) {
+      throw new InputError(file.toString(), "this file is missing, or has changed size", REMEDY);
+    }
+    return new InputVersions(List.of(file), opener)
+        .call(() -> {
+          try (FileChannel channel = InputVersions.open(file)) {
+            byte[] json = Channels.newInputStream(channel).readNBytes(expected.bytes());
+            if (checksum(json) != expected.crc32()) {
+              throw new InputError(
+                  file.toString(), "this is not the recipe that was backed up", REMEDY);
+            }
+            return Json.decode(RecipeInfo.class, json);
+          } catch (IOException e) {
+            throw new InputError(file.toString(), "this file cannot be read", REMEDY);
+          }
+        });
+  }
+
+  public static long checksum(byte[] bytes) {
+    CRC32 crc = new CRC32();
+    crc.update(bytes);
+    return crc.getValue();
   }
 
   public static Path manifestFile(Path folder) {

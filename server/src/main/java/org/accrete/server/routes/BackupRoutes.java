@@ -14,12 +14,14 @@ import java.util.Base64;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.Schema;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Save;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
@@ -56,6 +58,9 @@ final class BackupRoutes {
   /** What a task says: which rows go into which file. */
   record FileTask(RelationSchema schema, int number, List<PartSlice> slices) {}
 
+  /** A data set at one moment. */
+  private record Moment(List<QueryResult.Relation> relations, List<Save> saves) {}
+
   private interface FolderAction<T> {
     T apply(BackupFolder folder) throws IOException;
   }
@@ -64,6 +69,7 @@ final class BackupRoutes {
   private final PartRowReader reader;
   private final AllowedFolders allowed;
   private final BackupQuota quota;
+  private final RecipeBackups recipes;
   private final ConcurrencyLimit limit;
 
   BackupRoutes(ClusterService service, PartRowReader reader, LocalNode localNode) {
@@ -71,6 +77,7 @@ final class BackupRoutes {
     this.reader = reader;
     allowed = localNode.allowedFolders();
     quota = new BackupQuota(allowed);
+    recipes = new RecipeBackups(service, allowed);
     limit = new ConcurrencyLimit(2 * localNode.threads());
   }
 
@@ -91,9 +98,13 @@ final class BackupRoutes {
     BackupApi.Begin begin = request.json(BackupApi.Begin.class);
     List<BackupApi.Relation> relations = new ArrayList<>();
     List<String> tasks = new ArrayList<>();
-    for (QueryResult.Relation stored : atOneMoment(begin.dataset())) {
+    Moment moment = atOneMoment(begin.dataset());
+    Map<String, BackupApi.RecipeFile> files = recipes.plan(request, moment.saves());
+    for (QueryResult.Relation stored : moment.relations()) {
       long rows = stored.parts().stream().mapToLong(Part::rows).sum();
-      relations.add(new BackupApi.Relation(Schema.of(stored.schema()), rows));
+      relations.add(
+          new BackupApi.Relation(
+              Schema.of(stored.schema()), rows, files.get(stored.schema().relation())));
       for (FileTask task : cutIntoFiles(stored, rows)) {
         tasks.add(Base64.getEncoder().encodeToString(Codec.encode(FileTask.class, task)));
       }
@@ -138,18 +149,20 @@ final class BackupRoutes {
         folder -> {
           if (!folder.isFinished()) {
             quota.check(request.caller());
+            recipes.write(request, commit.relations(), folder);
           }
           return folder.commit(commit);
         });
   }
 
   /** Table ids are never used again, so two equal readings show that nothing changed between. */
-  private List<QueryResult.Relation> atOneMoment(String dataset) {
+  private Moment atOneMoment(String dataset) {
     List<QueryResult.Relation> relations = relationsOf(dataset);
+    List<Save> saves = await(service.saves(dataset));
     if (!relations.equals(relationsOf(dataset))) {
       throw Refusal.unavailable("data set " + dataset + " is changing");
     }
-    return relations;
+    return new Moment(relations, saves);
   }
 
   private List<QueryResult.Relation> relationsOf(String dataset) {

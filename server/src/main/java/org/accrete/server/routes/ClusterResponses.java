@@ -87,7 +87,12 @@ final class ClusterResponses {
         relation.rows(),
         relation.exact(),
         relation.loadedRows(),
-        relation.bytes());
+        relation.bytes(),
+        Long.toString(relation.provenance().created()),
+        Long.toString(relation.provenance().version()),
+        relation.provenance().saved(),
+        relation.provenance().staleness().isPresent(),
+        relation.provenance().staleness().orElse(null));
   }
 
   private static ClusterStatus.Member member(NodeStatus node) {

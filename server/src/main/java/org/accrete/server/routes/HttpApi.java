@@ -74,6 +74,7 @@ public final class HttpApi implements RequestHandler {
     cluster.addTo(routeTable);
     new PolicyRoutes(service, tokens).addTo(routeTable);
     new ProfileRoutes(service).addTo(routeTable);
+    new RecipeRoutes(service).addTo(routeTable);
     ProgramRoutes.addTo(routeTable, compiler, new ProgramLinker(service));
     new LoadRoutes(service, cluster, localNode).addTo(routeTable);
     new BackupRoutes(service, reader, localNode).addTo(routeTable);

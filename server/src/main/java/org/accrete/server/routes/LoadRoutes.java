@@ -32,6 +32,7 @@ final class LoadRoutes {
   private final ClusterService service;
   private final ClusterRoutes cluster;
   private final LoadTaskPlanner tasks;
+  private final RecipeBackups recipes;
   private final ConcurrencyLimit limit;
 
   /** To learn what a task needs, a file's footer may be read, before any heap is reserved. */
@@ -41,6 +42,7 @@ final class LoadRoutes {
     this.service = service;
     this.cluster = cluster;
     tasks = new LoadTaskPlanner(localNode.self(), localNode.allowedFolders());
+    recipes = new RecipeBackups(service, localNode.allowedFolders());
     limit = new ConcurrencyLimit(2 * localNode.threads());
     measuring = new ConcurrencyLimit(localNode.threads(), 2);
   }
@@ -59,7 +61,7 @@ final class LoadRoutes {
     addSource(routeTable, "files", request -> tasks.plan(request.json(LoadApi.ServerFiles.class)));
     addSource(
         routeTable, "simulation", request -> tasks.plan(request.json(LoadApi.Simulation.class)));
-    addSource(routeTable, "backup", request -> tasks.plan(request.json(BackupApi.Restore.class)));
+    addSource(routeTable, "backup", this::planRestore);
     routeTable.add("POST", "/api/v1/sources/checks", this::check);
   }
 
@@ -77,6 +79,11 @@ final class LoadRoutes {
     GeneratorSpec spec = request.json(GeneratorSpec.class);
     request.room().await(SOURCE_HEAP_BYTES + 2 * spec.heapBytes());
     return tasks.plan(spec);
+  }
+
+  private LoadApi.Source planRestore(RouteRequest request) {
+    BackupApi.Restore restore = request.json(BackupApi.Restore.class);
+    return recipes.withTasks(tasks.plan(restore), restore.folder());
   }
 
   private Object check(RouteRequest request) {
@@ -116,6 +123,9 @@ final class LoadRoutes {
 
   private LoadApi.Receipt runTask(RouteRequest request) {
     LoadApi.Task task = request.json(LoadApi.Task.class);
+    if (RecipeBackups.isOwn(task)) {
+      return recipes.restore(request, task);
+    }
     long generatorBytes = LoadTaskPlanner.generatorBytes(task);
     request.room().await(Math.max(request.room().bytes(), 2 * generatorBytes));
     LoadTaskPlanner.Split split = tasks.open(task);

@@ -53,7 +53,19 @@ final class RecordShorthand {
     List<DatasetInfo.Stored> stored =
         Stream.of(relations)
             .filter(fields::containsKey)
-            .map(each -> new DatasetInfo.Stored(each, List.of(), 0, false, number(fields, each), 0))
+            .map(each ->
+                new DatasetInfo.Stored(
+                    each,
+                    List.of(),
+                    0,
+                    false,
+                    number(fields, each),
+                    0,
+                    "1",
+                    "1",
+                    false,
+                    false,
+                    null))
             .toList();
     return new DatasetInfo(name, "vera", "1", stored, 0, 0, null, null, null);
   }

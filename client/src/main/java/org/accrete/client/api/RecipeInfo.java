@@ -1,0 +1,26 @@
+package org.accrete.client.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code GET /api/v1/datasets/NAME/relations/RELATION/recipe}, and a backup's file for one save:
+ * how saved relations were made.
+ *
+ * @param clusterId the cluster whose versions these are
+ * @param blocks all the facts that came with the query
+ * @param inputs the stored relations on which the outputs depend
+ * @param superseded what the query read, but the save itself replaced or made stale
+ */
+public record RecipeInfo(
+    String clusterId,
+    String version,
+    List<String> outputs,
+    SubmissionInfo submission,
+    List<QuerySubmission.Block> blocks,
+    List<Input> inputs,
+    List<Input> superseded) {
+
+  /** A stored relation as it was read. A restore may have lost its version. */
+  public record Input(String dataset, String relation, @Nullable String version) {}
+}

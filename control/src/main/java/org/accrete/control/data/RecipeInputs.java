@@ -1,0 +1,61 @@
+package org.accrete.control.data;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Recipe;
+
+/**
+ * The inputs of a new {@link Recipe}. A query may replace a relation that it reads, directly or
+ * through other saved relations. Its own save must not make it stale, so such an input gives way to
+ * the inputs that it was made from.
+ */
+record RecipeInputs(List<Recipe.Input> kept, List<Recipe.Input> superseded) {
+
+  /** For a query that has read these, and is about to replace those relations of a data set. */
+  static RecipeInputs of(
+      Catalogue state,
+      Staleness now,
+      List<Recipe.Input> read,
+      String dataset,
+      Set<String> replaced) {
+    Set<Long> outdated = new HashSet<>();
+    Predicate<Recipe.Input> isSuperseded =
+        input ->
+            now.changeOf(input).isEmpty()
+                && ((input.dataset().equals(dataset) && replaced.contains(input.relation()))
+                    || recipeOf(now, input)
+                        .filter(made -> outdated.contains(made.version()))
+                        .isPresent());
+    for (Recipe recipe : state.all(Recipe.class)) {
+      if (recipe.inputs().stream().anyMatch(isSuperseded)) {
+        outdated.add(recipe.version());
+      }
+    }
+
+    Set<Recipe.Input> kept = new LinkedHashSet<>();
+    Set<Long> expanded = new HashSet<>();
+    Deque<Recipe.Input> open = new ArrayDeque<>(read);
+    while (!open.isEmpty()) {
+      Recipe.Input input = open.remove();
+      if (isSuperseded.test(input)) {
+        recipeOf(now, input)
+            .filter(made -> expanded.add(made.version()))
+            .ifPresent(made -> open.addAll(made.inputs()));
+      } else {
+        kept.add(input);
+      }
+    }
+    return new RecipeInputs(List.copyOf(kept), read.stream().filter(isSuperseded).toList());
+  }
+
+  private static Optional<Recipe> recipeOf(Staleness now, Recipe.Input input) {
+    return now.recipeOf(input.dataset(), input.relation());
+  }
+}

@@ -1,0 +1,113 @@
+package org.accrete.control.data;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.accrete.control.api.Invocation;
+import org.accrete.control.state.Recipe;
+
+/** Writes the commands that renew stale relations, each after those of its own stale inputs. */
+final class RenewalAdvice {
+  private static final int MOST_COMMANDS = 20;
+  private static final int MOST_FACTS = 50;
+
+  private final Staleness staleness;
+  private final Set<Long> visited = new HashSet<>();
+  private final Set<String> remarks = new LinkedHashSet<>();
+  private final List<String> commands = new ArrayList<>();
+
+  private RenewalAdvice(Staleness staleness) {
+    this.staleness = staleness;
+  }
+
+  static String of(Staleness staleness, List<Recipe.Input> stale) {
+    RenewalAdvice advice = new RenewalAdvice(staleness);
+    stale.forEach(advice::renew);
+    List<String> lines = new ArrayList<>(advice.remarks);
+    if (!advice.commands.isEmpty()) {
+      lines.add("To renew what is stale, run:");
+      advice.commands.forEach(command -> lines.add("  " + command));
+    }
+    return String.join("\n", lines);
+  }
+
+  private void renew(Recipe.Input relation) {
+    String name = Staleness.nameOf(relation);
+    if (staleness.find(relation.dataset(), relation.relation()).isEmpty()) {
+      remarks.add("First load or save " + name + " again.");
+    }
+    if (staleness.reason(relation.dataset(), relation.relation()).isEmpty()) {
+      return;
+    }
+    Recipe recipe = staleness.recipeOf(relation.dataset(), relation.relation()).orElseThrow();
+    if (!visited.add(recipe.version())) {
+      return;
+    } else if (visited.size() > MOST_COMMANDS) {
+      remarks.add("First renew " + name + ". A query that reads it says how.");
+    } else if (recipe.request().program().isEmpty() || !recipe.superseded().isEmpty()) {
+      remarks.add(
+          "Repeat the queries that made %s, with --save-as %s --replace."
+              .formatted(name, relation.dataset()));
+    } else {
+      recipe.inputs().forEach(this::renew);
+      commands.add(command(relation, recipe));
+    }
+  }
+
+  private String command(Recipe.Input relation, Recipe recipe) {
+    Invocation given = recipe.request().invocation();
+    List<String> words = new ArrayList<>(List.of("accrete", "query"));
+    words.addAll(program(relation, recipe));
+    given.datasets().forEach(dataset -> words.addAll(List.of("--dataset", dataset)));
+    given.use().forEach((key, value) -> words.addAll(List.of("--use", key + "=" + value)));
+    given.parameters().forEach((key, value) -> words.addAll(List.of("--param", key + "=" + value)));
+    only(relation.dataset(), recipe).forEach(output -> words.addAll(List.of("--only", output)));
+    if (given.listsEveryFact() && given.facts().size() <= MOST_FACTS) {
+      given.facts().forEach(fact -> words.addAll(List.of("--fact", fact)));
+    } else {
+      words.addAll(List.of("-F", "FOLDER"));
+      remarks.add(
+          "FOLDER stands for the rows of %s that came with the query."
+              .formatted(String.join(", ", given.factRows().keySet())));
+    }
+    words.addAll(List.of("--save-as", relation.dataset(), "--replace"));
+    return words.stream().map(RenewalAdvice::quoted).collect(Collectors.joining(" "));
+  }
+
+  private List<String> program(Recipe.Input relation, Recipe recipe) {
+    Invocation given = recipe.request().invocation();
+    String name = recipe.request().programName();
+    if (!given.library().isEmpty()) {
+      return List.of(given.library());
+    } else if (name.endsWith(".dl")) {
+      return List.of(name.matches("(?s)[-@].*") ? "./" + name : name);
+    } else if (!given.source().isEmpty()) {
+      return List.of("-e", given.source());
+    }
+    remarks.add(
+        "PROGRAM stands for the one at /api/v1/datasets/%s/relations/%s/recipe."
+            .formatted(relation.dataset(), relation.relation()));
+    return List.of("PROGRAM");
+  }
+
+  /** An output that has since been dropped or replaced must stay so. */
+  private List<String> only(String dataset, Recipe recipe) {
+    List<String> kept =
+        recipe.outputs().stream()
+            .filter(output ->
+                staleness
+                    .find(dataset, output)
+                    .filter(now -> now.created() == recipe.version())
+                    .isPresent())
+            .toList();
+    return kept.equals(recipe.outputs()) ? recipe.request().invocation().only() : kept;
+  }
+
+  /** As one word of a POSIX shell. */
+  private static String quoted(String word) {
+    return word.matches("[\\w./=:,+-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+  }
+}

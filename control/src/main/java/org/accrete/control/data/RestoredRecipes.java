@@ -1,0 +1,110 @@
+package org.accrete.control.data;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.Recipe;
+import org.accrete.control.state.RestoredRecipe;
+import org.accrete.core.rows.RelationSchema;
+
+/**
+ * Gives the saved relations of a backup their recipes again. A restore has new versions, and
+ * perhaps a new name. What was stale in the backup stays stale, and the rest follows the restored
+ * relations.
+ */
+final class RestoredRecipes {
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final DatasetManager datasets;
+
+  RestoredRecipes(WorkingState workingState, DatasetManager datasets) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.datasets = datasets;
+  }
+
+  /** Keeps the recipe until the load ends. Once the load has closed, this can only be a repeat. */
+  void stage(LoadEntry load, RestoredRecipe restored) {
+    Set<String> loaded =
+        load.request().relations().stream()
+            .map(RelationSchema::relation)
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (load.request().append() || !loaded.containsAll(restored.relations())) {
+      throw Refusal.badRequest(
+          "a backup's saved relations must be among those of its load, which cannot append");
+    }
+    if (load.phase() == LoadEntry.Phase.OPEN) {
+      datasets.budget().checkRoomToLoad(load.caller().analyst());
+      workingState.put(restored);
+      datasets.budget().chargeOpen(load.caller().analyst(), state.bytesOf(restored));
+    }
+  }
+
+  /**
+   * Follows the load's commit. Each save gets a new version, in the order in which they were made.
+   */
+  void adopt(LoadEntry load) {
+    List<RestoredRecipe> staged =
+        state.all(RestoredRecipe.class, load.id()).stream()
+            .sorted(Comparator.comparingLong(each -> each.recipe().version()))
+            .toList();
+    if (staged.isEmpty()) {
+      return;
+    }
+    DatasetEntry dataset = datasets.named(load.request().dataset());
+    Map<String, DatasetEntry.StoredRelation> byName = new TreeMap<>();
+    dataset.relations().forEach(stored -> byName.put(stored.name(), stored));
+    long version = dataset.version();
+    for (RestoredRecipe restored : staged) {
+      version = workingState.issueVersion();
+      workingState.put(renumbered(restored, version, dataset.name(), byName));
+      for (String relation : restored.relations()) {
+        long saved = version;
+        byName.computeIfPresent(relation, (_, stored) -> stored.createdAt(saved));
+      }
+    }
+    workingState.put(dataset.with(List.copyOf(byName.values()), version));
+    discard(load);
+  }
+
+  void discard(LoadEntry load) {
+    state.all(RestoredRecipe.class, load.id()).forEach(workingState::remove);
+  }
+
+  private static Recipe renumbered(
+      RestoredRecipe restored,
+      long version,
+      String dataset,
+      Map<String, DatasetEntry.StoredRelation> relations) {
+    Set<String> outdated = new TreeSet<>(restored.outdatedInputs());
+    UnaryOperator<Recipe.Input> renumber =
+        input -> {
+          if (!input.dataset().equals(restored.formerDataset())) {
+            return input;
+          }
+          DatasetEntry.StoredRelation now = relations.get(input.relation());
+          long read =
+              now == null || outdated.contains(input.relation())
+                  ? Recipe.Input.UNKNOWN
+                  : now.version();
+          return new Recipe.Input(dataset, input.relation(), read);
+        };
+    Recipe recipe = restored.recipe();
+    return new Recipe(
+        version,
+        recipe.request().renaming(restored.formerDataset(), dataset),
+        recipe.inputs().stream().map(renumber).toList(),
+        recipe.outputs(),
+        recipe.superseded());
+  }
+}

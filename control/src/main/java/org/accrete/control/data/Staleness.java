@@ -1,0 +1,136 @@
+package org.accrete.control.data;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.Recipe;
+
+/**
+ * Which saved relations are stale, at one version of the catalogue. One is stale if a relation that
+ * it was made from has changed since, or is stale itself.
+ *
+ * <p>If the change was in its own data set, it contradicts the relations beside it, as trees do
+ * that lack the newest snapshot. No query may read it then. Otherwise it is an older result, and
+ * can be read.
+ *
+ * <p>A recipe's inputs are older than the recipe, so one pass in order of version judges them all.
+ */
+final class Staleness {
+  private final Catalogue state;
+
+  /** Trees, because users choose the names, and so could make their hashes collide. */
+  private final Map<String, Map<String, DatasetEntry.StoredRelation>> relations = new TreeMap<>();
+
+  /** For each stale recipe, and each data set in which its inputs have changed, one such change. */
+  private final Map<Long, SortedMap<String, String>> changes = new HashMap<>();
+
+  Staleness(Catalogue state) {
+    this.state = state;
+    for (Recipe recipe : state.all(Recipe.class)) {
+      SortedMap<String, String> found = new TreeMap<>();
+      for (Recipe.Input input : recipe.inputs()) {
+        Optional<String> change = changeOf(input);
+        if (change.isEmpty()) {
+          changesOf(input.dataset(), input.relation()).forEach(found::putIfAbsent);
+        } else {
+          found.putIfAbsent(input.dataset(), change.get());
+          // It may have been renewed because of a change in this recipe's own data set.
+          recipeOf(input.dataset(), input.relation()).stream()
+              .flatMap(renewed -> renewed.inputs().stream())
+              .filter(source -> source.version() > input.version())
+              .forEach(
+                  source -> found.putIfAbsent(source.dataset(), nameOf(source) + " has changed"));
+        }
+      }
+      if (!found.isEmpty()) {
+        changes.put(recipe.version(), found);
+      }
+    }
+  }
+
+  /** Why the relation is stale, if it is. */
+  Optional<String> reason(String dataset, String relation) {
+    SortedMap<String, String> found = changesOf(dataset, relation);
+    return found.isEmpty()
+        ? Optional.empty()
+        : Optional.of(found.getOrDefault(dataset, found.firstEntry().getValue()));
+  }
+
+  /**
+   * Refuses a query that may not read these relations. Returns its notes on those that are stale.
+   */
+  List<String> checkReading(List<Recipe.Input> inputs) {
+    List<Recipe.Input> contradicting =
+        inputs.stream()
+            .filter(each -> changesOf(each.dataset(), each.relation()).containsKey(each.dataset()))
+            .toList();
+    if (!contradicting.isEmpty()) {
+      throw Refusal.badRequest(explain(contradicting));
+    }
+    List<Recipe.Input> stale =
+        inputs.stream()
+            .filter(each -> reason(each.dataset(), each.relation()).isPresent())
+            .toList();
+    return stale.isEmpty() ? List.of() : List.of(explain(stale));
+  }
+
+  Optional<DatasetEntry.StoredRelation> find(String dataset, String relation) {
+    return Optional.ofNullable(relations.computeIfAbsent(dataset, this::byName).get(relation));
+  }
+
+  /** The recipe of the relation that has this name now, if that was saved. */
+  Optional<Recipe> recipeOf(String dataset, String relation) {
+    return find(dataset, relation).flatMap(stored -> state.find(Recipe.class, stored.created()));
+  }
+
+  /** What has happened to the input since it was read, if anything. */
+  Optional<String> changeOf(Recipe.Input input) {
+    String name = nameOf(input);
+    Optional<DatasetEntry.StoredRelation> now = find(input.dataset(), input.relation());
+    if (now.isEmpty()) {
+      return Optional.of(name + " has been dropped");
+    } else if (now.get().version() == input.version()) {
+      return Optional.empty();
+    } else if (input.version() == Recipe.Input.UNKNOWN) {
+      return Optional.of(name + " has changed");
+    }
+    boolean onlyGrew = now.get().created() <= input.version();
+    return Optional.of(name + (onlyGrew ? " has gained rows" : " has been replaced"));
+  }
+
+  static String nameOf(Recipe.Input input) {
+    return input.relation() + " in data set " + input.dataset();
+  }
+
+  private String explain(List<Recipe.Input> stale) {
+    List<String> lines = new ArrayList<>();
+    for (Recipe.Input each : stale) {
+      lines.add(
+          "%s is stale: %s since it was computed."
+              .formatted(nameOf(each), reason(each.dataset(), each.relation()).orElseThrow()));
+    }
+    return String.join("\n", lines) + "\n" + RenewalAdvice.of(this, stale);
+  }
+
+  private SortedMap<String, String> changesOf(String dataset, String relation) {
+    return find(dataset, relation)
+        .map(stored -> changes.get(stored.created()))
+        .orElse(Collections.emptySortedMap());
+  }
+
+  private Map<String, DatasetEntry.StoredRelation> byName(String dataset) {
+    Map<String, DatasetEntry.StoredRelation> all = new TreeMap<>();
+    state
+        .find(DatasetEntry.class, dataset)
+        .ifPresent(found -> found.relations().forEach(stored -> all.put(stored.name(), stored)));
+    return all;
+  }
+}

@@ -1,0 +1,200 @@
+package org.accrete.control.leader;
+
+import static org.accrete.control.leader.LeaderFixture.ADA;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.control.api.QueryReport;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.Recipe;
+import org.accrete.core.query.QueryState;
+import org.junit.jupiter.api.Test;
+
+/** Saved relations whose inputs change. */
+class StaleRelationsTest extends QueryScenario {
+  private int changes;
+
+  @Test
+  void anAppendStopsQueriesThatReadWhatWasSavedBesideIt() {
+    save("sky", REACH);
+    assertEquals(List.of(), notesOnReading("sky.reach"));
+    append(10);
+    cluster.replaceLeader();
+
+    assertEquals(List.of("sky.reach: edge in data set sky has gained rows"), stale());
+    assertTrue(refusalOfReading("sky.reach").endsWith("--save-as sky --replace"));
+    save("sky", REACH);
+    assertEquals(List.of(), stale());
+    assertEquals(List.of(), notesOnReading("sky.reach"));
+  }
+
+  @Test
+  void aResultThatWasSavedElsewhereCanStillBeRead() {
+    save("results", REACH);
+    save("results", copy("results.reach", "again"));
+    drop("sky", Optional.empty());
+    cluster.load("sky", 10);
+
+    assertEquals(2, stale().size());
+    assertTrue(
+        notesOnReading("results.again")
+            .getFirst()
+            .contains("edge in data set sky has been replaced"));
+  }
+
+  @Test
+  void stalenessIsInheritedAndRenewedInOrder() {
+    save("sky", REACH);
+    save("results", copy("sky.reach", "kept"));
+    save("sky", copy("results.kept", "back"));
+    append(10);
+
+    List<String> targets =
+        refusalOfReading("sky.back")
+            .lines()
+            .filter(line -> line.contains("accrete query"))
+            .map(line -> line.replaceAll(".* --save-as (\\w+) .*", "$1"))
+            .toList();
+    assertEquals(List.of("sky", "results", "sky"), targets);
+    save("sky", REACH);
+    save("results", copy("sky.reach", "kept"));
+    assertTrue(refusalOfReading("sky.back").contains("back in data set sky is stale"));
+  }
+
+  @Test
+  void aDroppedInputMustBeLoadedFirst() {
+    save("sky", REACH);
+    drop("sky", Optional.of("edge"));
+
+    assertTrue(refusalOfReading("sky.reach").contains("First load or save edge in data set sky"));
+  }
+
+  @Test
+  void anAppendWhileTheQueryRunsCounts() {
+    long slow = submit(ADA, saving("slow", "sky", REACH));
+    append(10);
+
+    assertTrue(finish(slow).notes().getLast().contains("stale already"));
+    assertEquals(1, stale().size());
+  }
+
+  @Test
+  void anAppendOfNoRowsDoesNotCount() {
+    save("sky", REACH);
+    append(0);
+
+    assertEquals(List.of(), stale());
+  }
+
+  @Test
+  void inputsThatNoOutputNeedsDoNotCount() {
+    save(
+        "sky",
+        ".decl edge(x: number, y: number) .input edge .decl one(x: number) .output one one(1).");
+    save("sky", REACH);
+    append(10);
+
+    assertEquals(1, stale().size());
+    finish(submit(ADA, request(".decl reach(x: number) .input reach " + copy("sky.one", "out"))));
+  }
+
+  @Test
+  void aQueryThatReplacesWhatItReadsIsNotMadeStaleByItself() {
+    save("sky", REACH);
+    save("sky", copy("sky.reach", "reach"));
+    assertEquals(List.of(), stale());
+
+    save("sky", copy("sky.reach", "step"));
+    save("sky", copy("sky.step", "reach"));
+    assertEquals(List.of("sky.step: reach in data set sky has been replaced"), stale());
+
+    append(10);
+    assertTrue(refusalOfReading("sky.reach").contains("Repeat the queries that made reach"));
+  }
+
+  @Test
+  void aVersionTellsGainedRowsFromAReplacement() {
+    save("sky", REACH);
+    Recipe.Input read = cluster.state().all(Recipe.class).getFirst().inputs().getFirst();
+    append(10);
+    assertTrue(edge().created() <= read.version() && read.version() < edge().version());
+
+    drop("sky", Optional.of("edge"));
+    cluster.load("sky", 10);
+    assertTrue(read.version() < edge().created());
+  }
+
+  @Test
+  void aRecipeGoesWithItsLastRelation() {
+    save("sky", REACH);
+    save("sky", REACH);
+    cluster.pass(1000);
+    assertEquals(1, cluster.state().count(Recipe.class));
+
+    drop("sky", Optional.of("reach"));
+    cluster.pass(1000);
+    assertEquals(0, cluster.state().count(Recipe.class));
+  }
+
+  /** A program that copies {@code DATASET.RELATION}. */
+  private static String copy(String source, String output) {
+    String[] names = source.split("\\.", 2);
+    return """
+    .decl source(x: number) .input source(dataset="%s", relation="%s")
+    .decl %3$s(x: number) .output %3$s
+    %3$s(x + 1) :- source(x).
+    """
+        .formatted(names[0], names[1], output);
+  }
+
+  private void save(String dataset, String program) {
+    QueryReport ended = finish(submit(ADA, saving("save" + changes++, dataset, program)));
+    assertEquals(QueryState.COMPLETE, ended.state(), ended.reason());
+  }
+
+  private void append(int rows) {
+    long load = cluster.beginLoad("sky", true);
+    if (rows > 0) {
+      cluster.putBlock(load, 0, rows);
+    }
+    cluster.ask(
+        new LeaderRequest.CommitLoad(ADA, load, rows > 0 ? 1 : 0), LeaderReply.Datasets.class);
+  }
+
+  private void drop(String dataset, Optional<String> relation) {
+    cluster.ask(
+        new LeaderRequest.Drop(ADA, "drop" + changes++, dataset, relation), LeaderReply.Done.class);
+  }
+
+  private DatasetEntry.StoredRelation edge() {
+    return cluster.state().find(DatasetEntry.class, "sky").orElseThrow().find("edge").orElseThrow();
+  }
+
+  private List<String> notesOnReading(String source) {
+    return finish(submit(ADA, request(copy(source, "out")))).notes();
+  }
+
+  private String refusalOfReading(String source) {
+    QueryRequest reading = request(copy(source, "out"));
+    return cluster.refusal(new LeaderRequest.Submit(ADA, reading)).message();
+  }
+
+  private List<String> stale() {
+    return cluster
+        .ask(new LeaderRequest.ListDatasets(), LeaderReply.Datasets.class)
+        .statuses()
+        .stream()
+        .flatMap(dataset ->
+            dataset.relations().stream()
+                .flatMap(relation ->
+                    relation.provenance().staleness().stream()
+                        .map(why ->
+                            dataset.name() + "." + relation.schema().relation() + ": " + why)))
+        .toList();
+  }
+}
