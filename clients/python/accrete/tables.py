@@ -10,6 +10,7 @@ from .errors import InputError
 
 _BLOCK_VALUES = 1 << 19
 _BLOCK_SYMBOL_CHARACTERS = 4 << 20
+_MISSING = {"NoneType", "NAType", "NaTType", "MaskedConstant"}
 _INTEGER_RANGES = {
     "number": (-(2**63), 2**63 - 1),
     "unsigned": (0, 2**64 - 1),
@@ -56,7 +57,10 @@ class Table:
 def _split(name, data, arity):
     """Returns the columns' names, or None if they have none, and the columns."""
     if isinstance(data, Mapping) or hasattr(data, "columns"):
-        return [str(key) for key in data], [_array(data[key]) for key in data]
+        keys = getattr(data, "colnames", data)  # An astropy table iterates over its rows.
+        columns = [data[key] for key in keys]
+        _require_aligned(name, columns)
+        return [str(key) for key in keys], [_array(column) for column in columns]
     if isinstance(data, (str, bytes)) or not hasattr(data, "__iter__"):
         data = [data]
     if hasattr(data, "dtype"):
@@ -72,6 +76,18 @@ def _split(name, data, arity):
         raise InputError(f"the rows of {name} are not all named tuples with the same fields")
     columns = zip(*rows) if rows else [()] * (arity or 1)
     return next(iter(fields), None), [_array(column) for column in columns]
+
+
+def _require_aligned(name: str, columns: list[object]) -> None:
+    """pandas would pair these series by their labels, and a table pairs them by position."""
+    indexes = [getattr(column, "index", None) for column in columns]
+    labels = [index for index in indexes if index is not None and hasattr(index, "equals")]
+    for index in labels[1:]:
+        if not index.equals(labels[0]) and index.symmetric_difference(labels[0]).empty:
+            raise InputError(
+                f"the series of {name} have the same labels in different orders."
+                "\n  Join them in a DataFrame, or pair them by position with .to_numpy()."
+            )
 
 
 def _array(values):
@@ -130,7 +146,7 @@ def _type_of(array):
         return "symbol"
     if "float" in sorts or array.dtype.kind == "f":
         return "float"
-    large = sorts == {"integer"} and int(array.max()) >= 2**63
+    large = sorts == {"integer"} and int(np.asarray(array).max()) >= 2**63
     return "unsigned" if large or array.dtype == np.uint64 else "number"
 
 
@@ -142,6 +158,9 @@ def _convert(array, kind, place):
     array = np.asarray(array)
     sorts = _sorts(array)
     allowed = {"symbol": {"text"}, "float": {"integer", "float"}}.get(kind, {"integer"})
+    if sorts & _MISSING:
+        index = next(at for at, value in enumerate(array) if type(value).__name__ in _MISSING)
+        raise InputError(f"{place} has no value at index {index}. Fill it, or drop that row.")
     if sorts - allowed:
         raise InputError(
             f"{place} is declared {kind}, but holds {' and '.join(sorted(sorts - allowed))} values."

@@ -237,6 +237,29 @@ def test_a_page_of_text_has_the_bytes_of_its_symbols(cluster):
     )
 
 
+@pytest.mark.parametrize("symbol", ["a\tb", "a\nb", "a\r"])
+def test_a_page_of_text_is_refused_if_a_symbol_would_split_its_row(cluster, symbol):
+    answer = cluster.query(copying("x: symbol"), facts={"given": [symbol]})
+    with pytest.raises(accrete.AccreteError, match="would split its row"):
+        cluster._connection.call("GET", f"queries/{answer.id}/outputs/copy?format=text")
+
+
+def test_a_missing_value_is_refused_by_its_index(cluster):
+    pandas = pytest.importorskip("pandas")
+    masked = np.ma.array([1, 2], mask=[False, True])
+    for column in (list(masked), masked.tolist(), pandas.Series([1, None], dtype="Int64")):
+        with pytest.raises(accrete.InputError, match="no value at index 1"):
+            cluster.load("holes", {"r": {"x": column}})
+    with pytest.raises(accrete.InputError, match="masked at index 0"):
+        cluster.load("holes", {"r": np.ma.stack([masked, masked])})
+
+
+def test_series_whose_labels_are_in_different_orders_are_refused(cluster):
+    mass = pytest.importorskip("pandas").Series([2, 1])
+    with pytest.raises(accrete.InputError, match="different orders"):
+        cluster.load("shifted", {"r": {"a": mass, "b": mass.sort_values()}})
+
+
 def test_pages_of_a_stored_relation_are_of_one_version(cluster):
     def page(query):
         return cluster._connection.json("GET", f"datasets/paged/relations/n?{query}")

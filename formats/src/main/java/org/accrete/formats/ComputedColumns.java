@@ -3,14 +3,13 @@ package org.accrete.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.MatchResult;
@@ -39,7 +38,6 @@ final class ComputedColumns {
   private static final Pattern NAME = Pattern.compile("@name(?:\\[(\\d{1,3})])?");
   private static final Pattern DIGITS = Pattern.compile("\\d+");
   private static final Pattern HDF5_ENDING = Pattern.compile("(?i)\\.(hdf|hd|he|h)5[a-z]*$");
-  private static final Pattern CHUNK = Pattern.compile("(.*)\\.(\\d{1,9})(\\.[A-Za-z][^/]*)");
 
   /** Sets one column of the row being built, from a row that was read and its position. */
   private interface Filler {
@@ -89,7 +87,7 @@ final class ComputedColumns {
       return files.values().stream().flatMap(List::stream).toList();
     }
     boolean counted = wanted.contains(ROW) || wanted.contains(JOINED_ROW);
-    Map<Path, Long> chunkStarts = wanted.contains(JOINED_ROW) ? chunkStarts(files) : Map.of();
+    Map<Path, Long> chunkStarts = wanted.contains(JOINED_ROW) ? ChunkSeries.starts(files, this::valuesOfFile) : Map.of();
     List<FileSplit> completed = new ArrayList<>();
     files.forEach((file, splits) -> {
       List<Filler> fillers =
@@ -136,35 +134,6 @@ final class ComputedColumns {
     rows.flush();
   }
 
-  /** How many rows precede each file in the chunks {@code NAME.0.hdf5}, {@code NAME.1.hdf5}... */
-  private static Map<Path, Long> chunkStarts(Map<Path, List<FileSplit>> files) {
-    Map<String, SortedMap<Integer, Path>> series = new HashMap<>();
-    for (Path file : files.keySet()) {
-      Matcher name = CHUNK.matcher(file.toString());
-      if (name.matches()) {
-        series
-            .computeIfAbsent(name.group(1) + name.group(3), _ -> new TreeMap<>())
-            .put(Integer.valueOf(name.group(2)), file);
-      }
-    }
-    Map<Path, Long> starts = new HashMap<>();
-    for (SortedMap<Integer, Path> chunks : series.values()) {
-      long rows = 0;
-      for (int chunk = 0; chunk < chunks.size(); chunk++) {
-        Path file = chunks.get(chunk);
-        if (file == null) {
-          throw new InputError(
-              chunks.lastEntry().getValue().toString(),
-              "chunk " + chunk + " before it is missing, so " + JOINED_ROW + " cannot be counted",
-              "Load all of the chunks together.");
-        }
-        starts.put(file, rows);
-        rows += files.getOrDefault(file, List.of()).stream().mapToLong(FileSplit::countRows).sum();
-      }
-    }
-    return starts;
-  }
-
   private List<Filler> fillers(Path file, long chunkStart) {
     return IntStream.range(0, wanted.size())
         .mapToObj(column -> filler(file, chunkStart, column))
@@ -182,24 +151,31 @@ final class ComputedColumns {
       return (rows, _, _, position) ->
           rows.set(column, conversion.apply(start + position, position));
     }
+    return constant(file, valueOfFile(file, source), column);
+  }
+
+  /** The values that tell a file's rows from those of other files. */
+  private List<Object> valuesOfFile(Path file) {
+    return wanted.stream()
+        .filter(source -> source.startsWith("@") && !List.of(ROW, JOINED_ROW).contains(source))
+        .map(source -> valueOfFile(file, source))
+        .map(value -> value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value)
+        .toList();
+  }
+
+  private Object valueOfFile(Path file, String source) {
     Matcher name = NAME.matcher(source);
     if (name.matches()) {
-      return constant(
-          file,
-          name.group(1) == null
-              ? fileName(file)
-              : numberInName(file, Integer.parseInt(name.group(1))),
-          column);
+      return name.group(1) == null
+          ? fileName(file)
+          : numberInName(file, Integer.parseInt(name.group(1)));
     }
     if (!source.contains("/")) {
       throw directive.error(
           "there is no column " + source,
           "Choose from @row, @joined_row, @name, @name[0] and an attribute, such as @Header/Time.");
     }
-    return constant(
-        file,
-        FileFormat.of(file, directive).attribute(file, directive, source.substring(1)),
-        column);
+    return FileFormat.of(file, directive).attribute(file, directive, source.substring(1));
   }
 
   private Filler copying(int from, int column) {

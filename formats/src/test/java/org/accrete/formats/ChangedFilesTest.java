@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.jhdf.checksum.ChecksumUtils;
 import java.io.IOException;
@@ -28,7 +27,6 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.formats.common.FileOpener;
 import org.accrete.formats.common.FileVersion;
 import org.accrete.formats.common.InputVersions;
@@ -72,51 +70,24 @@ class ChangedFilesTest {
     TestInputs.of(Files.write(folder.resolve("r.hdf5"), bytes), "x").fails("open for writing");
   }
 
-  /** Old libraries left the flag set in files that they had closed. */
+  /** The writer may be on another machine, or dead, so nothing but the flags can tell. */
   @Test
-  void inTheOldFormatItMustAlsoBeLocked() throws Exception {
-    assumeTrue(Files.exists(Path.of("/proc/locks")), "only Linux lists its locks");
+  void soIsOneInTheOldLayout() throws Exception {
+    withOldLayoutFlags(1).fails("open for writing", "h5clear -s");
+  }
+
+  @Test
+  void theFlagsThatVeryOldLibrariesLeftInSoundFilesAreAccepted() throws Exception {
+    List<String> sound = withOldLayoutFlags(0).rows();
+    assertFalse(sound.isEmpty());
+    assertEquals(sound, withOldLayoutFlags(3).rows());
+  }
+
+  private TestInputs withOldLayoutFlags(int flags) throws Exception {
     byte[] bytes = Files.readAllBytes(TestInputs.sample("tree.0.hdf5"));
     assertEquals(0, bytes[8]);
-    bytes[20] = 1;
-    Path file = Files.write(folder.resolve("tree.0.hdf5"), bytes);
-    TestInputs input = TestInputs.of(file, "halo", "format=sublink");
-    assertFalse(input.rows().isEmpty());
-    Process writer = new ProcessBuilder("flock", file.toString(), "sh", "-c", "echo; cat").start();
-    try {
-      assertEquals('\n', writer.getInputStream().read());
-      input.fails("open for writing");
-    } finally {
-      writer.getOutputStream().close();
-      writer.waitFor();
-    }
-  }
-
-  @Test
-  void aWriterThatTakesNoLockIsKnownByItsOpenFile() throws Exception {
-    assumeTrue(Files.exists(Path.of("/proc/self/fd")), "only Linux lists its open files");
-    byte[] bytes = Files.readAllBytes(TestInputs.sample("tree.0.hdf5"));
-    bytes[20] = 1;
-    Path file = Files.write(folder.resolve("tree.0.hdf5"), bytes);
-    TestInputs input = TestInputs.of(file, "halo", "format=sublink");
-    try (var _ = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
-      input.fails("open for writing");
-    }
-    assertFalse(input.rows().isEmpty());
-  }
-
-  /** A hard link hides the writer as well as another machine does. */
-  @Test
-  void soIsOneThatHasTheFileOpenUnderAnotherName() throws Exception {
-    byte[] bytes = Files.readAllBytes(TestInputs.sample("tree.0.hdf5"));
-    bytes[20] = 1;
-    Path written = Files.write(folder.resolve("elsewhere"), bytes);
-    Path file = Files.createLink(folder.resolve("tree.0.hdf5"), written);
-    TestInputs input = TestInputs.of(file, "halo", "format=sublink");
-    try (var _ = Files.newOutputStream(written, StandardOpenOption.APPEND)) {
-      ExpectedFailure.of(
-          "bug-unfinished-hdf5.md", "nothing was thrown", () -> input.fails("open for writing"));
-    }
+    bytes[20] = (byte) flags;
+    return TestInputs.of(Files.write(folder.resolve("r.hdf5"), bytes), "halo", "format=sublink");
   }
 
   @Test

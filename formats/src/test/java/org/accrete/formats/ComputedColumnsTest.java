@@ -47,6 +47,27 @@ class ComputedColumnsTest {
   }
 
   @Test
+  void aChunksNumberMayEndItsName() throws IOException {
+    Files.writeString(folder.resolve("halos.properties.0"), "50\n51\n");
+    Files.writeString(folder.resolve("halos.properties.1"), "52\n");
+    assertEquals(
+        List.of("0|50", "1|51", "2|52"),
+        TestInputs.of(folder.resolve("halos.*"), "row id", "columns=@joined_row:0").rows());
+  }
+
+  @Test
+  void filesThatAreNotNamedAsChunksMustBeToldApart() throws IOException {
+    Files.writeString(folder.resolve("halos_7_0.txt"), "50\n");
+    Files.writeString(folder.resolve("halos_7_1.txt"), "51\n");
+    Path both = folder.resolve("halos_*");
+    TestInputs.of(both, "row id", "columns=@joined_row:0").fails("would repeat", "use @row");
+    TestInputs.of(both, "s row id", "columns=@name[0]:@joined_row:0").fails("would repeat");
+    assertEquals(
+        List.of("0|0|50", "1|0|51"),
+        TestInputs.of(both, "s row id", "columns=@name[1]:@joined_row:0").rows());
+  }
+
+  @Test
   void attributesAndNamesAreColumns() {
     write("snap_007.0.hdf5", 1);
     assertEquals(

@@ -4,7 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -19,6 +22,9 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.common.RowEncoder;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +137,43 @@ class OutputTest {
     assertThrows(IOException.class, () -> readBack("#1", "format=csv", "rfc4180=false"));
     assertThrows(IOException.class, () -> readBack("a:", "delimiter=::"));
     assertThrows(IOException.class, () -> readBack("", "delimiter=whitespace"));
+  }
+
+  @Test
+  void anUnquotedValueNeverSplitsItsRow() throws IOException {
+    for (String symbol : List.of("a\tb", "a\nb", "a\r", "a\rb")) {
+      assertThrows(IOException.class, () -> readBack(symbol));
+      assertThrows(IOException.class, () -> readBack(symbol, "delimiter=whitespace"));
+      assertEquals(List.of(symbol + "|" + symbol), readBack(symbol, "format=csv"));
+    }
+    assertThrows(IOException.class, () -> readBack("a b", "delimiter=whitespace"));
+    assertThrows(IOException.class, () -> readBack("a::b", "delimiter=::"));
+    assertThrows(IOException.class, () -> readBack("a\0b\0"));
+    assertEquals(List.of("a:b\tc|a:b\tc"), readBack("a:b\tc", "delimiter=::"));
+    Map<String, String> dashes = Map.of("delimiter", "-");
+    assertThrows(
+        IOException.class,
+        () -> write(folder.resolve("r.csv"), TestInputs.schema(COLUMNS), dashes, varied(2)));
+  }
+
+  @Test
+  void parquetCallsAColumnAStringOnlyIfItIsUtf8() throws IOException {
+    SymbolDictionary symbols = new SymbolDictionary();
+    long[] text = {symbols.intern("ω")};
+    long[] binary = {symbols.intern(new byte[] {'a', (byte) 0xE9})};
+    RelationSchema schema = TestInputs.schema("a:symbol b:symbol");
+    RowBlock sound = new RowBlock(schema.types(), new long[][] {text, text}, 1, symbols);
+    RowBlock mixed = new RowBlock(schema.types(), new long[][] {text, binary}, 1, symbols);
+    Path file = write(folder.resolve("r.parquet"), schema, Map.of(), sound, mixed, sound);
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+    int length = bytes.getInt(bytes.limit() - 8);
+    List<SchemaElement> columns =
+        Util.readFileMetaData(
+                new ByteArrayInputStream(bytes.array(), bytes.limit() - 8 - length, length))
+            .getSchema();
+    assertEquals(ConvertedType.UTF8, columns.get(1).getConverted_type());
+    assertFalse(columns.get(2).isSetConverted_type() || columns.get(2).isSetLogicalType());
+    assertEquals(3, TestInputs.of(file, "a:symbol b:symbol").rows().size());
   }
 
   @Test

@@ -118,7 +118,7 @@ class TextInputTest {
 
   /** Lines of eight bytes begin exactly on the borders of splits; those of others straddle them. */
   @ParameterizedTest
-  @ValueSource(strings = {"\n", "\r\n", "000\n"})
+  @ValueSource(strings = {"\n", "\r\n", "\r", "000\n", "000\r"})
   void everyLineBelongsToExactlyOneSplit(String ending) throws IOException {
     List<String> lines = IntStream.range(1_000_000, 1_100_000).mapToObj(i -> i + ending).toList();
     TestInputs testInputs = text(String.join("", lines).strip(), "a");
@@ -153,7 +153,7 @@ class TextInputTest {
   void followsSoufflesOptions() throws IOException {
     assertEquals(List.of("1|a:b"), text("1::a:b\n", "a b:symbol", "delimiter=::").rows());
     assertEquals(List.of("3|1"), text("1\t2\t3\t4\n", "a b", "columns=2:0").rows());
-    assertEquals(List.of("1|2"), text("b\ta\n1\t2\n", "a b", "headers=true").rows());
+    assertEquals(List.of("1|2"), text("x\ty\n1\t2\n", "a b", "headers=true").rows());
     assertEquals(List.of("1|x,y"), text("\"1\",\"x,y\"\n", "a b:symbol", "rfc4180=true").rows());
     text("", "a", "headers=maybe").fails("true or false");
     text("", "a", "format=xml").fails("consistent-trees");

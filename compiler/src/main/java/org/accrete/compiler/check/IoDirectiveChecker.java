@@ -103,7 +103,9 @@ final class IoDirectiveChecker {
         }
       }
       case "headers", "rfc4180" -> {
-        if (!text.equals("true") && !text.equals("false")) {
+        boolean skipsHeader =
+            key.equals("headers") && text.equals("skip") && direction == Statement.Direction.INPUT;
+        if (!text.equals("true") && !text.equals("false") && !skipsHeader) {
           throw value
               .span()
               .error(key + " cannot be " + value.span().quoted(), "write true or false");

@@ -13,6 +13,9 @@ import org.accrete.core.rows.InputError;
  * @param stored the type that holds every value of the file's column
  */
 public record ColumnConversion(Path file, String place, Type stored, DeclaredColumn column) {
+  /** astropy keeps the mask of the column NAME in the column NAME.mask. */
+  public static final String MASK_SUFFIX = ".mask";
+
   private static final long LARGEST_EXACT_IN_FLOAT = 1L << 53;
   private static final String WRAPPING =
       ". Or, if these are ids, read them with unsigned=\"wrap\", as the negative numbers with the"
@@ -54,6 +57,22 @@ public record ColumnConversion(Path file, String place, Type stored, DeclaredCol
           "Declare the column " + name(stored) + (declared == Type.NUMBER ? WRAPPING : "") + ".");
     }
     return toFloat ? Double.doubleToRawLongBits((double) value) : value;
+  }
+
+  /** What stands for a value that its mask hides: NaN, if the directive says what becomes of it. */
+  public long masked(long row) {
+    boolean isFloat = column.type() == Type.FLOAT;
+    if (isFloat && column.passesNaN()) {
+      return Double.doubleToRawLongBits(Double.NaN);
+    }
+    throw error(
+        row,
+        "the value is masked",
+        isFloat
+            ? FileErrors.NAN_REMEDY
+            : "Fill it in, say with -1, or also read the column of the same name with "
+                + MASK_SUFFIX
+                + ", and test that in a rule.");
   }
 
   public InputError error(long row, String problem, String remedy) {

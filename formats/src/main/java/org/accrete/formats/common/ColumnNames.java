@@ -97,7 +97,8 @@ public record ColumnNames(Path file, List<String> names, List<List<String>> syno
     return wanted.matches("\\d{1,5}");
   }
 
-  private static String plain(String name) {
+  /** A name without the case and the underscores on which tools disagree. */
+  public static String plain(String name) {
     return name.replace("_", "").toLowerCase(Locale.ROOT);
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.accrete.core.columns.Type;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.ColumnConversion;
@@ -30,6 +31,9 @@ public final class Hdf5Column {
   private final int memberOffset;
   private Hdf5Slice slice = Hdf5Slice.NONE;
   private @Nullable Hdf5Chunks chunks;
+
+  /** Where the byte that masks the value lies in its row, if one does. */
+  private OptionalInt maskOffset = OptionalInt.empty();
 
   public static Hdf5Column of(Hdf5Object dataset, int component, DeclaredColumn declared) {
     return new Hdf5Column(dataset, Optional.empty(), component, declared);
@@ -67,6 +71,15 @@ public final class Hdf5Column {
     conversion =
         new ColumnConversion(
             guard.file(), place, number == null ? Type.SYMBOL : number.type(), declared);
+  }
+
+  /** Hides the values of the rows in which another member of the compound is true. */
+  void maskWith(CompoundDataMember mask) {
+    if (mask.getDataType().getSize() == 1
+        && 0 <= mask.getOffset()
+        && mask.getOffset() < type.getSize()) {
+      maskOffset = OptionalInt.of(mask.getOffset());
+    }
   }
 
   /** The length of a dataset's second dimension, or 0 unless it has two. */
@@ -107,6 +120,10 @@ public final class Hdf5Column {
     if (row >= slice.endRow()) {
       slice = sliceContaining(row);
       slice.bytes().order(element.order());
+    }
+    if (maskOffset.isPresent()
+        && slice.bytes().get(slice.position(row) + maskOffset.getAsInt()) != 0) {
+      return conversion.masked(row);
     }
     return conversion.apply(element.read(slice.bytes(), slice.position(row) + memberOffset), row);
   }

@@ -24,6 +24,14 @@ public final class Hdf5File implements AutoCloseable {
 
   private static final ByteBuffer SIGNATURE = ISO_8859_1.encode("\211HDF\r\n\032\n");
 
+  private static final int VERSION_AT = 8;
+
+  /** Open for writing, in the usual way or beside readers. */
+  private static final int WRITE_FLAGS = 0b101;
+
+  /** Very old libraries left these flags in the files that they closed. */
+  private static final int FLAGS_OF_OLD_LIBRARIES = 0b11;
+
   static {
     ReaderGuard.silenceLibraries();
     FilterManager.addFilter(new Fletcher32Filter());
@@ -48,7 +56,7 @@ public final class Hdf5File implements AutoCloseable {
     FileChannel channel = InputVersions.open(path);
     try {
       Superblock superblock = superblock(channel);
-      UnfinishedFiles.refuse(path, channel, superblock.getBaseAddressByte());
+      requireClosed(path, channel, superblock.getBaseAddressByte());
       long promised = superblock.getEndOfFileAddress();
       if (channel.size() < promised) {
         throw new InputError(
@@ -60,6 +68,22 @@ public final class Hdf5File implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       channel.close();
       throw e;
+    }
+  }
+
+  /** The datasets of a file that was not closed may have their full size, and not their values. */
+  private static void requireClosed(Path path, FileChannel file, long superblock)
+      throws IOException {
+    ByteBuffer start = ByteBuffer.allocate(24);
+    file.read(start, superblock);
+    int version = start.get(VERSION_AT);
+    int flags = start.get(version < 2 ? 20 : 11);
+    if ((flags & WRITE_FLAGS) != 0 && (version >= 3 || flags != FLAGS_OF_OLD_LIBRARIES)) {
+      throw new InputError(
+          path.toString(),
+          "the file is open for writing, or its writer died",
+          "Load it once it is closed. If the writer is gone and you trust the file, run h5clear"
+              + " -s.");
     }
   }
 

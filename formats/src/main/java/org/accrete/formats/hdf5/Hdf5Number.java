@@ -1,6 +1,7 @@
 package org.accrete.formats.hdf5;
 
 import io.jhdf.object.datatype.DataType;
+import io.jhdf.object.datatype.EnumDataType;
 import io.jhdf.object.datatype.FixedPoint;
 import io.jhdf.object.datatype.FloatingPoint;
 import java.math.BigInteger;
@@ -21,7 +22,7 @@ import org.accrete.core.columns.Type;
 record Hdf5Number(Type type, int size, ByteOrder order, LongUnaryOperator decoder) {
   private static final int IMPLIED_LEADING_BIT = 2;
 
-  /** Empty for anything but an integer or a float of 1, 2, 4 or 8 bytes. */
+  /** Empty for anything but an integer, an enumeration or a float of 1, 2, 4 or 8 bytes. */
   static Optional<Hdf5Number> of(DataType element) {
     int size = element.getSize();
     if (Integer.bitCount(size) != 1 || size > Long.BYTES) {
@@ -37,6 +38,8 @@ record Hdf5Number(Type type, int size, ByteOrder order, LongUnaryOperator decode
                   decoder(integer)));
       case FloatingPoint real when real.getMantissaNormalization() == IMPLIED_LEADING_BIT ->
           Optional.of(new Hdf5Number(Type.FLOAT, size, real.getByteOrder(), decoder(real)));
+      // That is how h5py writes a boolean, such as a mask.
+      case EnumDataType names when names.getBaseType().getSize() == size -> of(names.getBaseType());
       default -> Optional.empty();
     };
   }

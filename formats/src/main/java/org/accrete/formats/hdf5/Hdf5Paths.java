@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.accrete.formats.common.ColumnConversion;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.DeclaredColumn;
 import org.accrete.formats.common.FileDirective;
@@ -71,9 +72,21 @@ record Hdf5Paths(Hdf5Object root, FileDirective directive, TreeFormatPreset pres
     if (parent.isDataset() && parent.elementType() instanceof CompoundDataType type) {
       List<CompoundDataMember> members = type.getMembers();
       int found = names(members.stream().map(CompoundDataMember::getName).toList()).find(path.name);
-      return new Hdf5Column(parent, Optional.of(members.get(found)), path.component, declared);
+      Hdf5Column column =
+          new Hdf5Column(parent, Optional.of(members.get(found)), path.component, declared);
+      String mask = members.get(found).getName() + ColumnConversion.MASK_SUFFIX;
+      if (!isWanted(path.parent, mask)) {
+        members.stream().filter(member -> member.getName().equals(mask)).forEach(column::maskWith);
+      }
+      return column;
     }
     return Hdf5Column.of(child(parent, path.name), path.component, declared);
+  }
+
+  private boolean isWanted(String parent, String name) {
+    return directive.wantedColumns().stream()
+        .map(ColumnNames::plain)
+        .anyMatch(ColumnNames.plain(parent + name)::equals);
   }
 
   private String absolute(String path) {

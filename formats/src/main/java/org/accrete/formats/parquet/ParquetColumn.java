@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntToLongFunction;
 import org.accrete.core.columns.Type;
@@ -19,16 +20,19 @@ import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.ColumnConversion;
 import org.accrete.formats.common.DeclaredColumn;
+import org.jspecify.annotations.Nullable;
 
 /** One column of one row group, read a value at a time. It holds one page, and its dictionary. */
 final class ParquetColumn {
-  /** A column of the file that the relation wants. */
-  record Choice(ColumnSchema schema, ColumnConversion conversion) {
-    static Choice of(Path file, ColumnSchema schema, DeclaredColumn declared) {
+  /** A column of the file that the relation wants, and the column that masks its values. */
+  record Choice(ColumnSchema schema, ColumnConversion conversion, Optional<Choice> mask) {
+    static Choice of(
+        Path file, ColumnSchema schema, DeclaredColumn declared, Optional<ColumnSchema> mask) {
       return new Choice(
           schema,
           new ColumnConversion(
-              file, schema.fieldPath().toString(), storedType(file, schema), declared));
+              file, schema.fieldPath().toString(), storedType(file, schema), declared),
+          mask.map(flags -> of(file, flags, DeclaredColumn.strict(Type.NUMBER), Optional.empty())));
     }
   }
 
@@ -39,6 +43,7 @@ final class ParquetColumn {
   private final ColumnMetaData chunk;
   private final FileChannel file;
   private final long end;
+  private final @Nullable ParquetColumn masking;
 
   /** Takes the sign from a narrow unsigned integer. */
   private final long mask;
@@ -69,6 +74,9 @@ final class ParquetColumn {
     nextPage = stored.chunkStartOffset();
     end = nextPage + chunk.totalCompressedSize();
     measurePages(group.numRows());
+    masking =
+        choice.mask().isPresent() ? new ParquetColumn(choice.mask().get(), file, group) : null;
+    heldBytes += masking == null ? 0 : heapBytes(List.of(masking));
   }
 
   /** The most heap that these columns take when they are read side by side. */
@@ -103,15 +111,27 @@ final class ParquetColumn {
 
   /** Copies the next value, which is that of row {@code position} of the file. */
   void copy(long position, BlockBuilder rows, int column) throws IOException {
+    if (masking != null && masking.nextNumber(position) != 0) {
+      rows.set(column, conversion.masked(position));
+      nextNumber(position);
+    } else if (conversion.stored() == Type.SYMBOL) {
+      loadPages(position);
+      rows.setSymbol(column, strings.next());
+      next++;
+    } else {
+      rows.set(column, conversion.apply(nextNumber(position), position));
+    }
+  }
+
+  private long nextNumber(long position) throws IOException {
+    loadPages(position);
+    return numbers.applyAsLong(next++) & mask;
+  }
+
+  private void loadPages(long position) throws IOException {
     while (next == pageRows) {
       loadPage(position);
     }
-    if (conversion.stored() == Type.SYMBOL) {
-      rows.setSymbol(column, strings.next());
-    } else {
-      rows.set(column, conversion.apply(numbers.applyAsLong(next) & mask, position));
-    }
-    next++;
   }
 
   private void loadPage(long position) throws IOException {

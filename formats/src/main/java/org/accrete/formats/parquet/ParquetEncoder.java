@@ -79,6 +79,11 @@ public final class ParquetEncoder implements RowEncoder {
     List<ColumnChunk> placed = new ArrayList<>();
     for (int column = 0; column < chunks.size(); column++) {
       ParquetPages pages = chunks.get(column);
+      if (pages.isBinary()) {
+        // Other readers refuse a string that is not UTF-8, or replace its bytes.
+        columns.get(column).unsetConverted_type();
+        columns.get(column).unsetLogicalType();
+      }
       ColumnMetaData description =
           new ColumnMetaData(
               columns.get(column).getType(),

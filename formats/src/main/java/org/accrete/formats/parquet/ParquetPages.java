@@ -1,8 +1,11 @@
 package org.accrete.formats.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.zip.CRC32;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.RowBlock;
@@ -17,8 +20,9 @@ import org.apache.parquet.format.Util;
  * One column of one block as checksummed, compressed pages of plain values.
  *
  * @param plainBytes their size before compression
+ * @param isBinary whether they hold a symbol that is not UTF-8
  */
-record ParquetPages(byte[] bytes, long plainBytes) {
+record ParquetPages(byte[] bytes, long plainBytes, boolean isBinary) {
   private static final int PAGE_BYTES = 1 << 20;
   private static final int COMPRESSION_LEVEL = 1;
 
@@ -28,19 +32,31 @@ record ParquetPages(byte[] bytes, long plainBytes) {
     ByteArrayOutputStream pages = new ByteArrayOutputStream();
     ByteSink page = new ByteSink();
     long saved = 0;
+    boolean isBinary = false;
     for (int row = 0; row < block.rows(); ) {
       int first = row;
       for (; row < block.rows() && page.size() < PAGE_BYTES; row++) {
         if (symbols) {
           byte[] symbol = block.symbols().bytes(values[row]);
           page.putInt(symbol.length).put(symbol);
+          isBinary = isBinary || !isUtf8(symbol);
         } else {
           page.putLong(values[row]);
         }
       }
       saved += append(page.take(), row - first, pages);
     }
-    return new ParquetPages(pages.toByteArray(), pages.size() + saved);
+    return new ParquetPages(pages.toByteArray(), pages.size() + saved, isBinary);
+  }
+
+  /** Decoding replaces each byte that is not UTF-8, so only UTF-8 comes back the same. */
+  private static boolean isUtf8(byte[] symbol) {
+    for (byte next : symbol) {
+      if (next < 0) {
+        return Arrays.equals(symbol, new String(symbol, UTF_8).getBytes(UTF_8));
+      }
+    }
+    return true;
   }
 
   /** Returns how many bytes compression saved. */

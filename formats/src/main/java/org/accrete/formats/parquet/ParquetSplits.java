@@ -9,12 +9,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.ColumnConversion;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileErrors;
@@ -162,9 +163,17 @@ public final class ParquetSplits {
     List<String> wanted = directive.wantedColumns();
     ParquetEncoder.requireColumns(directive);
     List<Integer> found = names.findOrCount(wanted);
-    return IntStream.range(0, wanted.size())
-        .mapToObj(
-            i -> ParquetColumn.Choice.of(file, stored.get(found.get(i)), directive.declared(i)))
-        .toList();
+    List<ParquetColumn.Choice> choices = new ArrayList<>();
+    for (int position : found) {
+      ColumnSchema column = stored.get(position);
+      int mask = names.names().indexOf(column.fieldPath() + ColumnConversion.MASK_SUFFIX);
+      choices.add(
+          ParquetColumn.Choice.of(
+              file,
+              column,
+              directive.declared(choices.size()),
+              mask < 0 || found.contains(mask) ? Optional.empty() : Optional.of(stored.get(mask))));
+    }
+    return choices;
   }
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Cuts one record into fields. A record is a line, unless a quoted field holds line ends. */
 final class FieldTokenizer {
@@ -26,16 +28,13 @@ final class FieldTokenizer {
 
   /**
    * Cuts the record at {@code at}, and returns where the next begins. A comment has no fields. The
-   * byte before {@code limit} must be a newline.
+   * byte before {@code limit} must end a line.
    */
   int tokenize(byte[] lines, int at, int limit) {
     text = lines;
     count = 0;
     if (comment.length > 0 && startsWith(comment, at)) {
-      while (text[at] != '\n') {
-        at++;
-      }
-      return at + 1;
+      return nextLine(at);
     }
     if (delimiter.length == 0) {
       return cutAtBlanks(at, limit);
@@ -93,6 +92,10 @@ final class FieldTokenizer {
     return new String(bytes(field), UTF_8).strip();
   }
 
+  List<String> strings() {
+    return IntStream.range(0, count).mapToObj(this::string).toList();
+  }
+
   private int cutAtBlanks(int at, int limit) {
     if (endsLine(at)) {
       add(at, at);
@@ -141,16 +144,16 @@ final class FieldTokenizer {
   }
 
   private boolean endsLine(int at) {
-    return text[at] == '\n' || (text[at] == '\r' && text[at + 1] == '\n');
+    return text[at] == '\n' || text[at] == '\r';
   }
 
-  private int nextLine(int lineEnd) {
-    return lineEnd + (text[lineEnd] == '\r' ? 2 : 1);
+  private int nextLine(int at) {
+    return LineBuffer.nextLine(text, at);
   }
 
   private boolean startsWith(byte[] prefix, int at) {
     for (int i = 0; i < prefix.length; i++) {
-      if (text[at + i] != prefix[i] || text[at + i] == '\n') {
+      if (text[at + i] != prefix[i] || endsLine(at + i)) {
         return false;
       }
     }

@@ -4,10 +4,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * A window on a stream that always holds whole lines: {@code text[position..limit)} ends with a
- * newline, which is supplied if the stream's last line has none. Parsers need no other bound.
+ * A window on a stream that always holds whole lines: {@code text[position..limit)} ends with a line
+ * end, which is supplied if the stream's last line has none. Parsers need no other bound. A line
+ * end is LF, CRLF or CR, and the window never ends between the bytes of a CRLF.
  */
 final class LineBuffer implements Closeable {
   private static final int WINDOW_BYTES = 128 << 10;
@@ -20,6 +22,7 @@ final class LineBuffer implements Closeable {
   private final InputStream in;
   private long windowOffset;
   private int filled;
+  private boolean suppliedLineEnd;
 
   /** The stream begins {@code offset} bytes into its file. */
   LineBuffer(InputStream in, long offset) {
@@ -35,7 +38,7 @@ final class LineBuffer implements Closeable {
   /** Where the line that ends at {@link #position} begins. It must have been read just now. */
   long lastLineOffset() {
     int start = position - 1;
-    while (start > 0 && text[start - 1] != '\n') {
+    while (start > 0 && !isLineEnd(text, start - 1)) {
       start--;
     }
     return windowOffset + start;
@@ -43,6 +46,45 @@ final class LineBuffer implements Closeable {
 
   boolean hasNext() throws IOException {
     return position < limit || extend();
+  }
+
+  /** Whether the end has been reached, and the last line had no line end of its own. */
+  boolean suppliedLineEnd() {
+    return suppliedLineEnd;
+  }
+
+  /** Moves to the next such byte in the window, or else to the window's end. */
+  boolean advanceTo(byte wanted) {
+    int at = position;
+    while (at < limit && text[at] != wanted) {
+      at++;
+    }
+    position = at;
+    return at < limit;
+  }
+
+  /** Whether this is the last byte of a line. */
+  static boolean isLineEnd(byte[] text, int at) {
+    return text[at] == '\n' || (text[at] == '\r' && text[at + 1] != '\n');
+  }
+
+  /** Where the line after the one that holds {@code at} begins. */
+  static int nextLine(byte[] text, int at) {
+    while (!isLineEnd(text, at)) {
+      at++;
+    }
+    return at + 1;
+  }
+
+  /** Takes the fields of the next record that is neither blank nor a comment, if there is one. */
+  List<String> nextRecord(FieldTokenizer fields) throws IOException {
+    while (hasNext()) {
+      position = tokenizeInto(fields);
+      if (!fields.blankFrom(0)) {
+        return fields.strings();
+      }
+    }
+    return List.of();
   }
 
   /** Cuts the record at {@link #position}, and returns where the next begins. */
@@ -70,10 +112,11 @@ final class LineBuffer implements Closeable {
       int capacity = text.length - DecimalParser.LOOKAHEAD_BYTES;
       filled += in.readNBytes(text, filled, capacity - filled);
       if (filled < capacity && filled > limit && text[filled - 1] != '\n') {
+        suppliedLineEnd = text[filled - 1] != '\r';
         text[filled++] = '\n';
       }
       for (int end = filled; end > limit; end--) {
-        if (text[end - 1] == '\n') {
+        if (text[end - 1] == '\n' || (end < filled && isLineEnd(text, end - 1))) {
           limit = end;
           return true;
         }

@@ -1,8 +1,13 @@
 package org.accrete.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
 import org.accrete.formats.common.BlockBuilder;
@@ -14,6 +19,9 @@ import org.accrete.formats.common.FileErrors;
  * into fields first, which is also where every error is found and explained.
  */
 final class RowParser {
+  private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#+|#[A-Z/0]+[!?]");
+
+  private final TextDialect dialect;
   private final FieldMapping mapping;
   private final Type[] types;
   private final int[] fieldOf;
@@ -21,16 +29,25 @@ final class RowParser {
   private final byte delimiter;
   private final boolean emptyLineIsRow;
   private final FieldTokenizer fields;
+  private final FieldTokenizer uncommented;
+  private final byte[] firstName;
   private final DecimalParser decimals = new DecimalParser();
   private final BlockBuilder rows;
 
   RowParser(TextDialect dialect, FieldMapping mapping, BlockBuilder rows) {
+    this.dialect = dialect;
     this.mapping = mapping;
     this.rows = rows;
     List<Type> columnTypes = mapping.schema().types();
     types = columnTypes.toArray(Type[]::new);
     fieldOf = mapping.fieldOf().stream().mapToInt(Integer::intValue).toArray();
     fields = new FieldTokenizer(dialect);
+    uncommented = new FieldTokenizer(dialect.withoutComments());
+    boolean isCsv = dialect.quoted() && dialect.header() == TextDialect.Header.NAMES;
+    firstName =
+        isCsv && mapping.names().size() > 1
+            ? mapping.names().getFirst().getBytes(UTF_8)
+            : new byte[0];
     String separator = dialect.delimiter().isEmpty() ? " " : dialect.delimiter();
     delimiter = (byte) separator.charAt(0);
     plainNumbers =
@@ -39,7 +56,7 @@ final class RowParser {
             && !columnTypes.contains(Type.SYMBOL)
             && separator.matches("[\t ,;:|]")
             && !dialect.comment().matches("[-0-9].*");
-    emptyLineIsRow = types.length == 0 || (mapping.width() == 1 && types[0] == Type.SYMBOL);
+    emptyLineIsRow = types.length == 0 || (mapping.width() == 1 && types[0] == Type.SYMBOL && !isCsv);
   }
 
   /** Parses every record that begins before the offset {@code end}. */
@@ -54,7 +71,11 @@ final class RowParser {
         }
       }
       int next = lines.tokenizeInto(fields);
-      anyRow(lines.text);
+      if (fields.count() > 0) {
+        anyRow(lines.text);
+      } else if (dialect.commentIsAssumed()) {
+        refuseIfRow(lines.text, lines.position, next);
+      }
       lines.position = next;
     }
   }
@@ -70,9 +91,8 @@ final class RowParser {
           return lineStart;
         }
         if (column == last && text[at] == '\r') {
-          at++;
-        }
-        if (text[at++] != (column == last ? '\n' : delimiter)) {
+          at += text[at + 1] == '\n' ? 2 : 1;
+        } else if (text[at++] != (column == last ? '\n' : delimiter)) {
           return lineStart;
         }
         rows.set(column, decimals.value);
@@ -84,10 +104,16 @@ final class RowParser {
   }
 
   private void anyRow(byte[] text) {
-    if (fields.count() == 0 || (fields.count() == 1 && !emptyLineIsRow && fields.blankFrom(0))) {
+    if (fields.count() == 1 && !emptyLineIsRow && fields.blankFrom(0)) {
       return;
     }
     checkWidth();
+    if (repeatsHeader(text)) {
+      throw new BadFieldException(
+          0,
+          "this row repeats the header",
+          "If files were joined, remove it, or read them with a pattern such as \"*.csv\".");
+    }
     for (int column = 0; column < types.length; column++) {
       int field = fieldOf[column];
       if (types[column] == Type.SYMBOL) {
@@ -99,6 +125,39 @@ final class RowParser {
       }
     }
     rows.endRow();
+  }
+
+  /** Other tools know no comments in CSV, and write a first field that begins with # unquoted. */
+  private void refuseIfRow(byte[] text, int start, int end) {
+    try {
+      if (uncommented.tokenize(text, start, end) != FieldTokenizer.UNFINISHED
+          && !mayBeRow(uncommented)) {
+        return;
+      }
+    } catch (BadFieldException strayQuote) {
+      return;
+    }
+    throw new BadFieldException(
+        0,
+        "this line begins with #, and may be a comment or a row",
+        "Say comment=\"\" to read such lines as rows, or comment=\"#\" to skip them.");
+  }
+
+  private boolean mayBeRow(FieldTokenizer line) {
+    return line.count() >= Math.max(1, mapping.width())
+        && line.blankFrom(mapping.mostFields())
+        && IntStream.range(0, types.length)
+            .filter(column -> types[column] != Type.SYMBOL)
+            .mapToObj(column -> line.string(fieldOf[column]))
+            .allMatch(field ->
+                HeaderChecks.mayBeNumeric(field) || SPREADSHEET_ERROR.matcher(field).matches());
+  }
+
+  /** Among numbers a header is an error anyway. One name alone could well be a value. */
+  private boolean repeatsHeader(byte[] text) {
+    return firstName.length > 0
+        && Arrays.equals(text, fields.start(0), fields.end(0), firstName, 0, firstName.length)
+        && fields.strings().equals(mapping.names());
   }
 
   private void checkWidth() {

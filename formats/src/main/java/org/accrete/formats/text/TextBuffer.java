@@ -22,6 +22,14 @@ final class TextBuffer {
     return size;
   }
 
+  byte byteAt(int at) {
+    return bytes[at];
+  }
+
+  byte[] copy(int from, int to) {
+    return Arrays.copyOfRange(bytes, from, to);
+  }
+
   boolean hasAt(int at, byte[] text) {
     return at + text.length <= size
         && Arrays.equals(bytes, at, at + text.length, text, 0, text.length);

@@ -9,9 +9,13 @@ import org.accrete.formats.common.FileDirective;
  *
  * @param delimiter what separates fields; empty for any run of spaces and tabs
  * @param comment what begins a line to be skipped; empty if nothing does
+ * @param commentIsAssumed whether the directive left that unsaid, so such a line may be a row
  * @param quoted whether fields may be in double quotes, as in RFC 4180
  */
-public record TextDialect(String delimiter, String comment, boolean quoted, Header header) {
+public record TextDialect(String delimiter, String comment, boolean commentIsAssumed, boolean quoted, Header header) {
+  /** The value of {@code headers} for a header that may look like a row. */
+  static final String SKIP = "skip";
+
   /** What comes before the rows. */
   public enum Header {
     NONE,
@@ -28,20 +32,22 @@ public record TextDialect(String delimiter, String comment, boolean quoted, Head
     return new TextDialect(
         delimiter(directive, quoted ? "," : "\t"),
         directive.option("comment").orElse(""),
+        false,
         quoted,
-        directive.flag("headers", false) ? Header.SKIPPED : Header.NONE);
+        hasHeader(directive, false) ? Header.SKIPPED : Header.NONE);
   }
 
   public static TextDialect csv(FileDirective directive) {
     return new TextDialect(
         delimiter(directive, ","),
         directive.option("comment").orElse("#"),
+        directive.option("comment").isEmpty(),
         directive.flag("rfc4180", true),
-        directive.flag("headers", true) ? Header.NAMES : Header.NONE);
+        hasHeader(directive, true) ? Header.NAMES : Header.NONE);
   }
 
   public static TextDialect consistentTrees() {
-    return new TextDialect("", "#", false, Header.CONSISTENT_TREES);
+    return new TextDialect("", "#", false, false, Header.CONSISTENT_TREES);
   }
 
   /** Whether the header describes the rows even if the directive names none of its columns. */
@@ -51,6 +57,15 @@ public record TextDialect(String delimiter, String comment, boolean quoted, Head
 
   byte[] delimiterBytes() {
     return delimiter.getBytes(UTF_8);
+  }
+
+  TextDialect withoutComments() {
+    return new TextDialect(delimiter, "", false, quoted, header);
+  }
+
+  private static boolean hasHeader(FileDirective directive, boolean fallback) {
+    return directive.option("headers").orElse("").equals(SKIP)
+        || directive.flag("headers", fallback);
   }
 
   private static String delimiter(FileDirective directive, String fallback) {

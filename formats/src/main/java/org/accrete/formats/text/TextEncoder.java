@@ -9,6 +9,7 @@ import java.util.zip.GZIPOutputStream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
+import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.RowEncoder;
 
 /** Writes rows as lines. Threads print their blocks side by side, and queue only to write. */
@@ -22,6 +23,7 @@ public final class TextEncoder implements RowEncoder {
   private final byte[] delimiter;
   private final byte[] comment;
   private final boolean cutAtBlanks;
+  private final boolean numbersMayHoldDelimiter;
   private boolean begun;
 
   public TextEncoder(OutputStream out, List<String> columns, TextDialect dialect, boolean gzipped)
@@ -32,6 +34,7 @@ public final class TextEncoder implements RowEncoder {
     delimiter = separator.getBytes(UTF_8);
     comment = dialect.comment().getBytes(UTF_8);
     cutAtBlanks = dialect.delimiter().isEmpty();
+    numbersMayHoldDelimiter = separator.matches("[-+.0-9Eefin]+");
     begun = dialect.header() != TextDialect.Header.NONE;
     if (begun) {
       this.out.write((String.join(separator, columns) + "\n").getBytes(UTF_8));
@@ -56,6 +59,9 @@ public final class TextEncoder implements RowEncoder {
           case FLOAT ->
               text.append(Values.print(Type.FLOAT, value, block.symbols()).getBytes(UTF_8));
           case SYMBOL -> appendSymbol(text, block.symbols().bytes(value));
+        }
+        if (types[column] == Type.SYMBOL ? !quoted : numbersMayHoldDelimiter) {
+          requireOneField(text, fieldStart);
         }
         if (cutAtBlanks && types.length > 1 && text.size() == fieldStart) {
           throw unreadable("an empty symbol would vanish between blanks");
@@ -90,6 +96,21 @@ public final class TextEncoder implements RowEncoder {
     }
   }
 
+  private void requireOneField(TextBuffer text, int fieldStart) throws IOException {
+    for (int at = fieldStart; at < text.size(); at++) {
+      byte next = text.byteAt(at);
+      boolean endsLine = next == '\n' || next == '\r';
+      if (endsLine
+          || (next == delimiter[0] && text.hasAt(at, delimiter))
+          || (cutAtBlanks && next == '\t')) {
+        String value = new String(text.copy(fieldStart, text.size()), UTF_8);
+        throw unreadable(
+            "'%s' holds %s"
+                .formatted(FileErrors.excerpt(value), endsLine ? "a line end" : "the delimiter"));
+      }
+    }
+  }
+
   private void appendDelimiter(TextBuffer text, int fieldStart) throws IOException {
     int fieldEnd = text.size();
     text.append(delimiter);
@@ -108,10 +129,10 @@ public final class TextEncoder implements RowEncoder {
   }
 
   private synchronized void drain(TextBuffer text) throws IOException {
-
     if (!begun
-        && (text.hasAt(0, TextHeader.BYTE_ORDER_MARK) || text.hasAt(0, TextFile.GZIP_MAGIC))) {
-      throw unreadable("the first symbol would be taken for a byte order mark, or for gzip");
+        && TextEncoding.of(text.copy(0, Math.min(text.size(), TextEncoding.SIGNATURE_BYTES)))
+            != TextEncoding.BYTES) {
+      throw unreadable("the first symbol would be taken for a byte order mark, UTF-16 or gzip");
     }
     begun |= text.size() > 0;
     text.drainTo(out);

@@ -4,15 +4,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.Arrays;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.InputVersions;
 
-/** A file of lines, gzipped or not. Offsets count the bytes of the text, not of the file. */
-record TextFile(Path path, long size, boolean gzipped) {
-  static final byte[] GZIP_MAGIC = {0x1F, (byte) 0x8B};
+/**
+ * A file of lines, gzipped or not. Offsets count the bytes of the text as UTF-8, not of the file.
+ *
+ * @param encoding that of the text, after gzip
+ */
+record TextFile(Path path, long size, boolean gzipped, TextEncoding encoding) {
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** Something done with a file's lines. */
@@ -22,12 +25,32 @@ record TextFile(Path path, long size, boolean gzipped) {
 
   static TextFile of(Path path) {
     try (FileChannel file = InputVersions.open(path)) {
-      InputStream in = Channels.newInputStream(file);
-      boolean gzipped = Arrays.equals(in.readNBytes(GZIP_MAGIC.length), GZIP_MAGIC);
-      return new TextFile(path, file.size(), gzipped);
+      InputStream raw = Channels.newInputStream(file);
+      boolean gzipped = encodingOf(raw) == TextEncoding.GZIP;
+      long size = file.size();
+      file.position(0);
+      try (InputStream in = gzipped ? new GzipMembers(raw) : raw) {
+        TextEncoding encoding = encodingOf(in);
+        if (encoding == TextEncoding.UNMARKED_WIDE) {
+          throw new InputError(
+              path.toString(),
+              "it begins with zero bytes, like binary data or UTF-16 with no byte order mark",
+              "Save it as UTF-8, or give its format.");
+        }
+        return new TextFile(path, size, gzipped, encoding);
+      }
     } catch (IOException e) {
       throw FileErrors.unreadable(path, e);
     }
+  }
+
+  private static TextEncoding encodingOf(InputStream in) throws IOException {
+    return TextEncoding.of(in.readNBytes(TextEncoding.SIGNATURE_BYTES));
+  }
+
+  /** Whether an offset can be reached without reading all that precedes it. */
+  boolean isSeekable() {
+    return !gzipped && encoding != TextEncoding.UTF_16 && encoding != TextEncoding.UTF_32;
   }
 
   /** Reads from an offset on, and gives any error its place in the file. */
@@ -47,12 +70,14 @@ record TextFile(Path path, long size, boolean gzipped) {
   /** A split does not know how many lines precede it, so they are counted only for an error. */
   private long lineAt(long offset) throws IOException {
     long line = 1;
+    byte previous = 0;
     byte[] buffer = new byte[BUFFER_BYTES];
     try (InputStream in = open(0)) {
       for (int count;
           (count = in.readNBytes(buffer, 0, (int) Math.min(offset, BUFFER_BYTES))) > 0; ) {
         for (int at = 0; at < count; at++) {
-          line += buffer[at] == '\n' ? 1 : 0;
+          line += buffer[at] == '\r' || (buffer[at] == '\n' && previous != '\r') ? 1 : 0;
+          previous = buffer[at];
         }
         offset -= count;
       }
@@ -63,7 +88,13 @@ record TextFile(Path path, long size, boolean gzipped) {
   private InputStream open(long offset) throws IOException {
     InputStream raw = Channels.newInputStream(InputVersions.open(path));
     try {
-      InputStream in = gzipped ? new GzipMembers(raw) : raw;
+      InputStream bytes = gzipped ? new GzipMembers(raw) : raw;
+      InputStream in =
+          switch (encoding) {
+            case UTF_16 -> new Utf8Transcoder(bytes, StandardCharsets.UTF_16);
+            case UTF_32 -> new Utf8Transcoder(bytes, StandardCharsets.UTF_32);
+            default -> bytes;
+          };
       in.skipNBytes(offset);
       return in;
     } catch (IOException e) {

@@ -1,95 +1,68 @@
 package org.accrete.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import org.accrete.core.columns.Type;
+import java.util.OptionalLong;
 import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileErrors;
 
 /**
  * What precedes a file's rows.
  *
  * @param names the header's, or none
  * @param end the offset at which the rows begin
+ * @param trees how many a consistent-trees file says that it has
  */
-record TextHeader(List<String> names, long end) {
-  static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-  private static final Pattern NUMBER =
-      Pattern.compile("(?i)[-+]?(\\.?\\d[-+.\\da-fpx]*|nan|inf|infinity)");
+record TextHeader(List<String> names, long end, OptionalLong trees) {
+  private static final int UTF_8_MARK_BYTES = 3;
 
-  static TextHeader read(LineBuffer lines, FileDirective directive, TextDialect dialect)
-      throws IOException {
-    if (lines.hasNext() && Arrays.equals(lines.text, 0, 3, BYTE_ORDER_MARK, 0, 3)) {
-      lines.position = BYTE_ORDER_MARK.length;
-    }
-    List<String> names =
-        switch (dialect.header()) {
-          case NONE -> List.of();
-          case SKIPPED, NAMES -> header(lines, directive, dialect);
-          case CONSISTENT_TREES -> consistentTrees(lines, dialect);
-        };
-    return new TextHeader(names, lines.offset());
+  static TextHeader read(TextFile file, FileDirective directive, TextDialect dialect) {
+    HeaderChecks checks = new HeaderChecks(directive, dialect);
+    return file.read(
+        file.encoding() == TextEncoding.UTF_8 ? UTF_8_MARK_BYTES : 0,
+        lines ->
+            switch (dialect.header()) {
+              case NONE -> none(lines, checks);
+              case SKIPPED, NAMES -> header(lines, checks);
+              case CONSISTENT_TREES -> consistentTrees(lines, dialect);
+            });
   }
 
-  /**
-   * A header may follow comments, or be one of them, as numpy writes it. Unless its names are
-   * looked up, nothing else would notice that the first row was taken for it.
-   */
-  private static List<String> header(LineBuffer lines, FileDirective directive, TextDialect dialect)
-      throws IOException {
-    FieldTokenizer fields = new FieldTokenizer(dialect);
+  private static TextHeader none(LineBuffer lines, HeaderChecks checks) throws IOException {
+    FieldTokenizer fields = new FieldTokenizer(checks.dialect());
     long start = lines.offset();
-    while (lines.hasNext()) {
+    while (!checks.dialect().comment().isEmpty() && lines.hasNext()) {
       int next = lines.tokenizeInto(fields);
-      if (fields.count() > 0 && (!fields.blankFrom(0) || directive.schema().arity() == 0)) {
-        List<String> names = strings(fields);
-        if (lines.offset() > start && mayBeRow(names, directive, dialect)) {
-          throw new BadFieldException(
-              0,
-              "this may be the header or a row, since it follows a comment or a blank line",
-              "If it is a row, say headers=false. If not, choose the columns by name, or remove"
-                  + " the lines before it.");
-        }
-        lines.position = next;
-        return names;
+      if (fields.count() > 0) {
+        break;
+      }
+      checks.checkComment(new String(lines.text, lines.position, next - lines.position, UTF_8));
+      lines.position = next;
+    }
+    return new TextHeader(List.of(), start, OptionalLong.empty());
+  }
+
+  /** A header may follow comments and blank lines. */
+  private static TextHeader header(LineBuffer lines, HeaderChecks checks) throws IOException {
+    FieldTokenizer fields = new FieldTokenizer(checks.dialect());
+    long start = lines.offset();
+    List<String> names = List.of();
+    while (names.isEmpty() && lines.hasNext()) {
+      int next = lines.tokenizeInto(fields);
+      if (fields.count() > 0
+          && (!fields.blankFrom(0) || checks.directive().schema().arity() == 0)) {
+        names = fields.strings();
+        checks.checkHeader(names, lines.offset() == start);
       }
       lines.position = next;
     }
-    return List.of();
-  }
-
-  /** Any name is a symbol, so symbols alone are in doubt unless they are the declared names. */
-  private static boolean mayBeRow(
-      List<String> names, FileDirective directive, TextDialect dialect) {
-    List<Integer> fieldOf = FieldMapping.positions(directive, dialect).orElse(List.of());
-    if (fieldOf.isEmpty() || Collections.max(fieldOf) >= names.size()) {
-      return false;
-    }
-    List<String> values = fieldOf.stream().map(names::get).toList();
-    List<String> numeric =
-        IntStream.range(0, values.size())
-            .filter(column -> directive.schema().types().get(column) != Type.SYMBOL)
-            .mapToObj(values::get)
-            .toList();
-    return numeric.isEmpty()
-        ? !folded(values).equals(folded(directive.schema().columns()))
-        : numeric.stream().allMatch(NUMBER.asMatchPredicate());
-  }
-
-  private static List<String> folded(List<String> names) {
-    return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
-  }
-
-  private static List<String> strings(FieldTokenizer fields) {
-    return IntStream.range(0, fields.count()).mapToObj(fields::string).toList();
+    return new TextHeader(names, lines.offset(), OptionalLong.empty());
   }
 
   /** Names look like {@code #scale(0) id(1)}. The numbers are optional and can be wrong. */
-  private static List<String> consistentTrees(LineBuffer lines, TextDialect dialect)
+  private static TextHeader consistentTrees(LineBuffer lines, TextDialect dialect)
       throws IOException {
     if (!lines.hasNext() || lines.text[lines.position] != '#') {
       throw new BadFieldException(
@@ -98,30 +71,34 @@ record TextHeader(List<String> names, long end) {
           "Check that this is a consistent-trees file, such as tree_0_0_0.dat.");
     }
     lines.position++;
+    FieldTokenizer fields = new FieldTokenizer(dialect);
     List<String> names =
-        nextRecord(lines, dialect).stream()
+        lines.nextRecord(fields).stream()
             .map(name -> name.replaceFirst("\\(\\d+\\)$", ""))
             .toList();
-    FieldTokenizer fields = new FieldTokenizer(dialect);
     while (lines.hasNext()) {
       int next = lines.tokenizeInto(fields);
-      if (fields.count() > 1) {
+      if (fields.count() > 1 || TreeCountCheck.isMarker(lines.text, lines.position)) {
         break;
+      }
+      if (!fields.blankFrom(0)) {
+        long trees = treeCount(fields.string(0));
+        lines.position = next;
+        return new TextHeader(names, lines.offset(), OptionalLong.of(trees));
       }
       lines.position = next;
     }
-    return names;
+    return new TextHeader(names, lines.offset(), OptionalLong.empty());
   }
 
-  /** The fields of the next record that is neither blank nor a comment. */
-  private static List<String> nextRecord(LineBuffer lines, TextDialect dialect) throws IOException {
-    FieldTokenizer fields = new FieldTokenizer(dialect);
-    while (lines.hasNext()) {
-      lines.position = lines.tokenizeInto(fields);
-      if (!fields.blankFrom(0)) {
-        return strings(fields);
-      }
+  /** The writer keeps the count's place with a row of X, and fills it in when it has finished. */
+  private static long treeCount(String text) {
+    if (!text.matches("\\d{1,18}")) {
+      throw new BadFieldException(
+          0,
+          "the file is unfinished: its count of trees is " + FileErrors.excerpt(text),
+          "Load it once consistent-trees has finished, or run that again.");
     }
-    return List.of();
+    return Long.parseLong(text);
   }
 }

@@ -24,13 +24,14 @@ public final class TextSplits {
   private final TextFile file;
   private final TextDialect dialect;
   private final FieldMapping mapping;
+  private final TextHeader header;
   private final long firstRow;
   private final long splitBytes;
 
   private TextSplits(Path path, FileDirective directive, TextDialect dialect, long inputBytes) {
     this.dialect = dialect;
     file = TextFile.of(path);
-    TextHeader header = file.read(0, lines -> TextHeader.read(lines, directive, dialect));
+    header = TextHeader.read(file, directive, dialect);
     mapping = FieldMapping.of(path, directive, dialect, header.names());
     firstRow = header.end();
     splitBytes = RowSource.splitSize(inputBytes, FEWEST_BYTES, MOST_BYTES);
@@ -47,10 +48,12 @@ public final class TextSplits {
     boolean recordsMaySpanLines =
         dialect.quoted()
             && (mapping.schema().types().contains(Type.SYMBOL) || file.size() < MOST_BYTES);
-    if (file.gzipped() || recordsMaySpanLines) {
-      return List.of(blocks -> read(firstRow, Long.MAX_VALUE, blocks));
-    }
     List<FileSplit> splits = new ArrayList<>();
+    header.trees().ifPresent(trees -> splits.add(new TreeCountCheck(file, header, trees)));
+    if (!file.isSeekable() || recordsMaySpanLines) {
+      splits.add(blocks -> read(firstRow, Long.MAX_VALUE, blocks));
+      return splits;
+    }
     for (long offset = firstRow; offset < file.size(); offset += splitBytes) {
       long start = offset;
       splits.add(blocks -> read(start, Math.min(file.size(), start + splitBytes), blocks));
@@ -88,10 +91,7 @@ public final class TextSplits {
 
   private static void skipLine(LineBuffer lines) throws IOException {
     if (lines.hasNext()) {
-      while (lines.text[lines.position] != '\n') {
-        lines.position++;
-      }
-      lines.position++;
+      lines.position = LineBuffer.nextLine(lines.text, lines.position);
     }
   }
 }

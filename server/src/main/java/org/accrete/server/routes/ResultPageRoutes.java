@@ -180,12 +180,23 @@ final class ResultPageRoutes {
         }
         text.put(
             type == Type.SYMBOL
-                ? rows.symbols().bytes(value)
+                ? oneField(rows.symbols().bytes(value))
                 : Values.print(type, value, rows.symbols()).getBytes(UTF_8));
       }
       text.putByte('\n');
     }
     return text.take();
+  }
+
+  private static byte[] oneField(byte[] symbol) {
+    for (byte next : symbol) {
+      if (next == '\t' || next == '\n' || next == '\r') {
+        throw Refusal.badRequest(
+            "a symbol on this page holds a tab or a line end, so text would split its row. Ask for"
+                + " format=json or format=block");
+      }
+    }
+    return symbol;
   }
 
   /** Prints each row when it is asked for: a page of strings would take several times its text. */

@@ -1,0 +1,109 @@
+package org.accrete.formats.text;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.accrete.core.columns.Type;
+import org.accrete.formats.common.ColumnNames;
+import org.accrete.formats.common.FileDirective;
+
+/**
+ * Checks the lines before the rows when columns are found by position. Nothing else would notice
+ * that a row was taken for the header, or that the header has another order.
+ */
+record HeaderChecks(FileDirective directive, TextDialect dialect) {
+  private static final Pattern NUMBER =
+      Pattern.compile("(?i)[-+]?(\\.?\\d[-+.\\da-fpx]*|nan|inf|infinity)");
+  private static final Pattern MISSING = Pattern.compile("(?i)|-+|\\?|#?n/?a|null|none");
+  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}_]+");
+
+  /** Whether a field could stand in a numeric column, if only as a mark for a missing value. */
+  static boolean mayBeNumeric(String field) {
+    return NUMBER.matcher(field).matches() || MISSING.matcher(field).matches();
+  }
+
+  void checkHeader(List<String> names, boolean isFirstLine) {
+    if (directive.option("headers").orElse("").equals(TextDialect.SKIP)) {
+      return;
+    }
+    if (mayBeRow(names, isFirstLine)) {
+      throw new BadFieldException(
+          0,
+          "this may be the header or a row, since it "
+              + (isFirstLine ? "holds numbers" : "follows a comment or a blank line"),
+          "If it is a row, say headers=false. If it is the header, say headers=\"skip\".");
+    }
+    List<String> bare = names.stream().map(name -> name.replaceAll("^[#%\" ]+|\"$", "")).toList();
+    boolean markIsField = names.size() > directive.schema().arity() && bare.getFirst().isEmpty();
+    checkOrder(markIsField && !names.getFirst().isEmpty() ? bare.subList(1, bare.size()) : bare);
+  }
+
+  /** A comment that lists just the declared names is a header, as numpy writes one. */
+  void checkComment(String comment) {
+    List<String> words =
+        Arrays.stream(PUNCTUATION.split(comment)).filter(word -> !word.isEmpty()).toList();
+    if (plain(words).stream().sorted().toList().equals(declared().stream().sorted().toList())) {
+      checkOrder(words);
+    }
+  }
+
+  private void checkOrder(List<String> names) {
+    if (dialect.alwaysHasNames() || directive.option("columns").isPresent()) {
+      return;
+    }
+    List<String> columns = directive.schema().columns();
+    boolean differInSpelling = declared().stream().distinct().count() == columns.size();
+    List<String> wanted = differInSpelling ? declared() : columns;
+    List<String> found = differInSpelling ? plain(names) : names;
+    for (int column = 0; column < wanted.size(); column++) {
+      int field = found.indexOf(wanted.get(column));
+      if (field >= 0 && !(column < found.size() && found.get(column).equals(wanted.get(column)))) {
+        throw new BadFieldException(
+            field,
+            "the header has another order: %s is field %d here, but column %d of %s"
+                .formatted(
+                    columns.get(column), field + 1, column + 1, directive.schema().relation()),
+            "Say which field each column takes: by position, as in columns=\"1:0\", or by name,"
+                + " with headers=true, columns=\"%s\".".formatted(String.join(":", columns)));
+      }
+    }
+  }
+
+  /** Any name is a symbol, so symbols alone are in doubt only after other lines. */
+  private boolean mayBeRow(List<String> names, boolean isFirstLine) {
+    List<Integer> fieldOf = FieldMapping.positions(directive, dialect).orElse(List.of());
+    if (fieldOf.isEmpty() || Collections.max(fieldOf) >= names.size()) {
+      return false;
+    }
+    List<String> values = fieldOf.stream().map(names::get).toList();
+    if (plain(values).equals(declared())
+        || (isFirstLine && directive.option("headers").isPresent() && countsFromZero(names))) {
+      return false;
+    }
+    List<String> numeric =
+        IntStream.range(0, values.size())
+            .filter(column -> directive.schema().types().get(column) != Type.SYMBOL)
+            .mapToObj(values::get)
+            .toList();
+    return numeric.isEmpty()
+        ? !isFirstLine
+        : numeric.stream().anyMatch(NUMBER.asMatchPredicate())
+            && numeric.stream().allMatch(HeaderChecks::mayBeNumeric);
+  }
+
+  /** That is how pandas heads columns that have no names. Its index has an empty one. */
+  private static boolean countsFromZero(List<String> names) {
+    List<String> given = names.stream().dropWhile(String::isEmpty).toList();
+    return given.equals(IntStream.range(0, given.size()).mapToObj(Integer::toString).toList());
+  }
+
+  private List<String> declared() {
+    return plain(directive.schema().columns());
+  }
+
+  private static List<String> plain(List<String> names) {
+    return names.stream().map(ColumnNames::plain).toList();
+  }
+}
