@@ -85,6 +85,23 @@ abstract class LibraryAnswers {
         .assertSame("infall", answer(Library.text("infall"), RelationRows.parse(program, given)));
   }
 
+  /** 3x joins 2x in snapshot 1, and both join 1x in snapshot 3. 4x passes from 2x to 1x. */
+  @Test
+  final void aSatelliteOfASatelliteFallsInWithItsHost() throws IOException {
+    Program program = Compiler.compile("infall", Library.text("infall"));
+    String given =
+        """
+        halo(10, 11, 0, 99, 10) halo(20, 21, 0, 9, 20) halo(30, 31, 0, 1, 30) halo(40, 41, 0, 1, 20)
+        halo(11, 12, 1, 99, 11) halo(21, 22, 1, 9, 21) halo(31, 32, 1, 1, 21) halo(41, 42, 1, 1, 31)
+        halo(12, 13, 2, 99, 12) halo(22, 23, 2, 9, -1) halo(32, 33, 2, 1, 22) halo(42, 43, 2, 1, 32)
+        halo(13, 14, 3, 99, 13) halo(23, 24, 3, 9, 13) halo(33, 34, 3, 1, 23) halo(43, 44, 3, 1, 33)
+        halo(14, -1, 4, 99, -1) halo(24, -1, 4, 9, 14) halo(34, -1, 4, 1, 24) halo(44, -1, 4, 1, 14)
+        galaxy(14) galaxy(24) galaxy(32) galaxy(34) galaxy(44)
+        """;
+    RelationRows.parse(program, "infall(24, 2) infall(32, 0) infall(34, 2) infall(44, 2)")
+        .assertSame("infall", answer(Library.text("infall"), RelationRows.parse(program, given)));
+  }
+
   /** One of the files of the cases that were worked by hand. */
   static String worked(String file) throws IOException {
     return Files.readString(CASES.resolve(file));

@@ -23,6 +23,8 @@ import org.accrete.verification.reference.ReferenceEvaluator;
 import org.accrete.verification.reference.StepBudget;
 import org.accrete.verification.reference.Value;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The programs themselves are right, whatever the engine does. */
 final class LibraryByReferenceTest extends LibraryAnswers {
@@ -108,6 +110,17 @@ final class LibraryByReferenceTest extends LibraryAnswers {
             Compiler.compile("two.dl", text),
             Map.of("catalogue", List.of(), "scale", List.of()),
             new StepBudget(Long.MAX_VALUE)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"formation-time, mass_fraction = 50", "mergers, major_ratio = 4"})
+  void aFractionAboveOneFailsTheQuery(String name, String setting) {
+    Program program = Compiler.compile("p.dl", ".include \"" + name + "\"\n.param " + setting);
+    Map<String, List<List<Value>>> inputs = new HashMap<>();
+    program.inputs().forEach(input -> inputs.put(input.name(), List.of()));
+    assertInstanceOf(
+        Outcome.EvaluationFails.class,
+        ReferenceEvaluator.evaluate(program, inputs, new StepBudget(Long.MAX_VALUE)));
   }
 
   /** Alone, or beside a program that has other inputs and adds to what is checked. */
