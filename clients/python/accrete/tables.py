@@ -160,7 +160,10 @@ def _convert(array, kind, place):
     allowed = {"symbol": {"text"}, "float": {"integer", "float"}}.get(kind, {"integer"})
     if sorts & _MISSING:
         index = next(at for at, value in enumerate(array) if type(value).__name__ in _MISSING)
-        raise InputError(f"{place} has no value at index {index}. Fill it, or drop that row.")
+        raise InputError(
+            f"{place} holds {type(array[index]).__name__} values, so it has no value at index"
+            f" {index}. Fill it, or drop that row."
+        )
     if sorts - allowed:
         raise InputError(
             f"{place} is declared {kind}, but holds {' and '.join(sorted(sorts - allowed))} values."

@@ -1,6 +1,7 @@
 package org.accrete.formats.parquet;
 
 import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
@@ -167,12 +168,14 @@ public final class ParquetSplits {
     for (int position : found) {
       ColumnSchema column = stored.get(position);
       int mask = names.names().indexOf(column.fieldPath() + ColumnConversion.MASK_SUFFIX);
+      boolean isMasked =
+          mask >= 0 && stored.get(mask).type() == PhysicalType.BOOLEAN && !found.contains(mask);
       choices.add(
           ParquetColumn.Choice.of(
               file,
               column,
               directive.declared(choices.size()),
-              mask < 0 || found.contains(mask) ? Optional.empty() : Optional.of(stored.get(mask))));
+              isMasked ? Optional.of(stored.get(mask)) : Optional.empty()));
     }
     return choices;
   }
