@@ -57,6 +57,8 @@ started from. They are not in this repository, and figures from them are marked 
 | [client](client.md) | Riding out a silent node, and starting quickly |
 | [release](release.md) | An archive that needs nothing installed, and backups as Parquet |
 | [formats](formats.md) | Fast text, and distrust of HDF5 and Parquet libraries |
+| [files as saved](files-as-saved.md) | Line ends, encodings, headers, masks and short files: what is read and what is refused |
+| [catalogue assumptions](catalogue-assumptions.md) | Hosts of hosts, links to nothing, and what else the library checks of a catalogue |
 | [copies of the input](copies-of-input.md) | Noticing that one machine's file is stale, without reading everything twice |
 | [limits](limits.md) | Bounding what one analyst can ask for, and keeping tokens from a dead node's port |
 | [notebook and console](notebook-and-console.md) | Rows as blocks, and signing in with no token in the link |
@@ -370,7 +372,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [A misspelt option of an input was ignored](bug-unknown-input-option.md) | fixed |
 | [A misspelt option of an output was ignored](bug-unknown-output-option.md) | fixed |
 | [Stars and velocities were loaded for only some snapshots](bug-stars-of-some-snapshots.md) | fixed |
-| [An HDF5 file was loaded while it was half written](bug-unfinished-hdf5.md) | fixed; open for a writer that cannot be seen |
+| [An HDF5 file was loaded while it was half written](bug-unfinished-hdf5.md) | fixed |
 | [Stripped files gave stars no mass, and appends left relations with only some snapshots](bug-made-up-stellar-masses.md) | fixed |
 | [Appends mixed particle types and kinds of halo, and wind cells counted as stars](bug-mixed-appends.md) | fixed; open for data sets of earlier releases |
 | [A full disk left old and new outputs side by side, and `-q` hid a relation that was left out](bug-outputs-replaced-in-part.md) | fixed |

@@ -9,7 +9,7 @@ line that is neither blank nor a comment, whatever it held.
 
 **Fix.** Rows must fit a header whose names are used. A header after comments or blank lines, whose names are not used, is refused if
 it could be a row: its numeric columns hold numbers, or, if there are only symbols, the names are not the
-declared ones. A header on the first line is skipped unseen, as in Soufflé.
+declared ones. A header on the first line was skipped unseen, as in Soufflé, until [that too was checked](files-as-saved.md).
 
 **Cost.** Some true headers after comments are refused, such as `0,1`, or one above symbols with other names than the declared.
 

@@ -5,16 +5,15 @@ member out of the zeros, and never read the snapshot again.
 
 **Cause.** Only the file's length was checked, and changes were noticed only if they fell within the load.
 
-**Fix.** `UnfinishedFiles` refuses a file whose superblock says that it is open for writing. Before version 3 of the superblock that flag may be stale,
-so there it counts only if `/proc/locks` lists a writer's lock. The reader takes no lock, since a simulation that reopens its file would
-then fail. SWIFT's reader also refuses two particles whose id and group are both 0, which needs neither flag nor lock.
+**First fix.** A file whose superblock says that it is open for writing was refused. Before version 3 of the superblock the flag was thought to be
+stale too often, so there it counted only if `/proc` showed a writer's lock or open file. That missed a writer on another machine, of another user or under
+another name, and any writer that had been killed, whose unwritten rows loaded as zeros.
 
-**A gap,** found by the tester of this fix. A writer with `HDF5_USE_FILE_LOCKING=FALSE` was not seen. `OpenFiles` now looks for it among the processes'
-descriptors, once for each version of a file whose flag is set. The test is `aWriterThatTakesNoLockIsKnownByItsOpenFile`.
+**Fix.** The wrong guess was that a stale flag looks like a live one. Very old libraries left the flags at 3, and today's writers set them to 1. So `Hdf5File` refuses
+flags of 1 in every layout, accepts 3 before version 3, and no longer searches `/proc`. All 287 real and sample files at hand have flags of 0.
+The reader takes no lock, since a simulation that reopens its file would then fail. SWIFT's reader also refuses two particles whose id and group are both 0.
 
-**Not seen.** A file in an older layout that is open on another machine, or with no lock by another user or under another name, or closed half filled, and does not change during the load, unless SWIFT's zeros show it.
+**Not seen.** A file that was closed half filled, unless SWIFT's zeros show it.
 
-**Test.** `ChangedFilesTest.anHdf5FileThatSaysThatItIsOpenForWritingIsRefused` and `inTheOldFormatItMustAlsoBeLocked`, and
-`SimulationTest.particlesThatAreNotYetWrittenAreNotLoaded`.
-
-**Open.** `soIsOneThatHasTheFileOpenUnderAnotherName` is expected to fail. Comparing inodes would touch every file that any process has open, and hang on a dead mount. Trusting the flag alone would refuse sound files of older libraries.
+**Test.** `ChangedFilesTest.anHdf5FileThatSaysThatItIsOpenForWritingIsRefused`, `soIsOneInTheOldLayout` and
+`theFlagsThatVeryOldLibrariesLeftInSoundFilesAreAccepted`, and `SimulationTest.particlesThatAreNotYetWrittenAreNotLoaded`.

@@ -12,7 +12,9 @@ import java.util.regex.Pattern;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.FileSplit;
 
-/** Numbers the rows of chunks such as {@code NAME.0.hdf5} or {@code NAME.0} as those of one file. */
+/**
+ * Numbers the rows of chunks such as {@code NAME.0.hdf5} or {@code NAME.0} as those of one file.
+ */
 final class ChunkSeries {
   private static final Pattern CHUNK = Pattern.compile("(.*)\\.(\\d{1,9})(|\\.[A-Za-z][^/]*)");
 

@@ -87,7 +87,8 @@ final class ComputedColumns {
       return files.values().stream().flatMap(List::stream).toList();
     }
     boolean counted = wanted.contains(ROW) || wanted.contains(JOINED_ROW);
-    Map<Path, Long> chunkStarts = wanted.contains(JOINED_ROW) ? ChunkSeries.starts(files, this::valuesOfFile) : Map.of();
+    Map<Path, Long> chunkStarts =
+        wanted.contains(JOINED_ROW) ? ChunkSeries.starts(files, this::valuesOfFile) : Map.of();
     List<FileSplit> completed = new ArrayList<>();
     files.forEach((file, splits) -> {
       List<Filler> fillers =

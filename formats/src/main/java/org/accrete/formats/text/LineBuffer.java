@@ -7,9 +7,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A window on a stream that always holds whole lines: {@code text[position..limit)} ends with a line
- * end, which is supplied if the stream's last line has none. Parsers need no other bound. A line
- * end is LF, CRLF or CR, and the window never ends between the bytes of a CRLF.
+ * A window on a stream that always holds whole lines: {@code text[position..limit)} ends with a
+ * line end, which is supplied if the stream's last line has none. Parsers need no other bound. A
+ * line end is LF, CRLF or CR, and the window never ends between the bytes of a CRLF.
  */
 final class LineBuffer implements Closeable {
   private static final int WINDOW_BYTES = 128 << 10;

@@ -56,7 +56,8 @@ final class RowParser {
             && !columnTypes.contains(Type.SYMBOL)
             && separator.matches("[\t ,;:|]")
             && !dialect.comment().matches("[-0-9].*");
-    emptyLineIsRow = types.length == 0 || (mapping.width() == 1 && types[0] == Type.SYMBOL && !isCsv);
+    emptyLineIsRow =
+        types.length == 0 || (mapping.width() == 1 && types[0] == Type.SYMBOL && !isCsv);
   }
 
   /** Parses every record that begins before the offset {@code end}. */

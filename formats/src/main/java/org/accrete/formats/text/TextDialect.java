@@ -12,7 +12,8 @@ import org.accrete.formats.common.FileDirective;
  * @param commentIsAssumed whether the directive left that unsaid, so such a line may be a row
  * @param quoted whether fields may be in double quotes, as in RFC 4180
  */
-public record TextDialect(String delimiter, String comment, boolean commentIsAssumed, boolean quoted, Header header) {
+public record TextDialect(
+    String delimiter, String comment, boolean commentIsAssumed, boolean quoted, Header header) {
   /** The value of {@code headers} for a header that may look like a row. */
   static final String SKIP = "skip";
 
