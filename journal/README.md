@@ -76,6 +76,8 @@ started from. They are not in this repository, and figures from them are marked 
 | [outside checks](outside-checks.md), [and on one machine](checks-on-one-machine.md) | Earlier runs on real machines, and the bugs that they found |
 | [workloads](workloads.md) | Synthetic data, and the opponents that run on it |
 | [raw output](raw-output.md) | Reading what simulation codes write, and what the library checks of its data |
+| [the record of a simulation](simulation-record.md) | A data set records its run, and the leader refuses an append from another |
+| [missing snapshots](missing-snapshots.md) | The library steps through the snapshots that were loaded, and keeps its cached counts |
 
 | the code | |
 | --- | --- |
@@ -375,7 +377,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Stars and velocities were loaded for only some snapshots](bug-stars-of-some-snapshots.md) | fixed |
 | [An HDF5 file was loaded while it was half written](bug-unfinished-hdf5.md) | fixed |
 | [Stripped files gave stars no mass, and appends left relations with only some snapshots](bug-made-up-stellar-masses.md) | fixed |
-| [Appends mixed particle types and kinds of halo, and wind cells counted as stars](bug-mixed-appends.md) | fixed; open for data sets of earlier releases |
+| [Appends mixed particle types and kinds of halo, and wind cells counted as stars](bug-mixed-appends.md) | fixed |
 | [A full disk left old and new outputs side by side, and `-q` hid a relation that was left out](bug-outputs-replaced-in-part.md) | fixed |
 | [two outputs that named one file in two ways overwrote each other](bug-outputs-share-a-file.md) | fixed |
 | [The command hung when one connection died silently](bug-silent-connection-hangs-command.md) | fixed |

@@ -19,4 +19,5 @@ all types: an append with `--types` is refused, and one without is not. AREPO is
 **Misleading advice,** found by the tester of this fix. The refusal of an older data set's usual `--types` said that it had been loaded without, and to append
 in that way, which mixed the types. It now says that they are not recorded, and how to record them. `anAppendMustChooseTheSameParticleTypes` checks that.
 
-**Open.** Nothing records how an older data set was loaded, so `soMustOneToADataSetOfAnEarlierRelease` is expected to fail. Refusing every append to an older data set would stop all those that are sound.
+**Later.** `only_types_*` and the guess from `ranked` gave way to [a record in the catalogue](simulation-record.md). A data set with no record now takes no append until its
+types have been stated once, which `soMustOneToADataSetOfAnEarlierRelease` tests.

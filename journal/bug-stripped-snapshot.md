@@ -13,5 +13,8 @@ whoever has stripped an ordered snapshot so far must say that it is ordered, by 
 other haloes, so no reader can call one wrong. Real files whose headers were rewritten without `Git_commit` cannot be told from them.
 That breaks no promise (P100, P102). 0.1.0's guide promises to read the codes' files "as they were written", and a file that has lost both its positions and part of its header is not one. Nor is a wrong order among the errors that it lists.
 
+**Later.** The exception for files without `Git_commit` was a mistake: it let any converted or rewritten snapshot through unchecked, for the sake of the tutorial.
+The tutorial's files now have `SubhaloIDMostbound`, and every snapshot whose order cannot be shown is refused.
+
 **Test.** `SimulationTest.aStrippedSnapshotIsReadOnlyIfItsNameSaysThatItIsOrdered` and `mostBoundParticlesShowTheOrderOfADownloadThatLacksAType`. A real GADGET-4 run loaded
 without either one of the two datasets, and was refused without both.

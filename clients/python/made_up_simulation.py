@@ -44,6 +44,7 @@ def _write_snapshot(folder, snapshot, haloes, everything):
     """Each halo is a subhalo, and a group of its own."""
     lengths = np.array([len(halo) for halo in haloes], np.int32)
     bound = np.concatenate([everything[:0], *haloes])
+    most_bound = np.array([halo[0] for halo in haloes], np.uint64)
     ids = np.concatenate([bound, np.setdiff1d(everything, bound)])
     header = {"Time": (snapshot + 1) / SNAPSHOTS}
     for chunk in range(_CHUNKS):
@@ -68,6 +69,7 @@ def _write_snapshot(folder, snapshot, haloes, everything):
                     file[f"{kind}/{kind}Mass"] = here * _PARTICLE_MASS
             if len(here):
                 file["Group/GroupNsubs"] = np.ones_like(here)
+                file["Subhalo/SubhaloIDMostbound"] = np.array_split(most_bound, _CHUNKS)[chunk]
                 file["Subhalo/SubhaloVmax"] = 20 * here ** (1 / 3)
 
 

@@ -23,9 +23,7 @@ from .tables import Table
 _LOADED_SNAPSHOTS = """
 .decl scale(snapshot: number, factor: float)
 .input scale
-.decl loaded(snapshot: number)
-.output loaded
-loaded(s) :- scale(s, _).
+.output scale
 """
 
 
@@ -157,18 +155,16 @@ class Cluster:
     ):
         """Loads the snapshots and catalogues of GADGET-4, AREPO or SWIFT, all or nothing.
 
-        `snapshots` is one number, or a pair (first, last) with both included. `types` lists the
-        particle types. With `append`, snapshots that the data set has already are left out.
-        The nodes read the folder if they may, and otherwise this machine does.
+        `snapshots` is one number, a pair (first, last) with both included, a range, or text such as
+        "0-52,54". `types` lists the particle types. With `append`, snapshots that the data set has
+        already are left out. The nodes read the folder if they may, and otherwise this machine does.
         """
-        first, last = _ends(snapshots)
         existing = self._find(dataset) if append else None
         stored = existing["relations"] if existing else []
         source = {
             "folder": os.path.abspath(folder),
-            "first_snapshot": first,
-            "last_snapshot": last,
-            "skip_snapshots": self._snapshots_in(existing) if existing else [],
+            "snapshots": _snapshot_list(snapshots),
+            **(self._snapshots_in(existing) if existing else {}),
             "stored_relations": {each["name"]: each["loaded_rows"] for each in stored},
             "types": [] if types is None else _types(types),
         }
@@ -177,7 +173,7 @@ class Cluster:
             return loader.have_nodes_read("simulation", source) or existing
         options = command.options(
             simulation=source["folder"],
-            snapshots=None if snapshots is None else f"{first}-{last}",
+            snapshots=source["snapshots"],
             types=source["types"],
             append=append,
         )
@@ -273,12 +269,16 @@ class Cluster:
         return Loader(self._connection, dataset, append and self._find(dataset) is not None, bar)
 
     def _snapshots_in(self, dataset):
+        """What an append's source must be told of the snapshots that are loaded."""
+        if recorded := dataset["simulation"]:
+            loaded = [snapshot["number"] for snapshot in recorded["snapshots"]]
+            return {"skip_snapshots": loaded, "recorded": recorded}
         if all(relation["name"] != "scale" for relation in dataset["relations"]):
-            return []
+            return {}
         query = self.submit(_LOADED_SNAPSHOTS, dataset["name"])
-        snapshots = query.wait(progress=False)["loaded"]["snapshot"].tolist()
+        factors = dict(query.wait(progress=False)["scale"].tolist())
         query.drop()
-        return snapshots
+        return {"skip_snapshots": list(factors), "scale_factors": factors}
 
     def _command(self, *arguments):
         environment = command.environment_for(self._place, self._connection.addresses())
@@ -321,16 +321,18 @@ def _is_in_library(program):
     return re.fullmatch(r"[\w-]+", program)
 
 
-def _ends(snapshots):
-    """The first and the last snapshot, or None for each if all are wanted."""
-    if snapshots is None:
-        return None, None
-    if isinstance(snapshots, range) and snapshots.step == 1 and snapshots:
-        return snapshots[0], snapshots[-1]
+def _snapshot_list(snapshots):
+    """Text such as "0-52,54", or None if all are wanted."""
+    if snapshots is None or isinstance(snapshots, str):
+        return snapshots
+    if isinstance(snapshots, range) and snapshots:
+        if snapshots.step == 1:
+            return f"{snapshots[0]}-{snapshots[-1]}"
+        return ",".join(map(str, snapshots))
     ends = snapshots if isinstance(snapshots, tuple) else (snapshots, snapshots)
     if len(ends) != 2 or not all(isinstance(each, numbers.Integral) for each in ends):
-        raise InputError("snapshots takes one number, a range, or a pair such as (50, 99)")
-    return int(ends[0]), int(ends[1])
+        raise InputError('snapshots takes one number, a range, a pair such as (50, 99), or "2,5-9"')
+    return f"{ends[0]}-{ends[1]}"
 
 
 def _types(types):

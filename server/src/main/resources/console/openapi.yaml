@@ -240,6 +240,9 @@ paths:
                 folder: *string
                 first_snapshot: {type: integer}
                 last_snapshot: {type: integer}
+                snapshots: {type: string, description: "A list such as 0-52,54, in place of the first and the last"}
+                recorded: &simulation {$ref: "#/components/schemas/Simulation"}
+                scale_factors: {type: object, additionalProperties: {type: number}, description: "By snapshot, for a data set that has no record. With types, the source gives it one even if no snapshot is new"}
                 skip_snapshots: {type: array, items: {type: integer}, description: Those that the data set has already. If all are skipped the source has no relations}
                 stored_relations: {type: object, additionalProperties: {type: integer}, description: The relations of that data set with their loaded_rows. The source then has no others and is refused if it lacks one}
                 types: {type: array, items: {type: integer}, description: The particle types to load; all if left out}
@@ -520,6 +523,29 @@ components:
       properties:
         name: *string
         columns: &columns {type: array, items: {type: object, properties: {name: *string, type: {enum: [number, unsigned, float, symbol]}}}}
+        simulation:
+          type: object
+          description: Where the rows of a load or a backup come from. Only the first of its relations has this
+          properties: {added: *simulation, skipped: {type: array, items: {$ref: "#/components/schemas/SnapshotHeader"}}}
+    Simulation:
+      type: object
+      description: What a data set records of the run that its snapshots came from
+      properties:
+        code: {enum: [GADGET-4, AREPO, SWIFT]}
+        box_size: {type: number, description: 0 if the files give none}
+        types: {type: array, items: {type: integer}, description: The particle types that were chosen; empty for all}
+        subhaloes: {type: boolean, description: False for friends-of-friends groups}
+        parameters: {type: object, additionalProperties: *string}
+        snapshots: {type: array, items: {$ref: "#/components/schemas/SnapshotHeader"}}
+    SnapshotHeader:
+      type: object
+      properties:
+        number: *integer
+        scale_factor: {type: number}
+        particles: {type: array, items: *integer, description: By type}
+        haloes: {type: integer, description: "-1 if it is unknown"}
+        particle_digest: *string
+        halo_digest: *string
     Dataset:
       type: object
       properties:
@@ -542,6 +568,7 @@ components:
               stale_reason: {type: [string, "null"]}
         indexes: *integer
         index_bytes: *integer
+        simulation: *simulation
         network_bytes: {type: integer, description: "With the next two, what a load cost; only in the answer to its commit"}
         disk_bytes: *integer
         cpu_seconds: *number

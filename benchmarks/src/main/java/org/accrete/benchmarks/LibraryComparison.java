@@ -76,11 +76,7 @@ record LibraryComparison(
                   new OutputDigest(output.rows(), HexFormat.fromHexDigitsToLong(output.digest()))));
     }
     Program program = Compiler.compile("", text.text());
-    List<RelationSchema> inputs =
-        program.relations().stream()
-            .filter(relation -> !relation.inputs().isEmpty())
-            .map(WorkloadFiles::schema)
-            .toList();
+    List<RelationSchema> inputs = program.inputs().stream().map(WorkloadFiles::schema).toList();
     Path output = temporary.scratch();
     PeerEngine.Times times =
         new DuckDb(options).time(name, inputs, answers.keySet(), input, output, options.repeats);

@@ -1,10 +1,8 @@
 package org.accrete.client;
 
-import java.util.Arrays;
-import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.ProgramText;
@@ -12,7 +10,7 @@ import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
 import org.accrete.core.query.QueryState;
 
-/** Finds which of a simulation's snapshots a data set has, so that an append can leave them out. */
+/** Finds the snapshots of a data set that has no record of them, and their scale factors. */
 public final class LoadedSnapshots {
   /** Every snapshot that is loaded gives {@code scale} one row. */
   private static final ProgramText PROGRAM =
@@ -21,16 +19,14 @@ public final class LoadedSnapshots {
           """
           .decl scale(snapshot: number, factor: float)
           .input scale
-          .decl loaded(snapshot: number)
-          .output loaded
-          loaded(s) :- scale(s, _).
+          .output scale
           """);
 
   private LoadedSnapshots() {}
 
-  public static List<Integer> of(DatasetInfo dataset, Client client) {
+  public static Map<Integer, Double> of(DatasetInfo dataset, Client client) {
     if (dataset.relations().stream().noneMatch(relation -> relation.name().equals("scale"))) {
-      return List.of();
+      return Map.of();
     }
     QuerySubmission submission =
         new QuerySubmission(
@@ -41,15 +37,18 @@ public final class LoadedSnapshots {
           ErrorResponse.Kind.FAILED,
           "cannot tell which snapshots " + dataset.name() + " has: " + status.reason());
     }
-    Queue<Integer> snapshots = new ConcurrentLinkedQueue<>();
+    Map<Integer, Double> snapshots = new ConcurrentHashMap<>();
     client
-        .rows(status, "loaded")
+        .rows(status, "scale")
         .read(
-            block ->
-                Arrays.stream(block.columns()[0], 0, block.rows())
-                    .forEach(each -> snapshots.add((int) each)),
+            block -> {
+              long[][] columns = block.columns();
+              for (int row = 0; row < block.rows(); row++) {
+                snapshots.put((int) columns[0][row], Double.longBitsToDouble(columns[1][row]));
+              }
+            },
             (_, _) -> {});
     client.forget(status.id());
-    return List.copyOf(snapshots);
+    return Map.copyOf(snapshots);
   }
 }

@@ -21,6 +21,7 @@ import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.Schema;
 import org.accrete.core.rows.RowSource;
+import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.workloads.GeneratorSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -61,11 +62,17 @@ public final class Loader {
 
   /** Reads the sources here, and sends their rows. Returning is the acknowledgement. */
   public DatasetInfo upload(List<RowSource> sources) {
+    return upload(sources, Optional.empty());
+  }
+
+  /** The same, for rows that may be a simulation's snapshots. */
+  public DatasetInfo upload(List<RowSource> sources, Optional<SimulationLoad> simulation) {
     connection.discoverNodes();
     List<SourceSplit> splits = SourceSplit.allOf(sources);
     String load =
         begin(
-            sources.stream().map(source -> Schema.of(source.schema())).distinct().toList(), false);
+            Schema.of(sources.stream().map(RowSource::schema).distinct().toList(), simulation),
+            false);
     LoadInterleaving interleaving = interleaving(splits.size());
     return finish(
         load,

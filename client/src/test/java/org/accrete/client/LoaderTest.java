@@ -89,7 +89,7 @@ class LoaderTest {
     FakeNodes nodes = new FakeNodes().with("one", FakeNodes.healthy(node));
     Loader loader = nodes.client(Duration.ofMinutes(1)).load("sky", true, (_, _) -> {});
     LoadApi.Simulation run =
-        new LoadApi.Simulation("/run", null, null, List.of(0), null, null, null);
+        new LoadApi.Simulation("/run", null, null, null, List.of(0), null, null, null, null, null);
     assertEquals(
         "they differ",
         assertThrows(ClusterError.class, () -> loader.readOnNodes(run)).getMessage());
@@ -119,7 +119,7 @@ class LoaderTest {
                         List.of(), tasks.stream().map(LoadApi.Task::new).toList(), List.of()));
               } else if (request.target().endsWith("/commit")) {
                 return HttpReply.json(
-                    new DatasetInfo("sky", "ada", "1", List.of(), 0, 0, null, null, null));
+                    new DatasetInfo("sky", "ada", "1", List.of(), 0, 0, null, null, null, null));
               } else if (!request.target().endsWith("/tasks")) {
                 return HttpReply.json(new LoadApi("1"));
               } else if (body.contains("doubtful")) {

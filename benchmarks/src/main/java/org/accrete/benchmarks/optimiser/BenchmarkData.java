@@ -157,10 +157,11 @@ public enum BenchmarkData {
         scale());
   }
 
-  /** A particle is in its own halo, or one time in ten in the one before. */
+  /** A particle is in its own halo, or one time in ten in the one before, unless its rank is 1. */
   private static long home(long row, long width) {
     long own = row / SNAPSHOTS / PARTICLES_PER_HALO;
-    return row % SNAPSHOTS * width + Math.max(0, own - (random(row, 10) == 0 ? 1 : 0));
+    boolean strays = row / SNAPSHOTS % PARTICLES_PER_HALO != 0 && random(row, 10) == 0;
+    return row % SNAPSHOTS * width + Math.max(0, own - (strays ? 1 : 0));
   }
 
   private static RowSource scale() {

@@ -95,7 +95,7 @@ record Spelling(List<Relation> relations, List<Rule> rules, List<Fact> facts) {
         columns.add(lowerCase(relation.mark()) + " " + columns.removeLast());
       }
       text.append(".decl %s(%s)\n".formatted(name, String.join(", ", columns)));
-      text.append(relation.isInput() ? ".input " + name + "\n" : "");
+      text.append(relation.isInput() && !relation.isRecorded() ? ".input " + name + "\n" : "");
       text.append(
           relation.isRequired()
               ? (relation.isOutput() ? ".output " : ".printsize ") + name + "\n"

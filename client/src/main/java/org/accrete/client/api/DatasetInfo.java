@@ -4,6 +4,7 @@ import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.accrete.core.simulation.SimulationRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version what a drop or a replacement must name. It is never used again.
  * @param indexes how many tables are kept for queries over it
+ * @param simulation where its snapshots came from, if that is known
  * @param networkBytes with {@code diskBytes} and {@code cpuSeconds}, what a load cost until it was
  *     acknowledged; only in the answer to its commit
  */
@@ -21,6 +23,7 @@ public record DatasetInfo(
     List<Stored> relations,
     int indexes,
     long indexBytes,
+    @Nullable SimulationRecord simulation,
     @JsonInclude(NON_NULL) @Nullable Long networkBytes,
     @JsonInclude(NON_NULL) @Nullable Long diskBytes,
     @JsonInclude(NON_NULL) @Nullable Double cpuSeconds) {

@@ -2,7 +2,13 @@ package org.accrete.client.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationLoad;
+import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.simulation.SnapshotList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,23 +73,52 @@ public record LoadApi(String id) {
    * {@code POST /api/v1/sources/simulation}: the raw output of GADGET-4, AREPO or SWIFT, in a
    * folder like that of {@link ServerFiles}. What is left out selects everything.
    *
+   * @param snapshots a list such as {@code 0-52,54}, in place of the first and the last
    * @param skipSnapshots those that the data set has already. If all are, the source has no
    *     relations.
    * @param storedRelations that data set's relations, each with its number of rows, so that none of
    *     them comes to hold only some of its snapshots
+   * @param recorded that data set's record of its simulation
+   * @param scaleFactors those of its snapshots, if it has no record. With {@code types}, the source
+   *     then gives it one, even if no snapshot is new.
    * @param types the particle types
    */
   public record Simulation(
       String folder,
       @Nullable Integer firstSnapshot,
       @Nullable Integer lastSnapshot,
+      @Nullable String snapshots,
       @Nullable List<Integer> skipSnapshots,
       @Nullable Map<String, Long> storedRelations,
+      @Nullable SimulationRecord recorded,
+      @Nullable Map<Integer, Double> scaleFactors,
       @Nullable List<Integer> types,
       @Nullable Boolean compareEveryByte) {
     public Simulation comparingEveryByte() {
       return new Simulation(
-          folder, firstSnapshot, lastSnapshot, skipSnapshots, storedRelations, types, true);
+          folder,
+          firstSnapshot,
+          lastSnapshot,
+          snapshots,
+          skipSnapshots,
+          storedRelations,
+          recorded,
+          scaleFactors,
+          types,
+          true);
+    }
+
+    /** The snapshots that are chosen, whether they are skipped or not. */
+    public SnapshotList chosen() {
+      if (snapshots == null) {
+        return SnapshotList.between(
+            Objects.requireNonNullElse(firstSnapshot, 0),
+            Objects.requireNonNullElse(lastSnapshot, Integer.MAX_VALUE));
+      } else if (firstSnapshot != null || lastSnapshot != null) {
+        throw new InputError(
+            "snapshots", "first_snapshot or last_snapshot is given too", "Give only the list.");
+      }
+      return SnapshotList.parse(snapshots);
     }
 
     /** The data set's relations, if they are known and it has snapshots. */
@@ -100,7 +135,16 @@ public record LoadApi(String id) {
    *
    * @param leftOut the program's inputs that have no file
    */
-  public record Source(List<Schema> relations, List<Task> tasks, List<String> leftOut) {}
+  public record Source(List<Schema> relations, List<Task> tasks, List<String> leftOut) {
+    /** The same tasks, as a load of these relations and of this origin. */
+    public Source of(List<RelationSchema> schemas, Optional<SimulationLoad> origin) {
+      return new Source(Schema.of(schemas, origin), tasks, leftOut);
+    }
+
+    public Source from(Optional<SimulationLoad> origin) {
+      return of(relations.stream().map(Schema::toRelationSchema).toList(), origin);
+    }
+  }
 
   /** {@code POST /api/v1/loads/ID/tasks}: the node that is asked does the work. */
   public record Task(String task) {}

@@ -1,12 +1,30 @@
 package org.accrete.client.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationLoad;
+import org.jspecify.annotations.Nullable;
 
-/** A relation's name and columns. */
-public record Schema(String name, List<Column> columns) {
+/**
+ * A relation's name and columns.
+ *
+ * @param simulation where the rows of a load or a backup come from. The first of its relations says
+ *     that for all, so a client that passes the relations on cannot lose it.
+ */
+public record Schema(
+    String name,
+    List<Column> columns,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SimulationLoad simulation) {
+
+  public Schema(String name, List<Column> columns) {
+    this(name, columns, null);
+  }
 
   /** One column. */
   public record Column(String name, Type type) {}
@@ -17,6 +35,20 @@ public record Schema(String name, List<Column> columns) {
         IntStream.range(0, schema.arity())
             .mapToObj(i -> new Column(schema.columns().get(i), schema.types().get(i)))
             .toList());
+  }
+
+  /** The relations of a load or a backup, with their origin if it has one. */
+  public static List<Schema> of(List<RelationSchema> relations, Optional<SimulationLoad> origin) {
+    List<Schema> schemas = new ArrayList<>();
+    for (RelationSchema relation : relations) {
+      SimulationLoad carried = schemas.isEmpty() ? origin.orElse(null) : null;
+      schemas.add(new Schema(relation.relation(), of(relation).columns, carried));
+    }
+    return schemas;
+  }
+
+  public static Optional<SimulationLoad> originOf(List<Schema> relations) {
+    return relations.stream().flatMap(each -> Stream.ofNullable(each.simulation)).findFirst();
   }
 
   public List<Type> types() {

@@ -70,7 +70,9 @@ final class Warnings {
   /** Each recursion is judged as a whole: reading itself neither fills a relation nor uses it. */
   private void checkRelations(Program program, Declarations declarations, boolean showsAllOutputs) {
     Set<String> filled = new HashSet<>();
-    program.inputs().forEach(input -> filled.add(input.name()));
+    program.relations().stream()
+        .filter(Relation::isInput)
+        .forEach(input -> filled.add(input.name()));
     program.facts().forEach(fact -> filled.add(fact.relation()));
     Set<String> used = new HashSet<>();
     program.relations().stream()

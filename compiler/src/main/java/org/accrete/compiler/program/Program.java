@@ -35,8 +35,9 @@ public record Program(
     return find(name).orElseThrow(() -> new IllegalArgumentException("no relation " + name));
   }
 
+  /** Those for which rows must be stored or supplied. */
   public List<Relation> inputs() {
-    return relations.stream().filter(Relation::isInput).toList();
+    return relations.stream().filter(each -> each.isInput() && !each.isRecorded()).toList();
   }
 
   public List<Relation> outputs() {

@@ -48,6 +48,11 @@ public record Relation(
     return !inputs.isEmpty();
   }
 
+  /** Whether it is an input that the cluster fills, from a data set's record of its snapshots. */
+  public boolean isRecorded() {
+    return isInput() && inputs.stream().allMatch(input -> input.snapshotsOf().isPresent());
+  }
+
   public boolean isOutput() {
     return !outputs.isEmpty();
   }

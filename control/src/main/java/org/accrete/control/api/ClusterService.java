@@ -10,6 +10,7 @@ import org.accrete.control.state.RestoredRecipe;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.table.Part;
 import org.accrete.storage.download.PartLease;
 
@@ -89,6 +90,9 @@ public interface ClusterService {
 
   /** Adds a recipe to a load that restores a backup. */
   CompletableFuture<Void> restoreRecipe(Caller caller, RestoredRecipe restored);
+
+  /** Where a data set's snapshots came from, if that is known. */
+  CompletableFuture<Optional<SimulationRecord>> simulation(String dataset);
 
   /** Queries that already use the data set go on. */
   CompletableFuture<Void> drop(Caller caller, String requestId, String dataset);

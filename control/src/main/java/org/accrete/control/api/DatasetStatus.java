@@ -3,6 +3,7 @@ package org.accrete.control.api;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.table.Part;
 import org.accrete.core.usage.ResourceUsage;
 
@@ -18,6 +19,7 @@ public record DatasetStatus(
     long version,
     List<Relation> relations,
     List<View> views,
+    Optional<SimulationRecord> simulation,
     Optional<ResourceUsage> loadUsage) {
   /** A materialised view or an index, by its table's id. */
   public record View(long id, String description, List<String> relations, long rows, long bytes) {}
@@ -60,10 +62,10 @@ public record DatasetStatus(
   public record Provenance(long created, long version, boolean saved, Optional<String> staleness) {}
 
   public DatasetStatus with(List<Relation> others) {
-    return new DatasetStatus(name, owner, version, others, views, loadUsage);
+    return new DatasetStatus(name, owner, version, others, views, simulation, loadUsage);
   }
 
   public DatasetStatus afterLoad(ResourceUsage cost) {
-    return new DatasetStatus(name, owner, version, relations, views, Optional.of(cost));
+    return new DatasetStatus(name, owner, version, relations, views, simulation, Optional.of(cost));
   }
 }

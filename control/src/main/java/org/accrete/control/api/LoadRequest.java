@@ -2,8 +2,10 @@ package org.accrete.control.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -15,6 +17,7 @@ import org.accrete.core.wire.Tag;
  *     none of these relations may
  * @param clusterBy names of columns; each relation is clustered by the first of them that it has
  * @param repeatable whether the client can have any block stored again until the load is committed
+ * @param simulation where the rows come from, if they are a simulation's snapshots
  */
 public record LoadRequest(
     @Tag(1) String requestId,
@@ -22,12 +25,13 @@ public record LoadRequest(
     @Tag(3) List<RelationSchema> relations,
     @Tag(4) boolean append,
     @Tag(5) List<String> clusterBy,
-    @Tag(6) boolean repeatable) {
+    @Tag(6) boolean repeatable,
+    @Tag(7) Optional<SimulationLoad> simulation) {
 
   /** A load whose rows stay in the order in which they come. */
   public LoadRequest(
       String requestId, String dataset, List<RelationSchema> relations, boolean append) {
-    this(requestId, dataset, relations, append, List.of(), false);
+    this(requestId, dataset, relations, append, List.of(), false, Optional.empty());
   }
 
   /** For each relation that is to be clustered, the position of its key. */

@@ -19,6 +19,7 @@ import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.IfMatch;
+import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Versioned;
@@ -35,6 +36,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.wire.Footprint;
@@ -150,7 +152,9 @@ public final class DatasetManager {
 
   /** Makes each table all of its relation, whatever that was. Returns the new version. */
   long replace(Caller caller, String name, List<RelationSchema> outputs, List<Long> tables) {
-    return put(caller, name, outputs, tables, true);
+    var dataset = state.find(DatasetEntry.class, name);
+    return put(
+        caller, name, outputs, tables, true, SimulationRecords.afterWriting(dataset, outputs));
   }
 
   /** Refuses unless a relation that is declared this way can be read from the stored one. */
@@ -198,9 +202,17 @@ public final class DatasetManager {
         .collect(Collectors.joining(", ", schema.relation() + "(", ")"));
   }
 
-  /** Adds one table to each relation. It has passed {@link #checkAddition}. */
-  public void add(Caller caller, String name, List<RelationSchema> relations, List<Long> tables) {
-    put(caller, name, relations, tables, false);
+  /**
+   * Refuses unless the caller could commit this load now. Returns the record that it would leave.
+   */
+  Optional<SimulationRecord> checkLoad(Caller caller, LoadRequest load) {
+    checkAddition(caller, load.dataset(), load.relations(), load.append());
+    return SimulationRecords.afterLoad(state.find(DatasetEntry.class, load.dataset()), load);
+  }
+
+  /** Adds one table to each of a load's relations, or refuses and changes nothing. */
+  void add(Caller caller, LoadRequest load, List<Long> tables) {
+    put(caller, load.dataset(), load.relations(), tables, false, checkLoad(caller, load));
   }
 
   private long put(
@@ -208,7 +220,8 @@ public final class DatasetManager {
       String name,
       List<RelationSchema> relations,
       List<Long> tables,
-      boolean replace) {
+      boolean replace,
+      Optional<SimulationRecord> simulation) {
     long version = workingState.issueVersion();
     DatasetEntry dataset =
         state
@@ -228,7 +241,9 @@ public final class DatasetManager {
           extend(dataset.owner(), replace ? fresh : old, tables.get(i), version));
     }
     workingState.logAfterCommit(caller.analyst() + " added to data set " + name);
-    workingState.put(dataset.with(List.copyOf(byName.values()), version));
+    long grown = Footprint.of(simulation) - Footprint.of(dataset.simulation());
+    budget.charge(dataset.owner(), Math.max(0, grown));
+    workingState.put(dataset.with(List.copyOf(byName.values()), version).recording(simulation));
     return version;
   }
 
@@ -314,7 +329,13 @@ public final class DatasetManager {
     List<DatasetStatus.Relation> relations =
         dataset.relations().stream().map(stored -> status(dataset.name(), stored)).toList();
     return new DatasetStatus(
-        dataset.name(), dataset.owner(), dataset.version(), relations, views, Optional.empty());
+        dataset.name(),
+        dataset.owner(),
+        dataset.version(),
+        relations,
+        views,
+        dataset.simulation(),
+        Optional.empty());
   }
 
   private DatasetStatus.View status(CachedIndex cached, DatasetEntry dataset) {

@@ -94,7 +94,7 @@ public final class LoadManager {
   private LeaderReply open(Caller caller, LoadRequest request) {
     String name = RequestReceipt.name("load", caller, request.requestId());
 
-    datasets.checkAddition(caller, request.dataset(), request.relations(), request.append());
+    datasets.checkLoad(caller, request);
     datasets.budget().checkRoomToLoad(caller.analyst());
     datasets.diskShares().checkRoomToStore(caller);
     List<LoadEntry> open =
@@ -321,9 +321,7 @@ public final class LoadManager {
       if (!tables.stream().allMatch(replicaTracker::isSafe)) {
         return Optional.empty();
       }
-      datasets.checkAddition(
-          load.caller(), request.dataset(), request.relations(), request.append());
-      datasets.add(load.caller(), request.dataset(), request.relations(), tables);
+      datasets.add(load.caller(), request, tables);
       recipes.adopt(load);
       workingState.put(load.committed(usage.of(load)));
       usage.forget(load);

@@ -38,6 +38,7 @@ import org.accrete.control.state.RestoredRecipe;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.storage.Replicas;
 import org.accrete.core.table.Part;
 import org.accrete.storage.Storage;
@@ -206,6 +207,14 @@ public final class Gateway implements ClusterService {
   @Override
   public CompletableFuture<Void> restoreRecipe(Caller caller, RestoredRecipe restored) {
     return order(new LeaderRequest.RestoreRecipe(caller, restored));
+  }
+
+  @Override
+  public CompletableFuture<Optional<SimulationRecord>> simulation(String dataset) {
+    return ask(
+        new LeaderRequest.FindSimulation(dataset),
+        LeaderReply.Simulation.class,
+        LeaderReply.Simulation::recorded);
   }
 
   @Override

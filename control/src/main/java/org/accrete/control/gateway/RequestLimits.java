@@ -7,6 +7,7 @@ import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.wire.Codec;
 
 /** Refuses oversized requests where they enter, so that they never reach a coordinator. */
@@ -62,6 +63,7 @@ final class RequestLimits {
    */
   private static long check(LoadRequest load) {
     return checkId(load.requestId())
+        + load.simulation().map(run -> Codec.encode(SimulationLoad.class, run).length).orElse(0)
         + load.relations().stream()
             .mapToLong(schema ->
                 Codec.encode(RelationSchema.class, schema).length + RELATION_FRAMING_BYTES)

@@ -225,6 +225,8 @@ public final class Leader {
       case LeaderRequest.AbortLoad r -> done(() -> loads.abort(r.caller(), r.load()));
       case LeaderRequest.ListDatasets r ->
           DeferredReply.of(datasets.list(r.after(), r.mostBytes()));
+      case LeaderRequest.FindSimulation r ->
+          DeferredReply.of(new LeaderReply.Simulation(datasets.named(r.dataset()).simulation()));
       case LeaderRequest.FindSchemas r ->
           DeferredReply.of(new LeaderReply.Schemas(datasets.schemas(r.dataset())));
       case LeaderRequest.ListSaves r ->

@@ -1,6 +1,7 @@
 package org.accrete.control.message;
 
 import java.util.List;
+import java.util.Optional;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusteringStatus;
@@ -15,6 +16,7 @@ import org.accrete.control.api.Save;
 import org.accrete.control.api.Timeline;
 import org.accrete.control.state.Recipe;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationRecord;
 
 /** The leader's answer to a {@link LeaderRequest}. */
 public sealed interface LeaderReply {
@@ -57,6 +59,8 @@ public sealed interface LeaderReply {
   }
 
   record Schemas(List<RelationSchema> relations) implements LeaderReply {}
+
+  record Simulation(Optional<SimulationRecord> recorded) implements LeaderReply {}
 
   /** Some of them, as in a {@link Page}. */
   record Queries(List<QueryReport> statuses, long nextBytes) implements LeaderReply {

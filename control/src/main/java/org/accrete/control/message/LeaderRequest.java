@@ -63,6 +63,8 @@ public sealed interface LeaderRequest {
 
   record RestoreRecipe(Caller caller, RestoredRecipe restored) implements LeaderRequest {}
 
+  record FindSimulation(String dataset) implements LeaderRequest {}
+
   record DropViews(Caller caller, String requestId, String dataset, Optional<Long> id)
       implements LeaderRequest {}
 

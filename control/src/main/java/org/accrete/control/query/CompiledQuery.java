@@ -171,7 +171,7 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
     return Refusal.badRequest("facts were given for " + relation + ", but " + problem);
   }
 
-  private static RelationSchema schema(Relation relation, List<Type> types) {
+  static RelationSchema schema(Relation relation, List<Type> types) {
     List<String> columns = relation.columns().stream().map(Relation.Column::name).toList();
     return new RelationSchema(relation.name(), columns, types);
   }

@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -254,10 +255,15 @@ public final class QueryManager implements ClusteringQueries {
   private long accept(
       Caller caller, QueryRequest request, IfMatch ifMatch, CompiledQuery compiled, long atMillis) {
 
-    CompiledQuery.Binding binding =
-        compiled.bind(request.dataset().map(datasets::named), datasets::named);
+    RecordedSnapshots snapshots =
+        RecordedSnapshots.bind(
+            compiled.program(),
+            compiled.bind(request.dataset().map(datasets::named), datasets::named),
+            state);
+    CompiledQuery.Binding binding = snapshots.binding();
     Map<String, List<Long>> stored = binding.tables();
-    List<String> notes = saves.checkReading(binding.read());
+    List<String> notes = new ArrayList<>(saves.checkReading(binding.read()));
+    notes.addAll(snapshots.notes());
     SaveTarget target = saves.prepare(caller, request, binding.read(), compiled.outputs(), ifMatch);
     datasets.diskShares().checkRoomForAnswer(caller);
     QueryLimitPolicy.check(caller, request, stored, state);
@@ -296,7 +302,8 @@ public final class QueryManager implements ClusteringQueries {
         .filter(input -> input.inputs().stream().noneMatch(IoDirective::namesDataset))
         .filter(input -> dataset.flatMap(found -> found.find(input.name())).isEmpty())
         .forEach(input -> given.putIfAbsent(input.name(), List.of()));
-    return new CompiledQuery(compiled.program(), given).bind(dataset, datasets::named).tables();
+    var binding = new CompiledQuery(compiled.program(), given).bind(dataset, datasets::named);
+    return RecordedSnapshots.bind(compiled.program(), binding, state).binding().tables();
   }
 
   public LeaderReply status(long query) {

@@ -3,6 +3,7 @@ package org.accrete.control.state;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -15,6 +16,7 @@ import org.accrete.core.wire.Tag;
  * @param created the version with which the data set began
  * @param version that of its latest change
  * @param lastDrop the version at which it last lost a relation, or else {@code created}
+ * @param simulation where its snapshots came from, if that is known
  */
 @Tag(10)
 public record DatasetEntry(
@@ -23,7 +25,8 @@ public record DatasetEntry(
     @Tag(3) List<StoredRelation> relations,
     @Tag(4) long created,
     @Tag(5) long version,
-    @Tag(6) long lastDrop)
+    @Tag(6) long lastDrop,
+    @Tag(7) Optional<SimulationRecord> simulation)
     implements CatalogueEntry {
   /**
    * A relation, with one table for its first load and one for each append.
@@ -48,19 +51,25 @@ public record DatasetEntry(
 
   /** A data set that has no relations yet. */
   public static DatasetEntry empty(String name, String owner, long version) {
-    return new DatasetEntry(name, owner, List.of(), version, version, version);
+    return new DatasetEntry(name, owner, List.of(), version, version, version, Optional.empty());
   }
 
   /** Its next version, in which relations have been added, extended or replaced. */
   public DatasetEntry with(List<StoredRelation> all, long next) {
-    return new DatasetEntry(name, owner, List.copyOf(all), created, next, lastDrop);
+    return new DatasetEntry(name, owner, List.copyOf(all), created, next, lastDrop, simulation);
+  }
+
+  public DatasetEntry recording(Optional<SimulationRecord> run) {
+    return new DatasetEntry(name, owner, relations, created, version, lastDrop, run);
   }
 
   /** Its next version, which lacks one relation. */
   public DatasetEntry without(String relation, long next) {
     List<StoredRelation> rest =
         relations.stream().filter(stored -> !stored.name().equals(relation)).toList();
-    return new DatasetEntry(name, owner, rest, created, next, next);
+    Optional<SimulationRecord> kept =
+        simulation.filter(run -> rest.stream().anyMatch(stored -> run.describes(stored.name())));
+    return new DatasetEntry(name, owner, rest, created, next, next, kept);
   }
 
   public Optional<StoredRelation> find(String relation) {

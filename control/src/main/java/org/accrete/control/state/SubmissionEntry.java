@@ -13,7 +13,7 @@ import org.accrete.core.wire.Tag;
  * @param wallMillis the date, to show to users
  * @param stored by relation, the data set's tables at that moment
  * @param outputs the relations with an {@code .output} directive
- * @param notes on the stale relations that it reads
+ * @param notes on the stale relations that it reads, and the gaps in its snapshots
  */
 @Tag(12)
 public record SubmissionEntry(

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.message.LeaderReply;
@@ -55,7 +56,8 @@ class RepartitioningTest extends QueryScenario {
 
   @Test
   void aClusteredRelationWithNoRowsIsNoCachedIndex() {
-    LoadRequest request = new LoadRequest("r", "sea", List.of(EDGE), false, List.of("from"), false);
+    LoadRequest request =
+        new LoadRequest("r", "sea", List.of(EDGE), false, List.of("from"), false, Optional.empty());
     long load =
         cluster.ask(new LeaderRequest.BeginLoad(ADA, request), LeaderReply.Begun.class).load();
     var commit = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 0));

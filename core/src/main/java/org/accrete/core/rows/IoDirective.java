@@ -2,6 +2,7 @@ package org.accrete.core.rows;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Where and how an {@code .input} or {@code .output} relation is read or written.
@@ -13,6 +14,11 @@ public record IoDirective(String filename, Map<String, String> parameters) {
   /** Whether the rows come from a stored relation, and never from a file. */
   public boolean namesDataset() {
     return parameters.containsKey("dataset");
+  }
+
+  /** The input whose simulation's snapshots are the rows, which then never come from a file. */
+  public Optional<String> snapshotsOf() {
+    return Optional.ofNullable(parameters.get("snapshots_of"));
   }
 
   /** Those of a relation's inputs that files are read for. A file may stand in for a data set. */

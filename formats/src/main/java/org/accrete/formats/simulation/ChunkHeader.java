@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.formats.hdf5.Hdf5File;
 import org.accrete.formats.hdf5.Hdf5Object;
 
@@ -47,7 +49,9 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
   private static final String CODE = "Code";
   private static final String VIRTUAL = "Virtual";
   private static final String BOX_SIZE = "BoxSize";
-  private static final String COMMIT = "Git_commit";
+  private static final String OUTPUT_TYPE = "OutputType";
+  private static final String SUBSAMPLED = "SubSampleFractions";
+  private static final String SIMULATED = "TotalNumberOfParticles";
 
   /** Of the three codes only AREPO writes these, in a snapshot and in a catalogue. */
   private static final List<String> OF_AREPO =
@@ -55,7 +59,9 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
 
   static ChunkHeader read(Path path) {
     List<String> names =
-        new ArrayList<>(List.of(HIGH_WORDS, MASSES, CODE, VIRTUAL, BOX_SIZE, COMMIT));
+        new ArrayList<>(
+            List.of(
+                HIGH_WORDS, MASSES, CODE, VIRTUAL, BOX_SIZE, OUTPUT_TYPE, SUBSAMPLED, SIMULATED));
     Stream.of(CHUNKS, SCALE_FACTOR, OF_AREPO).forEach(names::addAll);
     Stream.of(Count.values())
         .flatMap(count -> Stream.of(count.here, count.total))
@@ -87,9 +93,23 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
     return find(List.of(VIRTUAL), 0).filter(flag -> flag.intValue() != 0).isPresent();
   }
 
-  /** GADGET-4 and AREPO name the commit that they were built from. Made-up files do not. */
-  boolean isFromASimulationCode() {
-    return attributes.containsKey(COMMIT);
+  /** Whether SWIFT wrote only a random share of the particles, or only a part of the box. */
+  boolean isSubsample() {
+    return attributes.getOrDefault(OUTPUT_TYPE, List.of()).stream()
+            .anyMatch(type -> text(type).startsWith("Sub"))
+        || attributes.getOrDefault(SUBSAMPLED, List.of()).stream()
+            .anyMatch(each ->
+                each instanceof Number share && share.doubleValue() > 0 && share.doubleValue() < 1);
+  }
+
+  /** Whether SWIFT was told to write none of the particles of a type that the run has. */
+  boolean omitsAType() {
+    return IntStream.range(0, particleTypes())
+        .anyMatch(type ->
+            inAllChunks(Count.PARTICLES, type) == 0
+                && find(List.of(SIMULATED), type)
+                    .filter(count -> count.longValue() != 0)
+                    .isPresent());
   }
 
   boolean has(Count count) {
@@ -104,11 +124,11 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
     return require(SCALE_FACTOR, 0).doubleValue();
   }
 
-  /** Whether two headers are of the same moment, as far as they say. Some hold 32-bit floats. */
+  /** Whether two headers are of the same moment, as far as they say. */
   boolean isSimultaneousWith(ChunkHeader other) {
     return find(SCALE_FACTOR, 0).isEmpty()
         || other.find(SCALE_FACTOR, 0).isEmpty()
-        || Math.abs(scaleFactor() - other.scaleFactor()) <= 1e-6 * Math.abs(scaleFactor());
+        || SimulationRecord.areClose(scaleFactor(), other.scaleFactor());
   }
 
   /** The side of the periodic box, which is infinite if none is given. */
@@ -117,6 +137,13 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
         .map(Number::doubleValue)
         .filter(side -> side > 0)
         .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  /** Whether two headers are of boxes of one size, as far as they say. */
+  boolean hasBoxOf(ChunkHeader other) {
+    return Double.isInfinite(boxSize())
+        || Double.isInfinite(other.boxSize())
+        || SimulationRecord.areClose(boxSize(), other.boxSize());
   }
 
   int particleTypes() {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.accrete.formats.hdf5.Hdf5File;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,11 @@ final class ChunkSet {
     return snapshotsInLoad;
   }
 
+  /** The first chunk and the last, or the only one. */
+  List<Path> ends() {
+    return Stream.of(paths.getFirst(), paths.getLast()).distinct().toList();
+  }
+
   ChunkHeader header() {
     return first;
   }
@@ -37,7 +43,9 @@ final class ChunkSet {
     if (headers == null) {
       List<ChunkHeader> read = paths.stream().map(ChunkHeader::read).toList();
       for (ChunkHeader header : read) {
-        if (header.chunks() != first.chunks() || !header.isSimultaneousWith(first)) {
+        if (header.chunks() != first.chunks()
+            || !header.isSimultaneousWith(first)
+            || !header.hasBoxOf(first)) {
           throw header.error(
               "it is from another output than " + first.file(), "Copy all of the chunks again.");
         }

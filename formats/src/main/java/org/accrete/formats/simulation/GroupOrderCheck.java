@@ -48,9 +48,7 @@ final class GroupOrderCheck {
             || ids == Evidence.SOME_FOUND;
     ChunkHeader snapshot = particles.getFirst().chunks().header();
     ChunkHeader catalogue = groups.chunks().header();
-    if (!shown
-        && (snapshot.isFromASimulationCode() || catalogue.isFromASimulationCode())
-        && !SimulationFolder.isNamedAsOrdered(snapshot.file())) {
+    if (!shown && !SimulationFolder.isNamedAsOrdered(snapshot.file())) {
       throw snapshot.error(
           "nothing shows that it is in group order, as " + catalogue.file() + " needs",
           "Keep Coordinates and GroupPos, or SubhaloIDMostbound, when you strip the files. If you"

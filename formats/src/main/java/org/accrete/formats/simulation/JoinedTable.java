@@ -42,19 +42,20 @@ record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int i
       }
     }
 
-    /** Particles have the large chunks. Their ids are read with at most as much again. */
     @Override
     public long heapBytes() {
-
-      return table
-          .inFirstChunk(
-              "ParticleIDs",
-              ids ->
-                  Hdf5Column.heapBytes(
-                      Collections.nCopies(
-                          2, Hdf5Column.of(ids, Hdf5Column.WHOLE, OpenColumns.IDS))))
-          .orElse(0L);
+      return table.readingBytes();
     }
+  }
+
+  /** Particles have the large chunks. Their ids are read with at most as much again. */
+  long readingBytes() {
+    return inFirstChunk(
+            "ParticleIDs",
+            ids ->
+                Hdf5Column.heapBytes(
+                    Collections.nCopies(2, Hdf5Column.of(ids, Hdf5Column.WHOLE, OpenColumns.IDS))))
+        .orElse(0L);
   }
 
   long rows() {

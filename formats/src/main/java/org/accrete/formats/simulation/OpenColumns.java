@@ -11,7 +11,7 @@ final class OpenColumns implements AutoCloseable {
   /** Particle ids may use all 64 bits. */
   static final DeclaredColumn IDS = new DeclaredColumn(Type.NUMBER, false, true);
 
-  private static final DeclaredColumn FLOATS_OR_NAN = new DeclaredColumn(Type.FLOAT, true, false);
+  static final DeclaredColumn FLOATS_OR_NAN = new DeclaredColumn(Type.FLOAT, true, false);
 
   private final List<JoinedColumn> opened = new ArrayList<>();
 

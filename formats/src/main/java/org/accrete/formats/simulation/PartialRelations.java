@@ -30,8 +30,7 @@ public final class PartialRelations {
 
   /**
    * The relations that a load must leave out. Fails if the data set has one of them already, or if
-   * catalogues have come that its snapshots went without, or if it has other particle types or
-   * another kind of halo.
+   * catalogues have come that its snapshots went without.
    *
    * @param sources those of each snapshot
    * @param stored the data set's relations and their numbers of rows, if it has other snapshots
@@ -62,8 +61,6 @@ public final class PartialRelations {
       }
       if (stored.isPresent()) {
         Set<String> names = stored.get().keySet();
-        requireSameTypes(snapshots.get(index), names);
-        requireSameHaloes(snapshots.get(index), given, names);
         given.stream().filter(each -> !names.contains(each.relation())).forEach(partial::add);
       }
     }
@@ -104,44 +101,6 @@ public final class PartialRelations {
 
   private static boolean hasSplits(List<? extends RowSource> given, RelationSchema relation) {
     return given.stream().anyMatch(each -> each.schema().equals(relation) && each.splits() > 0);
-  }
-
-  private static void requireSameTypes(SnapshotFiles snapshot, Set<String> stored) {
-    Optional<String> earlier =
-        stored.stream().filter(name -> name.startsWith(SimulationRelations.ONLY_TYPES)).findFirst();
-    Optional<String> now =
-        SimulationRelations.onlyTypes(snapshot.types()).map(RelationSchema::relation);
-    if (earlier.equals(now)) {
-      return;
-    }
-    if (earlier.isEmpty()) {
-      throw new InputError(
-          "snapshot " + snapshot.number(),
-          "the data set has no record of its particle types: it was loaded without --types, or by a"
-              + " version that kept none",
-          "Its snapshots must all have the same types. If it was loaded with these, add an empty relation %s(snapshot: number) to it, and repeat this command."
-              .formatted(now.orElseThrow()));
-    }
-    throw new InputError(
-        "snapshot " + snapshot.number(),
-        "the data set's other snapshots are recorded as loaded with --types "
-            + earlier.get().substring(SimulationRelations.ONLY_TYPES.length()).replace('_', ','),
-        "Append in the same way, or drop the data set and load all of its snapshots again.");
-  }
-
-  /** Only subhaloes give {@code ranked}. */
-  private static void requireSameHaloes(
-      SnapshotFiles snapshot, List<RelationSchema> given, Set<String> stored) {
-    boolean subhaloes = given.contains(SimulationRelations.RANKED);
-    if (subhaloes != stored.contains(SimulationRelations.RANKED.relation())) {
-      throw new InputError(
-          snapshot.paths().getLast().toString(),
-          subhaloes
-              ? "its haloes are subhaloes, and a data set without ranked may hold whole groups"
-              : "its haloes are friends-of-friends groups, and the data set's are subhaloes",
-          "Give the same kind of catalogue, or drop the data set and load all of its snapshots"
-              + " again.");
-    }
   }
 
   /** SWIFT writes no stellar masses, so its users load their own. */

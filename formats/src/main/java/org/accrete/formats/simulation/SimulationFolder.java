@@ -18,6 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.simulation.SnapshotList;
 import org.accrete.formats.common.FileErrors;
 
 /**
@@ -70,6 +71,25 @@ public final class SimulationFolder {
   public static List<SnapshotFiles> find(
       Path folder, SnapshotSelection selection, Consumer<Path> permit) {
     return listed(folder, selection, permit).snapshots();
+  }
+
+  /** The skipped snapshots that the folder still has whole. Old ones are often deleted. */
+  static List<SnapshotFiles> findSkipped(
+      Path folder, SnapshotSelection selection, Consumer<Path> permit) {
+    if (selection.skipped().isEmpty()) {
+      return List.of();
+    }
+    SimulationFolder simulation = listed(folder, selection, permit);
+    NavigableMap<Integer, Found> particles = simulation.particleSeries();
+    List<SnapshotFiles> whole = new ArrayList<>();
+    for (int number : new TreeSet<>(selection.skipped())) {
+      try {
+        whole.add(simulation.snapshot(particles, number, 1));
+      } catch (InputError _) {
+        // There is nothing left to compare with what was loaded.
+      }
+    }
+    return whole;
   }
 
   /** A file of a snapshot in the selected range, even of a skipped one, that is not a link. */
@@ -173,28 +193,29 @@ public final class SimulationFolder {
 
   private List<SnapshotFiles> snapshots() {
     NavigableMap<Integer, Found> particles = particleSeries();
-    NavigableMap<Integer, Found> catalogues = catalogueSeries();
     SortedSet<Integer> numbers = new TreeSet<>(particles.keySet());
-    numbers.addAll(catalogues.keySet());
-    if (numbers.stream().noneMatch(selection::spans)) {
-      throw error(
-          "it has none of the snapshots %d to %d".formatted(selection.first(), selection.last()),
-          "It has %d to %d.".formatted(numbers.first(), numbers.last()));
+    numbers.addAll(catalogueSeries().keySet());
+    for (SnapshotList.Range range : selection.snapshots().ranges()) {
+      if (numbers.stream().noneMatch(range::contains)) {
+        throw error(
+            "it has none of the snapshots %d to %d".formatted(range.first(), range.last()),
+            "It has %d to %d.".formatted(numbers.first(), numbers.last()));
+      }
     }
     numbers.removeIf(number -> !selection.includes(number));
-    List<SnapshotFiles> snapshots = new ArrayList<>();
-    for (int number : numbers) {
-      snapshots.add(
-          new SnapshotFiles(
-              number,
-              complete(particles, number, "particles"),
-              catalogues.isEmpty()
-                  ? Optional.empty()
-                  : Optional.of(complete(catalogues, number, "group catalogue")),
-              selection.types(),
-              numbers.size()));
-    }
-    return snapshots;
+    return numbers.stream().map(number -> snapshot(particles, number, numbers.size())).toList();
+  }
+
+  private SnapshotFiles snapshot(NavigableMap<Integer, Found> particles, int number, int inLoad) {
+    NavigableMap<Integer, Found> catalogues = catalogueSeries();
+    return new SnapshotFiles(
+        number,
+        complete(particles, number, "particles"),
+        catalogues.isEmpty()
+            ? Optional.empty()
+            : Optional.of(complete(catalogues, number, "group catalogue")),
+        selection.types(),
+        inLoad);
   }
 
   private NavigableMap<Integer, Found> particleSeries() {

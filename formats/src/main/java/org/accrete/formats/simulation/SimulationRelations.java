@@ -1,11 +1,8 @@
 package org.accrete.formats.simulation;
 
-import static java.util.stream.Collectors.joining;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
@@ -33,20 +30,9 @@ final class SimulationRelations {
           List.of("particle", "snapshot", "mass"),
           List.of(Type.NUMBER, Type.NUMBER, Type.FLOAT));
 
-  /** Begins the name of the relation that records a choice of particle types. */
-  static final String ONLY_TYPES = "only_types_";
-
   private static final long IDS_PER_SNAPSHOT = 1_000_000_000_000L;
 
   private SimulationRelations() {}
-
-  /** The types are in its name, since the relations' names are all that an append is told. */
-  static Optional<RelationSchema> onlyTypes(List<Integer> types) {
-    String chosen = types.stream().distinct().sorted().map(String::valueOf).collect(joining("_"));
-    return types.isEmpty()
-        ? Optional.empty()
-        : Optional.of(RelationSchema.ofNumbers(ONLY_TYPES + chosen, "snapshot"));
-  }
 
   /** Catalogues number their haloes anew in each snapshot. This is SubLink's SubhaloIDRaw. */
   static long haloId(int snapshot, long number) {

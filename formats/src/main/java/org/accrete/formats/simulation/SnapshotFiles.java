@@ -13,8 +13,8 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
+import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.formats.common.BlockBuilder;
-import org.accrete.formats.common.FileOpener;
 import org.accrete.formats.common.FileSplit;
 import org.accrete.formats.common.InputVersions;
 import org.accrete.formats.common.SplitRows;
@@ -37,10 +37,8 @@ public record SnapshotFiles(
    *
    * @param stored the data set's relations and their numbers of rows, if it has other snapshots
    */
-  public static List<RowSource> open(
-      List<SnapshotFiles> snapshots, Optional<Map<String, Long>> stored) {
-    List<Path> files = snapshots.stream().flatMap(each -> each.paths().stream()).toList();
-    InputVersions versions = new InputVersions(files, FileOpener.ANY_FILE);
+  static List<RowSource> open(
+      List<SnapshotFiles> snapshots, InputVersions versions, Optional<Map<String, Long>> stored) {
     List<List<SplitRows>> relations =
         snapshots.stream().map(snapshot -> versions.call(snapshot::relations)).toList();
     Map<RelationSchema, List<FileSplit>> splits = new LinkedHashMap<>();
@@ -58,6 +56,14 @@ public record SnapshotFiles(
     return versions.call(this::relations).stream().map(versions::guard).toList();
   }
 
+  /** What a data set of this snapshot alone would record. */
+  public SimulationRecord describe(InputVersions versions) {
+    return versions.call(() -> {
+      ChunkSet snapshot = new ChunkSet(particles, snapshotsInLoad);
+      return SnapshotDescription.of(number, snapshot, groupsOf(snapshot), types);
+    });
+  }
+
   /** Every file that reading the snapshot opens. */
   public List<Path> paths() {
     return Stream.concat(Stream.of(particles), catalogue.stream())
@@ -65,27 +71,37 @@ public record SnapshotFiles(
         .toList();
   }
 
-  private List<SplitRows> relations() {
-    ChunkSet snapshot = new ChunkSet(particles, snapshotsInLoad);
+  private Optional<ChunkSet> groupsOf(ChunkSet snapshot) {
     Optional<ChunkSet> groups = catalogue.map(file -> new ChunkSet(file, snapshotsInLoad));
     ChunkHeader header = snapshot.header();
-    if (groups.isPresent() && !groups.get().header().isSimultaneousWith(header)) {
-      throw groups
-          .get()
-          .header()
-          .error(
-              "it is of another time than " + header.file(),
-              "Each snapshot needs the catalogue that was written with it, under the same number.");
+    if (groups.isEmpty() && !header.isSwift()) {
+      throw noCatalogue(header);
     }
+    ChunkHeader other = groups.orElse(snapshot).header();
+    if (!other.isSimultaneousWith(header) || !other.hasBoxOf(header)) {
+      throw other.error(
+          "it is of another %s than %s"
+              .formatted(other.hasBoxOf(header) ? "time" : "box", header.file()),
+          "Each snapshot needs the catalogue that was written with it, under the same number.");
+    }
+    return groups;
+  }
+
+  private List<SplitRows> relations() {
+    ChunkSet snapshot = new ChunkSet(particles, snapshotsInLoad);
+    Optional<ChunkSet> groups = groupsOf(snapshot);
     List<JoinedTable> chosen = chosenTypes(snapshot);
     List<SplitRows> relations = new ArrayList<>();
     boolean starsKnown = StarParticles.areKnown(chosen, groups);
-    if (header.isSwift()) {
-      relations.addAll(new SwiftSnapshot(number, chosen, presentTypes(snapshot), groups).sources());
+    List<FileSplit> scale = new ArrayList<>();
+    scale.add(blocks -> readScale(snapshot, groups, blocks));
+    if (snapshot.header().isSwift()) {
+      List<JoinedTable> present = presentTypes(snapshot);
+      relations.addAll(new SwiftSnapshot(number, chosen, present, groups).sources());
+      groups.ifPresent(chunks -> scale.add(new GroupSizeCheck(chunks, present)));
     } else {
-      ChunkSet required = groups.orElseThrow(() -> noCatalogue(header));
       SubfindSnapshot subfind =
-          new SubfindSnapshot(number, chosen, presentTypes(snapshot), required);
+          new SubfindSnapshot(number, chosen, presentTypes(snapshot), groups.orElseThrow());
       relations.addAll(subfind.sources());
       if ((types.isEmpty() || types.contains(StarParticles.TYPE)) && subfind.omitsStars()) {
         starsKnown = false;
@@ -94,20 +110,8 @@ public record SnapshotFiles(
     if (starsKnown) {
       relations.add(StarParticles.source(number, chosen));
     }
-    relations.add(
-        new SplitRows(
-            SimulationRelations.SCALE, List.of(blocks -> readScale(snapshot, groups, blocks))));
-    SimulationRelations.onlyTypes(types)
-        .map(schema -> new SplitRows(schema, List.of(blocks -> readNumber(schema, blocks))))
-        .ifPresent(relations::add);
+    relations.add(new SplitRows(SimulationRelations.SCALE, scale));
     return relations;
-  }
-
-  private void readNumber(RelationSchema schema, Consumer<RowBlock> blocks) {
-    BlockBuilder rows = new BlockBuilder(schema.types(), blocks);
-    rows.set(0, number);
-    rows.endRow();
-    rows.flush();
   }
 
   private static List<JoinedTable> presentTypes(ChunkSet snapshot) {

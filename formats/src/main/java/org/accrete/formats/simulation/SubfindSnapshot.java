@@ -37,11 +37,17 @@ final class SubfindSnapshot {
     this.snapshot = snapshot;
     this.particles = particles;
     groups = catalogue.table("Group", ChunkHeader.Count.GROUPS);
-    // An early SUBFIND catalogue may have groups and no subhaloes, so the counts cannot decide.
+    haloes = haloesOf(catalogue);
+  }
+
+  /** An early SUBFIND catalogue may have groups and no subhaloes, so the counts cannot decide. */
+  static JoinedTable haloesOf(ChunkSet catalogue) {
     boolean hasSubhaloes =
         catalogue.header().has(ChunkHeader.Count.SUBHALOES)
             && !String.valueOf(catalogue.header().file().getFileName()).startsWith("fof_tab");
-    haloes = hasSubhaloes ? catalogue.table("Subhalo", ChunkHeader.Count.SUBHALOES) : groups;
+    return hasSubhaloes
+        ? catalogue.table("Subhalo", ChunkHeader.Count.SUBHALOES)
+        : catalogue.table("Group", ChunkHeader.Count.GROUPS);
   }
 
   List<SplitRows> sources() {

@@ -19,10 +19,11 @@ record SwiftSnapshot(
     List<JoinedTable> present,
     Optional<ChunkSet> catalogue) {
   private static final Set<Integer> GAS_AND_STARS = Set.of(0, StarParticles.TYPE);
-  private static final String GROUP_IDS = "FOFGroupIDs";
+  static final String GROUP_IDS = "FOFGroupIDs";
   private static final long USUAL_NO_GROUP = Integer.MAX_VALUE;
 
   List<SplitRows> sources() {
+    requireOwnGroups(present.getFirst().chunks().header());
     List<FileSplit> members = new ArrayList<>();
     for (JoinedTable type : particles) {
       members.addAll(
@@ -104,14 +105,32 @@ record SwiftSnapshot(
   }
 
   /** The number of a particle in no group, which is a parameter of the run. */
-  private static long noGroup(ChunkHeader header) {
+  static long noGroup(ChunkHeader header) {
+    return parameter(header, "FOF:group_id_default").map(Long::parseLong).orElse(USUAL_NO_GROUP);
+  }
+
+  /** Fails unless the snapshot has every particle, with the group that it was in at that time. */
+  private static void requireOwnGroups(ChunkHeader header) {
+    if (header.isSubsample()) {
+      throw header.error(
+          "it is a subsample, so its haloes lack most of their particles",
+          "Load only the whole snapshots, with --snapshots.");
+    }
+    if (parameter(header, "Snapshots:invoke_fof").filter("0"::equals).isPresent()) {
+      throw header.error(
+          "Snapshots:invoke_fof is 0, so its " + GROUP_IDS + " were not made for this snapshot",
+          "They date from the last seeding of black holes. Run SWIFT with Snapshots:invoke_fof:"
+              + " 1.");
+    }
+  }
+
+  private static Optional<String> parameter(ChunkHeader header, String name) {
     try (Hdf5File file = Hdf5File.open(header.file())) {
       return file.root()
           .find("Parameters")
-          .flatMap(parameters -> parameters.attribute("FOF:group_id_default"))
+          .flatMap(parameters -> parameters.attribute(name))
           .flatMap(values -> values.stream().findFirst())
-          .map(value -> Long.parseLong(ChunkHeader.text(value).strip()))
-          .orElse(USUAL_NO_GROUP);
+          .map(value -> ChunkHeader.text(value).strip());
     }
   }
 }

@@ -23,7 +23,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
-import org.accrete.core.testing.ExpectedFailure;
+import org.accrete.core.simulation.SimulationLoad;
+import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.simulation.SnapshotHeader;
+import org.accrete.core.simulation.SnapshotList;
 import org.accrete.formats.TestInputs;
 import org.accrete.formats.simulation.ToySimulation.Code;
 import org.junit.jupiter.api.Test;
@@ -54,8 +57,7 @@ class SimulationTest {
   @Test
   void ranksRunOnFromOneSplitToTheNext() throws IOException {
     ToySimulation toy = new ToySimulation(folder, Code.AREPO, 5, 1).add(99, 5, 30_000);
-    SnapshotFiles files = SimulationFolder.find(folder, SnapshotSelection.ALL, _ -> {}).getFirst();
-    assertTrue(SnapshotFiles.open(List.of(files), Optional.empty()).getFirst().splits() > 3);
+    assertTrue(open(folder, SnapshotSelection.ALL).getFirst().splits() > 3);
     assertTrue(toy.expected.equals(read(folder, SnapshotSelection.ALL)));
   }
 
@@ -67,14 +69,16 @@ class SimulationTest {
     Files.writeString(
         folder.resolve("snapdir_002/snap-prevmostboundonly_002.0.hdf5"), "not needed");
     Map<String, Set<String>> darkMatter =
-        read(folder, new SnapshotSelection(1, 2, Set.of(1), List.of(1)));
+        read(folder, new SnapshotSelection(SnapshotList.between(1, 2), Set.of(1), List.of(1)));
     assertEquals(
-        Set.of("catalogue", "member", "only_types_1", "ranked", "scale", "stellar", "velocity"),
+        Set.of("catalogue", "member", "ranked", "scale", "stellar", "velocity"),
         darkMatter.keySet());
     assertEquals(Set.of("2|0.0234375"), darkMatter.get("scale"));
-    assertEquals(Map.of(), read(folder, new SnapshotSelection(1, 1, Set.of(1), List.of())));
-    assertFails(new SnapshotSelection(7, 9, Set.of(), List.of()), "It has 0 to 3");
-    assertFails(new SnapshotSelection(1, 1, Set.of(), List.of(6)), "only the types [0, 1, 4]");
+    assertEquals(
+        Map.of(),
+        read(folder, new SnapshotSelection(SnapshotList.between(1, 1), Set.of(1), List.of())));
+    assertFails(selecting("7-9"), "It has 0 to 3");
+    assertFails(selecting("1", 6), "only the types [0, 1, 4]");
   }
 
   @ParameterizedTest
@@ -113,16 +117,14 @@ class SimulationTest {
   @Test
   void stellarMassesDoNotDependOnTheTypesThatAreLoaded() throws IOException {
     ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9);
-    assertEquals(
-        toy.expected.get("stellar"),
-        read(folder, new SnapshotSelection(0, 0, Set.of(), List.of(1))).get("stellar"));
+    assertEquals(toy.expected.get("stellar"), read(folder, selecting("0", 1)).get("stellar"));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 4})
   void aTypeThatIsNotLoadedNeedNotHaveBeenDownloaded(int missing) throws IOException {
     ToySimulation toy = new ToySimulation(folder, Code.AREPO, 2, 1).add(0, 9, 9);
-    SnapshotSelection darkMatter = new SnapshotSelection(0, 0, Set.of(), List.of(1));
+    SnapshotSelection darkMatter = selecting("0", 1);
     Map<String, Set<String>> whole = read(folder, darkMatter);
     toy.writeWithout(missing, "snap_000");
     assertEquals(whole, read(folder, darkMatter));
@@ -161,43 +163,60 @@ class SimulationTest {
   @Test
   void anAppendMustChooseTheSameParticleTypes() throws IOException {
     new ToySimulation(folder, Code.AREPO, 0, 1).add(1, 9, 9);
-    String[] some = relations(ofTypes(4, 1)).toArray(String[]::new);
-    assertEquals(List.of(some), appended(ofTypes(1, 4, 4), some));
-    assertRefused("--types 1,4", () -> appended(some));
-    assertRefused("--types 1,4", () -> appended(ofTypes(1), some));
-    String[] all = relations(ofTypes()).toArray(String[]::new);
-    assertRefused("without --types", () -> appended(ofTypes(1), all));
-    assertRefused("an empty relation only_types_1(snapshot", () -> appended(ofTypes(1), all));
+    SimulationRecord some = load(ofTypes(4, 1)).added();
+    assertEquals(some, load(ofTypes(1, 4, 4)).extend(some));
+    assertRefused("--types 1,4", () -> load(ofTypes()).extend(some));
+    assertRefused("--types 1,4", () -> load(ofTypes(1)).extend(some));
+    SimulationRecord all = load(ofTypes()).added();
+    assertRefused("without --types", () -> load(ofTypes(1)).extend(all));
+    assertEquals(all, load(ofTypes(0, 1, 4, 5)).extend(all));
   }
 
   @Test
   void soMustOneToADataSetOfAnEarlierRelease() throws IOException {
-    new ToySimulation(folder, Code.AREPO, 0, 1).add(1, 9, 9);
-    String[] unrecorded =
-        relations(ofTypes(1)).stream()
-            .filter(name -> !name.equals("only_types_1"))
-            .toArray(String[]::new);
-    ExpectedFailure.of(
-        "bug-mixed-appends.md",
-        "nothing was thrown",
-        () -> assertRefused("--types", () -> appended(unrecorded)));
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(1, 9, 9).add(2, 9, 9);
+    Set<String> stored = Set.copyOf(relations(ofTypes(1)));
+    Map<Integer, Double> scale = Map.of(0, 1 / 128.0, 1, 2 / 128.0);
+    assertRefused("--types", () -> unrecorded(List.of(), scale).addedTo(Optional.empty(), stored));
+
+    SimulationRecord stated = unrecorded(List.of(1), scale).addedTo(Optional.empty(), stored);
+    assertEquals(
+        List.of(0, 1, 2), stated.snapshots().stream().map(SnapshotHeader::number).toList());
+    assertRefused("--types 1", () -> load(ofTypes()).extend(stated));
+    assertRefused("its scale factor was 0.5", () -> unrecorded(List.of(1), Map.of(1, 0.5)));
+    assertRefused(
+        "its haloes are subhaloes",
+        () -> unrecorded(List.of(1), scale).addedTo(Optional.empty(), Set.of("member", "scale")));
   }
 
   @Test
   void anAppendDoesNotMixGroupsWithSubhaloes() throws IOException {
     new ToySimulation(folder, Code.AREPO, 0, 1).add(1, 9, 9);
-    Path subhaloes = folder.resolve("fof_subhalo_tab_001.hdf5");
-    String[] ofSubhaloes = relations(ofTypes()).toArray(String[]::new);
-    Path groups = Files.move(subhaloes, folder.resolve("fof_tab_001.hdf5"));
-    String[] ofGroups = relations(ofTypes()).toArray(String[]::new);
-    assertEquals(List.of(ofGroups), appended(ofGroups));
-    assertRefused("its haloes are friends-of-friends groups", () -> appended(ofSubhaloes));
-    Files.move(groups, subhaloes);
-    assertRefused("its haloes are subhaloes", () -> appended(ofGroups));
+    SimulationLoad subhaloes = load(ofTypes());
+    Files.move(folder.resolve("fof_subhalo_tab_001.hdf5"), folder.resolve("fof_tab_001.hdf5"));
+    SimulationLoad groups = load(ofTypes());
+    assertRefused("its haloes are friends-of-friends", () -> groups.extend(subhaloes.added()));
+    assertRefused("its haloes are subhaloes", () -> subhaloes.extend(groups.added()));
+  }
+
+  private SimulationLoad load(SnapshotSelection selection) {
+    return surveyOf(folder, selection).open(Optional.empty()).orElseThrow().simulation();
+  }
+
+  private SimulationLoad unrecorded(List<Integer> types, Map<Integer, Double> scale) {
+    return SimulationSurvey.of(
+            folder, SnapshotList.ALL, types, List.copyOf(scale.keySet()), null, scale)
+        .open(Optional.empty())
+        .orElseThrow()
+        .simulation();
   }
 
   private static SnapshotSelection ofTypes(Integer... types) {
-    return SnapshotSelection.of(null, null, null, List.of(types));
+    return new SnapshotSelection(SnapshotList.ALL, Set.of(), List.of(types));
+  }
+
+  private static SnapshotSelection selecting(String snapshots, Integer... types) {
+    return new SnapshotSelection(SnapshotList.parse(snapshots), Set.of(), List.of(types));
   }
 
   private static void assertRefused(String words, Executable load) {
@@ -214,8 +233,7 @@ class SimulationTest {
   }
 
   private List<String> appended(SnapshotSelection selection, Map<String, Long> stored) {
-    List<SnapshotFiles> files = SimulationFolder.find(folder, selection, _ -> {});
-    return SnapshotFiles.open(files, Optional.of(stored)).stream()
+    return surveyOf(folder, selection).open(Optional.of(stored)).orElseThrow().sources().stream()
         .map(source -> source.schema().relation())
         .toList();
   }
@@ -244,10 +262,10 @@ class SimulationTest {
   @CsvSource({"AREPO, SubhaloVmax, velocity", "GADGET4_GROUPS_ONLY, GroupPos, position"})
   void aQuantityIsLoadedFromEveryCatalogueOrFromNone(Code code, String dataset, String relation)
       throws IOException {
-    ToySimulation toy = new ToySimulation(folder, code, 0, 1).withPositions();
+    ToySimulation toy = new ToySimulation(folder, code, 0, 1);
     toy.add(0, 0, 9).add(1, 9, 9).add(2, 9, 9).strip(dataset, 1);
-    SnapshotSelection whole = SnapshotSelection.of(0, 1, null, null);
-    SnapshotSelection stripped = SnapshotSelection.of(2, 2, null, null);
+    SnapshotSelection whole = selecting("0-1");
+    SnapshotSelection stripped = selecting("2");
     assertFalse(relations(SnapshotSelection.ALL).contains(relation));
     assertTrue(read(folder, whole).containsKey(relation));
     assertTrue(relations(stripped).contains(relation));
@@ -274,7 +292,7 @@ class SimulationTest {
   @Test
   void aRunWithNoStarsHasAnEmptyStellarWhateverIsAskedForOrStripped() throws IOException {
     ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).withoutStars().add(0, 9, 9);
-    SnapshotSelection withStars = new SnapshotSelection(0, 0, Set.of(), List.of(1, 4));
+    SnapshotSelection withStars = selecting("0", 1, 4);
     assertFalse(read(folder, withStars).containsKey("stellar"));
     toy.strip("SubhaloMassType", 1);
     assertTrue(relations(withStars).containsAll(List.of("star", "stellar")));
@@ -300,8 +318,7 @@ class SimulationTest {
 
   @Test
   void withoutMostBoundParticlesTheOrderIsCheckedByPositions() throws IOException {
-    ToySimulation toy =
-        new ToySimulation(folder, Code.GADGET4_GROUPS_ONLY, 0, 1).withPositions().add(0, 9, 9);
+    ToySimulation toy = new ToySimulation(folder, Code.GADGET4_GROUPS_ONLY, 0, 1).add(0, 9, 9);
     assertEquals(toy.expected.get("member"), read(folder, SnapshotSelection.ALL).get("member"));
 
     toy.writeUnordered("snap_000");
@@ -311,7 +328,7 @@ class SimulationTest {
   @Test
   void aStrippedSnapshotIsReadOnlyIfItsNameSaysThatItIsOrdered() throws IOException {
     ToySimulation toy =
-        new ToySimulation(folder, Code.GADGET4_GROUPS_ONLY, 0, 1).withCommit().add(0, 9, 9);
+        new ToySimulation(folder, Code.GADGET4_GROUPS_ONLY, 0, 1).withoutPositions().add(0, 9, 9);
     Path ordered = folder.resolve("snap-groupordered_000.hdf5");
     Files.move(folder.resolve("snap_000.hdf5"), ordered);
     assertEquals(toy.expected, read(folder, SnapshotSelection.ALL));
@@ -324,8 +341,8 @@ class SimulationTest {
   /** Every one of these subhaloes has some of the type that is missing. */
   @Test
   void mostBoundParticlesShowTheOrderOfADownloadThatLacksAType() throws IOException {
-    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).withCommit().add(0, 4, 900);
-    SnapshotSelection darkMatter = new SnapshotSelection(0, 0, Set.of(), List.of(1));
+    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 4, 900);
+    SnapshotSelection darkMatter = selecting("0", 1);
     Map<String, Set<String>> whole = read(folder, darkMatter);
     toy.writeWithout(0, "snap_000");
     assertEquals(whole, read(folder, darkMatter));
@@ -416,7 +433,14 @@ class SimulationTest {
   }
 
   private static List<RowSource> open(Path run, SnapshotSelection selection) {
-    return SnapshotFiles.open(SimulationFolder.find(run, selection, _ -> {}), Optional.empty());
+    return surveyOf(run, selection)
+        .open(Optional.empty())
+        .map(SimulationSurvey.Rows::sources)
+        .orElse(List.of());
+  }
+
+  private static SimulationSurvey surveyOf(Path run, SnapshotSelection selection) {
+    return new SimulationSurvey(run, selection, Optional.empty(), Map.of());
   }
 
   /** The relations that have rows. No row may come twice. */

@@ -38,7 +38,7 @@ final class ToySimulation {
   }
 
   private static final int TYPES = 6;
-  private static final double BOX = 100;
+  private static final double BOX = 1000;
   private static final long NO_GROUP = Integer.MAX_VALUE;
 
   /** By relation, rows with bars between the values. */
@@ -59,18 +59,25 @@ final class ToySimulation {
   private String stripped = "";
   private int strippedChunks;
   private boolean hasPositions;
-  private boolean hasCommit;
+  private final Map<String, Map<String, Object>> attributes = new TreeMap<>();
 
-  /** Gives particles and groups their positions. Group 0 lies across the box's edge. */
-  ToySimulation withPositions() {
-    hasPositions = true;
+  /** Group 0 lies across the box's edge, unless no particle or group has a position. */
+  ToySimulation withoutPositions() {
+    hasPositions = false;
     return this;
   }
 
-  /** Says in each header which build of the code wrote it, as the real codes do. */
-  ToySimulation withCommit() {
-    hasCommit = true;
+  /** Sets an attribute of the snapshots that are written next, such as {@code Header/BoxSize}. */
+  ToySimulation with(String attribute, Object value) {
+    String[] path = attribute.split("/", 2);
+    attributes.computeIfAbsent(path[0], _ -> new TreeMap<>()).put(path[1], value);
     return this;
+  }
+
+  /** Writes SWIFT's last catalogue again, as if another run had numbered the groups backwards. */
+  void renumberGroups() throws IOException {
+    Collections.reverse(table("Groups").getOrDefault("GroupIDs", List.of()));
+    write("groups_%04d".formatted(snapshot), "fof_%04d".formatted(snapshot), false);
   }
 
   /** With 0 chunks, each output is one file with no number. */
@@ -79,6 +86,7 @@ final class ToySimulation {
     this.code = code;
     this.chunks = chunks;
     random = new Random(seed);
+    hasPositions = code == Code.GADGET4_GROUPS_ONLY;
   }
 
   /**
@@ -167,6 +175,9 @@ final class ToySimulation {
     put("Group", "GroupNsubs", subhaloes);
     if (hasPositions) {
       put("Group", "GroupPos", new double[] {10.0 * (rows("Group") - 1), 1, 1});
+      if (isHalo) {
+        expect("position", id(rows("Group") - 1), 10 * (rows("Group") - 1), 1, 1);
+      }
     }
   }
 
@@ -283,6 +294,11 @@ final class ToySimulation {
             datasets.forEach((name, rows) -> writeDataset(group, name, rows.subList(from, to)));
           }
         }
+        if (attributes.containsKey("Parameters")) {
+          WritableGroup parameters = file.putGroup("Parameters");
+          attributes.get("Parameters").forEach(parameters::putAttribute);
+          parameters.putDataset("Unused", new int[1]);
+        }
         WritableGroup header = file.putGroup("Header");
         header(particles, files, here).forEach(header::putAttribute);
         // jHDF's writer overwrites a last group that holds no dataset.
@@ -298,9 +314,7 @@ final class ToySimulation {
       header.putAll(
           Map.of("Code", "SWIFT", "Time", 13.8, "Scale-factor", new double[] {scaleFactor()}));
     }
-    if (hasCommit) {
-      header.put("Git_commit", "unknown");
-    }
+    header.putAll(attributes.getOrDefault("Header", Map.of()));
     if (particles) {
       header.put("NumPart_Total", particleCounts());
       header.put(

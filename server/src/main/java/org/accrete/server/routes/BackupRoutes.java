@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.Schema;
 import org.accrete.control.api.ClusterService;
@@ -25,6 +26,8 @@ import org.accrete.control.api.Save;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
+import org.accrete.core.simulation.SimulationLoad;
+import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.table.Part;
 import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.MalformedMessage;
@@ -59,7 +62,16 @@ final class BackupRoutes {
   record FileTask(RelationSchema schema, int number, List<PartSlice> slices) {}
 
   /** A data set at one moment. */
-  private record Moment(List<QueryResult.Relation> relations, List<Save> saves) {}
+  private record Moment(
+      List<QueryResult.Relation> relations,
+      List<Save> saves,
+      Optional<SimulationRecord> simulation) {
+    List<Schema> schemas() {
+      return Schema.of(
+          relations.stream().map(QueryResult.Relation::schema).toList(),
+          simulation.map(run -> new SimulationLoad(run, List.of())));
+    }
+  }
 
   private interface FolderAction<T> {
     T apply(BackupFolder folder) throws IOException;
@@ -99,12 +111,12 @@ final class BackupRoutes {
     List<BackupApi.Relation> relations = new ArrayList<>();
     List<String> tasks = new ArrayList<>();
     Moment moment = atOneMoment(begin.dataset());
+    Iterator<Schema> schemas = moment.schemas().iterator();
     Map<String, BackupApi.RecipeFile> files = recipes.plan(request, moment.saves());
     for (QueryResult.Relation stored : moment.relations()) {
       long rows = stored.parts().stream().mapToLong(Part::rows).sum();
       relations.add(
-          new BackupApi.Relation(
-              Schema.of(stored.schema()), rows, files.get(stored.schema().relation())));
+          new BackupApi.Relation(schemas.next(), rows, files.get(stored.schema().relation())));
       for (FileTask task : cutIntoFiles(stored, rows)) {
         tasks.add(Base64.getEncoder().encodeToString(Codec.encode(FileTask.class, task)));
       }
@@ -158,11 +170,12 @@ final class BackupRoutes {
   /** Table ids are never used again, so two equal readings show that nothing changed between. */
   private Moment atOneMoment(String dataset) {
     List<QueryResult.Relation> relations = relationsOf(dataset);
+    Optional<SimulationRecord> simulation = await(service.simulation(dataset));
     List<Save> saves = await(service.saves(dataset));
     if (!relations.equals(relationsOf(dataset))) {
       throw Refusal.unavailable("data set " + dataset + " is changing");
     }
-    return new Moment(relations, saves);
+    return new Moment(relations, saves, simulation);
   }
 
   private List<QueryResult.Relation> relationsOf(String dataset) {

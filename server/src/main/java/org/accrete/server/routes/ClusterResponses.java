@@ -51,6 +51,7 @@ final class ClusterResponses {
         status.relations().stream().map(ClusterResponses::stored).toList(),
         status.indexes(),
         status.indexBytes(),
+        status.simulation().orElse(null),
         status.loadUsage().map(ResourceUsage::networkBytes).orElse(null),
         status.loadUsage().map(ResourceUsage::diskBytes).orElse(null),
         status.loadUsage().map(ResourceUsage::cpuSeconds).orElse(null));

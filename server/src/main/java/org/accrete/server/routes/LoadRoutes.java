@@ -103,7 +103,8 @@ final class LoadRoutes {
             schemas,
             begin.append(),
             Objects.requireNonNullElse(begin.clusterBy(), List.of()),
-            Boolean.TRUE.equals(begin.repeatable()));
+            Boolean.TRUE.equals(begin.repeatable()),
+            Schema.originOf(begin.relations()));
     Origin origin = request.origin().withRequestId(begin.requestId());
     return new LoadApi(
         Long.toString(await(service.from(origin).beginLoad(request.caller(), load))));

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.Schema;
@@ -30,6 +31,8 @@ import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.IoDirective;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
+import org.accrete.core.simulation.SimulationLoad;
+import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.MalformedMessage;
 import org.accrete.formats.InputFiles;
@@ -37,6 +40,7 @@ import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.InputVersions;
 import org.accrete.formats.common.SplitRows;
 import org.accrete.formats.simulation.PartialRelations;
+import org.accrete.formats.simulation.SimulationSurvey;
 import org.accrete.formats.simulation.SnapshotFiles;
 import org.accrete.formats.simulation.SnapshotSelection;
 import org.accrete.server.backup.BackupReader;
@@ -212,25 +216,38 @@ final class LoadTaskPlanner {
   LoadApi.Source plan(LoadApi.Simulation simulation) {
     String opening = UUID.randomUUID().toString();
     boolean everyByte = Boolean.TRUE.equals(simulation.compareEveryByte());
-    SnapshotSelection selection =
-        SnapshotSelection.of(
-            simulation.firstSnapshot(),
-            simulation.lastSnapshot(),
-            simulation.skipSnapshots(),
-            simulation.types());
     String folder = allowed.check(Path.of(simulation.folder())).toString();
+    SimulationSurvey survey =
+        SimulationSurvey.of(
+            Path.of(folder),
+            simulation.chosen(),
+            simulation.types(),
+            simulation.skipSnapshots(),
+            simulation.recorded(),
+            simulation.scaleFactors());
+    SnapshotSelection selection = survey.selection();
     List<SnapshotFiles> found = SimulationListing.find(folder, selection, allowed);
     List<Origin> origins =
         found.stream()
             .<Origin>map(files -> new SimulationOutput(files, everyByte, opening))
             .toList();
     List<Opened> opened = openAll(origins);
-    return plan(
-        origins,
-        opened,
-        PartialRelations.of(
-            found, opened.stream().map(Opened::sources).toList(), simulation.appendedTo()),
-        Optional.of(SimulationListing.of(folder, selection, found, opening, allowed)));
+    List<SimulationRecord> added =
+        IntStream.range(0, found.size())
+            .parallel()
+            .mapToObj(index -> found.get(index).describe(opened.get(index).versions()))
+            .toList();
+    Optional<SimulationLoad> load = SimulationListing.load(survey, added, allowed);
+    LoadApi.Source source =
+        plan(
+            origins,
+            opened,
+            PartialRelations.of(
+                found, opened.stream().map(Opened::sources).toList(), simulation.appendedTo()),
+            Optional.of(SimulationListing.of(folder, selection, found, opening, allowed)));
+    return load.isPresent() && found.isEmpty()
+        ? source.of(List.of(SimulationSurvey.NO_SNAPSHOTS.schema()), load)
+        : source.from(load);
   }
 
   LoadApi.Source plan(LoadApi.ServerFiles files) {
@@ -262,7 +279,12 @@ final class LoadTaskPlanner {
   }
 
   LoadApi.Source plan(BackupApi.Restore restore) {
-    return plan(List.of(new Backup(restore.folder(), UUID.randomUUID().toString())));
+    LoadApi.Source source =
+        plan(List.of(new Backup(restore.folder(), UUID.randomUUID().toString())));
+    BackupApi.Manifest manifest =
+        BackupReader.manifest(allowed.check(Path.of(restore.folder())), allowed);
+    return source.from(
+        Schema.originOf(manifest.relations().stream().map(BackupApi.Relation::schema).toList()));
   }
 
   private List<Opened> openAll(List<Origin> origins) {

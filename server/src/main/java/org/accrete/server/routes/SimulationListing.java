@@ -3,12 +3,17 @@ package org.accrete.server.routes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.Hashing;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.simulation.SimulationLoad;
+import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.wire.Codec;
 import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.FileVersion;
 import org.accrete.formats.simulation.SimulationFolder;
+import org.accrete.formats.simulation.SimulationSurvey;
 import org.accrete.formats.simulation.SnapshotFiles;
 import org.accrete.formats.simulation.SnapshotSelection;
 import org.accrete.server.security.AllowedFolders;
@@ -47,6 +52,21 @@ record SimulationListing(
   static List<SnapshotFiles> find(
       String folder, SnapshotSelection selection, AllowedFolders allowed) {
     return SimulationFolder.find(allowed.check(Path.of(folder)), selection, allowed::check);
+  }
+
+  /** A snapshot that is loaded already may since have been moved to where nodes may not read. */
+  static Optional<SimulationLoad> load(
+      SimulationSurvey survey, List<SimulationRecord> added, AllowedFolders allowed) {
+    return survey.load(
+        added,
+        allowed,
+        file -> {
+          try {
+            allowed.check(file);
+          } catch (Refusal _) {
+            throw new InputError(file.toString(), "the nodes may not read it", "Use --allow.");
+          }
+        });
   }
 
   static SimulationListing of(

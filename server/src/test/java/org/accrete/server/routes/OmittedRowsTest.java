@@ -184,7 +184,9 @@ class OmittedRowsTest {
 
   private List<LoadApi.Task> planSimulation(List<Integer> skipped) throws IOException {
     return node()
-        .plan(new LoadApi.Simulation(folder.toString(), null, null, skipped, null, null, null))
+        .plan(
+            new LoadApi.Simulation(
+                folder.toString(), null, null, null, skipped, null, null, null, null, null))
         .tasks();
   }
 
@@ -209,6 +211,7 @@ class OmittedRowsTest {
         particles.putDataset("FOFGroupIDs", new long[] {1});
         WritableGroup header = file.putGroup("Header");
         header.putAttribute("Code", "SWIFT");
+        header.putAttribute("Scale-factor", 1.0);
         header.putAttribute("NumFilesPerSnapshot", 1);
         header.putAttribute("NumPart_ThisFile", new int[] {0, 1});
         header.putAttribute("NumPart_Total", new int[] {0, 1});

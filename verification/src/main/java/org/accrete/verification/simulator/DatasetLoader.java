@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -81,7 +82,8 @@ final class DatasetLoader {
             schemas,
             append,
             clusterBy,
-            !clusterBy.isEmpty());
+            !clusterBy.isEmpty(),
+            Optional.empty());
     return client
         .call("the start of a load", service -> service.beginLoad(caller, request))
         .thenCompose(load -> putAndCommit(load, relations))

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Program;
@@ -72,6 +74,33 @@ abstract class LibraryAnswers {
     assertFalse(answer(Library.text(name), given).of(output).containsAll(row));
     assertTrue(
         answer(".include \"" + name + "\"\n.param " + setting, given).of(output).containsAll(row));
+  }
+
+  /** Numbers that grow in steps of one, two and more put each gap beside each other kind. */
+  @ParameterizedTest
+  @CsvSource({
+    "lineage, particles, ancestor, 0 1 3 4",
+    "lineage, particles, ancestor, 0 2 3 5",
+    "lineage, particles, ancestor, 2 5 8 11",
+    "descendants, ranks, descendant, 0 2 3",
+    "descendants, ranks, descendant, 0 1 5",
+    "sublink-trees, linked, descendant, 2 4 8",
+    "gadget4-trees, linked, tree_main_progenitor, 2 4 8"
+  })
+  final void theSnapshotsNumbersDoNotMatterIfTheyAreListed(
+      String name, String input, String output, String numbers) throws IOException {
+    List<String> loaded = List.of(numbers.split(" ", -1));
+    String renumbered =
+        Pattern.compile("((?:member|ranked|catalogue)\\(\\d+, |scale\\()(\\d)")
+            .matcher(worked(input + ".given"))
+            .replaceAll(found -> found.group(1) + loaded.get(Integer.parseInt(found.group(2))));
+    String text =
+        loaded.stream()
+            .map("loaded_snapshot(%s)."::formatted)
+            .collect(Collectors.joining(" ", ".include \"" + name + "\"\n", ""));
+    Program program = Compiler.compile(name, text);
+    RelationRows.parse(program, worked(name + ".expected"))
+        .assertSame(output, answer(text, RelationRows.parse(program, renumbered)));
   }
 
   /** consistent-trees writes -1 where the other formats repeat the halo's own id. */

@@ -4,10 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.files.InputOptions;
 import org.accrete.cli.files.ProgramFile;
@@ -16,7 +15,6 @@ import org.accrete.cli.terminal.Terminal;
 import org.accrete.cli.terminal.TextReports;
 import org.accrete.cli.terminal.Units;
 import org.accrete.client.Client;
-import org.accrete.client.LoadedSnapshots;
 import org.accrete.client.Loader;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
@@ -120,11 +118,8 @@ public final class LoadCommand extends Subcommand {
   private int loadSimulation(Client client) {
     Optional<DatasetInfo> existing =
         client.datasets().stream().filter(each -> append && each.name().equals(dataset)).findAny();
-    List<Integer> loaded = existing.map(each -> LoadedSnapshots.of(each, client)).orElse(List.of());
-    Map<String, Long> stored =
-        existing.stream()
-            .flatMap(each -> each.relations().stream())
-            .collect(Collectors.toMap(DatasetInfo.Stored::name, DatasetInfo.Stored::loadedRows));
+    LoadApi.Simulation request = simulation.request(existing, client);
+    List<Integer> loaded = Objects.requireNonNull(request.skipSnapshots());
     if (!loaded.isEmpty()) {
       terminal()
           .note(
@@ -138,8 +133,7 @@ public final class LoadCommand extends Subcommand {
         dataset,
         existing.isPresent(),
         loader ->
-            simulation
-                .load(clustering.apply(loader), loaded, stored, onNodes, terminal())
+            SimulationOptions.load(clustering.apply(loader), request, onNodes, terminal())
                 .orElseGet(() -> {
                   terminal().note("There are no new snapshots.");
                   return existing.orElseThrow();

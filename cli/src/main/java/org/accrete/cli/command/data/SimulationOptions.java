@@ -6,25 +6,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.Terminal;
+import org.accrete.client.Client;
 import org.accrete.client.ClusterError;
+import org.accrete.client.LoadedSnapshots;
 import org.accrete.client.Loader;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.LoadApi;
-import org.accrete.formats.simulation.SimulationFolder;
-import org.accrete.formats.simulation.SnapshotFiles;
-import org.accrete.formats.simulation.SnapshotSelection;
+import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.simulation.SnapshotHeader;
+import org.accrete.formats.simulation.SimulationSurvey;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code load --simulation}, and the load that they ask for. */
 final class SimulationOptions {
-  private static final Pattern RANGE = Pattern.compile("(\\d{1,6})(?:-(\\d{1,6}))?");
-
   @Option(
       names = "--simulation",
       paramLabel = "FOLDER",
@@ -34,8 +33,8 @@ final class SimulationOptions {
 
   @Option(
       names = "--snapshots",
-      paramLabel = "FIRST-LAST",
-      description = "Only these snapshots of the simulation.")
+      paramLabel = "LIST",
+      description = "Only these snapshots of the simulation, such as 0-52,54.")
   private @Nullable String snapshots;
 
   @Option(
@@ -52,21 +51,38 @@ final class SimulationOptions {
     return folder != null;
   }
 
+  /** What to ask for, given the data set that is appended to. */
+  LoadApi.Simulation request(Optional<DatasetInfo> existing, Client client) {
+    Optional<SimulationRecord> recorded = existing.map(DatasetInfo::simulation);
+    Map<Integer, Double> unrecorded =
+        existing
+            .filter(_ -> recorded.isEmpty())
+            .map(dataset -> LoadedSnapshots.of(dataset, client))
+            .orElse(Map.of());
+    return new LoadApi.Simulation(
+        Objects.requireNonNull(folder).toAbsolutePath().normalize().toString(),
+        null,
+        null,
+        snapshots,
+        recorded
+            .map(run -> run.snapshots().stream().map(SnapshotHeader::number).toList())
+            .orElse(List.copyOf(unrecorded.keySet())),
+        existing.stream()
+            .flatMap(dataset -> dataset.relations().stream())
+            .collect(Collectors.toMap(DatasetInfo.Stored::name, DatasetInfo.Stored::loadedRows)),
+        recorded.orElse(null),
+        unrecorded,
+        types,
+        null);
+  }
+
   /**
    * Has the nodes read the simulation, or reads it here if they may not.
    *
-   * @param loaded the snapshots to leave out
-   * @param stored the data set's relations and their numbers of rows
-   * @return empty if no others are selected
+   * @return empty if there is nothing to add
    */
-  Optional<DatasetInfo> load(
-      Loader loader,
-      List<Integer> loaded,
-      Map<String, Long> stored,
-      boolean onlyOnNodes,
-      Terminal terminal) {
-    Path path = Objects.requireNonNull(folder).toAbsolutePath().normalize();
-    LoadApi.Simulation request = request(path, loaded, stored);
+  static Optional<DatasetInfo> load(
+      Loader loader, LoadApi.Simulation request, boolean onlyOnNodes, Terminal terminal) {
     try {
       return loader.readOnNodes(request);
     } catch (ClusterError error) {
@@ -74,27 +90,16 @@ final class SimulationOptions {
         throw error;
       }
     }
-    SnapshotSelection selection =
-        SnapshotSelection.of(request.firstSnapshot(), request.lastSnapshot(), loaded, types);
-    List<SnapshotFiles> files = SimulationFolder.find(path, selection, _ -> {});
-    if (files.isEmpty()) {
-      return Optional.empty();
-    }
     terminal.note(
         "Reading the files on this machine. Nodes that --allow the folder read it in parallel.");
-    return Optional.of(loader.upload(SnapshotFiles.open(files, request.appendedTo())));
-  }
-
-  private LoadApi.Simulation request(Path path, List<Integer> loaded, Map<String, Long> stored) {
-    if (snapshots == null) {
-      return new LoadApi.Simulation(path.toString(), null, null, loaded, stored, types, null);
-    }
-    Matcher range = RANGE.matcher(snapshots);
-    if (!range.matches()) {
-      throw CommandFailure.badInput("--snapshots takes FIRST-LAST, such as 50-99, or one number.");
-    }
-    Integer first = Integer.valueOf(range.group(1));
-    Integer last = range.group(2) == null ? first : Integer.valueOf(range.group(2));
-    return new LoadApi.Simulation(path.toString(), first, last, loaded, stored, types, null);
+    return SimulationSurvey.of(
+            Path.of(request.folder()),
+            request.chosen(),
+            request.types(),
+            request.skipSnapshots(),
+            request.recorded(),
+            request.scaleFactors())
+        .open(request.appendedTo())
+        .map(rows -> loader.upload(rows.sources(), Optional.of(rows.simulation())));
   }
 }

@@ -1,0 +1,70 @@
+package org.accrete.control.data;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.wire.Footprint;
+
+/**
+ * Keeps a data set's record of its simulation true. The relations that the record describes gain
+ * rows only from loads of the same run, and the record is forgotten if they are replaced.
+ */
+final class SimulationRecords {
+  /** Enough for some 20,000 snapshots. A record is logged whole at each change of its data set. */
+  private static final long MOST_BYTES = 8 << 20;
+
+  private SimulationRecords() {}
+
+  /** The record that the data set would have after the load. Refuses a load of another origin. */
+  static Optional<SimulationRecord> afterLoad(Optional<DatasetEntry> dataset, LoadRequest load) {
+    if (load.simulation().isEmpty()) {
+      dataset.ifPresent(found -> requireNoneExtended(found, load.relations()));
+      return afterWriting(dataset, load.relations());
+    }
+    Set<String> relations =
+        dataset.stream()
+            .flatMap(found -> found.relations().stream())
+            .map(DatasetEntry.StoredRelation::name)
+            .collect(Collectors.toSet());
+    SimulationRecord merged;
+    try {
+      merged =
+          load.simulation().get().addedTo(dataset.flatMap(DatasetEntry::simulation), relations);
+    } catch (InputError error) {
+      throw Refusal.badRequest("data set " + load.dataset() + " cannot take " + error.getMessage());
+    }
+    if (Footprint.of(merged) > MOST_BYTES) {
+      throw Refusal.badRequest(
+          "data set %s would record too many snapshots; divide them among several"
+              .formatted(load.dataset()));
+    }
+    return Optional.of(merged);
+  }
+
+  /** The record that is left once these relations have rows that are not from the simulation. */
+  static Optional<SimulationRecord> afterWriting(
+      Optional<DatasetEntry> dataset, List<RelationSchema> written) {
+    return dataset
+        .flatMap(DatasetEntry::simulation)
+        .filter(run -> written.stream().noneMatch(each -> run.describes(each.relation())));
+  }
+
+  private static void requireNoneExtended(DatasetEntry dataset, List<RelationSchema> loaded) {
+    for (RelationSchema schema : loaded) {
+      String relation = schema.relation();
+      if (dataset.simulation().filter(run -> run.describes(relation)).isPresent()
+          && dataset.find(relation).isPresent()) {
+        throw Refusal.badRequest(
+            "%s in data set %s holds a simulation's snapshots, and nothing shows that these rows are from the same run; append with --simulation, or load them into another data set"
+                .formatted(relation, dataset.name()));
+      }
+    }
+  }
+}

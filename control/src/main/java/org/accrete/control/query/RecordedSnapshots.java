@@ -1,0 +1,82 @@
+package org.accrete.control.query;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.control.api.NameLimit;
+import org.accrete.control.data.DatasetManager;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.Recipe;
+import org.accrete.core.simulation.SimulationLoad;
+import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.simulation.SnapshotList;
+
+/**
+ * Binds each {@code .input r(snapshots_of="member")} to the {@code scale} of the very data set that
+ * {@code member} is read from, if that has a record of its simulation. Otherwise it has no rows.
+ *
+ * @param binding of these inputs, and of the program's others
+ * @param notes the gaps in those snapshots
+ */
+record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
+
+  static RecordedSnapshots bind(Program program, CompiledQuery.Binding others, Catalogue state) {
+    Map<String, List<Long>> inputs = others.tables();
+    Set<Recipe.Input> read = new LinkedHashSet<>(others.read());
+    Set<String> needed = program.neededRelations();
+    Map<String, List<Long>> stored = new TreeMap<>(inputs);
+    List<String> notes = new ArrayList<>();
+    for (Relation input : program.relations()) {
+      List<Optional<DatasetEntry>> origins =
+          input.inputs().stream()
+              .flatMap(directive -> directive.snapshotsOf().stream())
+              .filter(particles -> program.find(particles).filter(Relation::isInput).isPresent())
+              .map(particles -> simulationWith(inputs.getOrDefault(particles, List.of()), state))
+              .distinct()
+              .toList();
+      if (needed.contains(input.name()) && origins.size() == 1 && origins.getFirst().isPresent()) {
+        DatasetEntry dataset = origins.getFirst().get();
+        DatasetEntry.StoredRelation scale = dataset.find(SimulationLoad.SCALE).orElseThrow();
+        DatasetManager.checkSchema(
+            dataset.name(), scale.schema(), CompiledQuery.schema(input, input.types()));
+        stored.put(input.name(), scale.tables());
+        read.add(new Recipe.Input(dataset.name(), scale.name(), scale.version()));
+        note(dataset).ifPresent(notes::add);
+      }
+    }
+    return new RecordedSnapshots(
+        new CompiledQuery.Binding(stored, List.copyOf(read)), notes.stream().distinct().toList());
+  }
+
+  private static Optional<DatasetEntry> simulationWith(List<Long> tables, Catalogue state) {
+    return state.all(DatasetEntry.class).stream()
+        .filter(dataset -> dataset.simulation().isPresent() && has(dataset, tables))
+        .filter(dataset -> dataset.find(SimulationLoad.SCALE).isPresent())
+        .findFirst();
+  }
+
+  private static boolean has(DatasetEntry dataset, List<Long> tables) {
+    SimulationRecord run = dataset.simulation().orElseThrow();
+    return dataset.relations().stream()
+        .anyMatch(stored -> run.describes(stored.name()) && stored.tables().equals(tables));
+  }
+
+  private static Optional<String> note(DatasetEntry dataset) {
+    SnapshotList gaps = dataset.simulation().orElseThrow().gaps();
+    return gaps.ranges().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            NameLimit.shortened(
+                "Each gap in the snapshots of %s was bridged: the snapshots on its two sides were taken to follow each other. These are not loaded: %s."
+                    .formatted(dataset.name(), gaps),
+                QueryOutcome.LONGEST_REASON));
+  }
+}

@@ -1,0 +1,155 @@
+package org.accrete.core.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.wire.Tag;
+
+/**
+ * Where a data set's snapshots came from.
+ *
+ * @param code {@code GADGET-4}, {@code AREPO} or {@code SWIFT}
+ * @param boxSize 0 if the files give none
+ * @param types the particle types that were chosen; empty for all
+ * @param subhaloes whether its haloes are subhaloes, and not friends-of-friends groups
+ * @param parameters those of the run that no restart changes, such as its cosmology and units
+ * @param snapshots in order
+ */
+public record SimulationRecord(
+    @Tag(1) String code,
+    @Tag(2) double boxSize,
+    @Tag(3) List<Integer> types,
+    @Tag(4) boolean subhaloes,
+    @Tag(5) Map<String, String> parameters,
+    @Tag(6) List<SnapshotHeader> snapshots) {
+
+  private static final String OTHER_RUN =
+      "Load another run into a data set of its own. If this one has changed, drop the data set and"
+          + " load all of its snapshots again.";
+
+  /** Whether two quantities are equal, given that some files hold 32-bit floats. */
+  public static boolean areClose(double one, double other) {
+    return Math.abs(one - other) <= 1e-6 * Math.abs(one);
+  }
+
+  /** Whether the relation is one of those that say which snapshots and particles there are. */
+  public boolean describes(String relation) {
+    return relation.equals(SimulationLoad.MEMBER)
+        || relation.equals(SimulationLoad.SCALE)
+        || (subhaloes && relation.equals(SimulationLoad.RANKED));
+  }
+
+  /** The same run, with other snapshots. */
+  public SimulationRecord with(List<SnapshotHeader> others) {
+    return new SimulationRecord(code, boxSize, types, subhaloes, parameters, List.copyOf(others));
+  }
+
+  /** The numbers between the first snapshot and the last that are not among them. */
+  public SnapshotList gaps() {
+    List<SnapshotList.Range> gaps = new ArrayList<>();
+    for (int index = 1; index < snapshots.size(); index++) {
+      int first = snapshots.get(index - 1).number() + 1;
+      int last = snapshots.get(index).number() - 1;
+      if (first <= last) {
+        gaps.add(new SnapshotList.Range(first, last));
+      }
+    }
+    return new SnapshotList(gaps);
+  }
+
+  /**
+   * The snapshots of this record and of some others, with this one's types.
+   *
+   * @throws InputError unless they are all of one run, and in order of time
+   */
+  public SimulationRecord merge(List<SimulationRecord> others) {
+    Map<Integer, SnapshotHeader> byNumber = new TreeMap<>();
+    snapshots.forEach(snapshot -> byNumber.put(snapshot.number(), snapshot));
+    Map<String, String> all = new TreeMap<>(parameters);
+    for (SimulationRecord other : others) {
+      other.requireRunOf(this, all);
+      all.putAll(other.parameters);
+      other.snapshots.forEach(
+          snapshot -> byNumber.merge(snapshot.number(), snapshot, SimulationRecord::unchanged));
+    }
+    List<SnapshotHeader> inOrder = List.copyOf(byNumber.values());
+    requireOrderOfTime(inOrder);
+    return new SimulationRecord(code, boxSize, types, subhaloes, all, inOrder);
+  }
+
+  InputError otherRun(String what, Object own, Object theirs) {
+    return new InputError(
+        place(),
+        "it is from another run: its %s is %s, and the other snapshots' is %s"
+            .formatted(what, own, theirs),
+        OTHER_RUN);
+  }
+
+  /** Names these snapshots in an error. */
+  String place() {
+    return snapshots.isEmpty() ? "the simulation" : "snapshot " + snapshots.getFirst().number();
+  }
+
+  private void requireRunOf(SimulationRecord run, Map<String, String> known) {
+    if (!code.equals(run.code)) {
+      throw otherRun("code", code, run.code);
+    } else if (!areClose(boxSize, run.boxSize)) {
+      throw otherRun("box size", box(), run.box());
+    } else if (subhaloes != run.subhaloes) {
+      throw otherHaloes();
+    }
+    parameters.forEach((name, value) -> {
+      String theirs = Objects.requireNonNullElse(known.get(name), value);
+      if (!value.equals(theirs)) {
+        throw otherRun(name, value, theirs);
+      }
+    });
+  }
+
+  InputError otherHaloes() {
+    return new InputError(
+        place(),
+        subhaloes
+            ? "its haloes are subhaloes, and the other snapshots' are friends-of-friends groups"
+            : "its haloes are friends-of-friends groups, and the other snapshots' are subhaloes",
+        "Give the same kind of catalogue, or drop the data set and load all of its snapshots"
+            + " again.");
+  }
+
+  private String box() {
+    return boxSize == 0 ? "not given" : Double.toString(boxSize);
+  }
+
+  /** Returns the one that says more. */
+  static SnapshotHeader unchanged(SnapshotHeader loaded, SnapshotHeader now) {
+    loaded
+        .differenceFrom(now)
+        .ifPresent(difference -> {
+          throw new InputError(
+              "snapshot " + loaded.number(),
+              "it has been rewritten since it was loaded, or is from another run: " + difference,
+              OTHER_RUN);
+        });
+    return loaded.particles().isEmpty() ? now : loaded;
+  }
+
+  /** Equal factors are sound: a run may write its last moment twice, or have no expansion. */
+  private static void requireOrderOfTime(List<SnapshotHeader> snapshots) {
+    for (int index = 1; index < snapshots.size(); index++) {
+      SnapshotHeader earlier = snapshots.get(index - 1);
+      SnapshotHeader later = snapshots.get(index);
+      if (later.scaleFactor() < earlier.scaleFactor()
+          && !areClose(earlier.scaleFactor(), later.scaleFactor())) {
+        throw new InputError(
+            "snapshot " + later.number(),
+            "its scale factor, %s, is out of order: snapshot %d has %s"
+                .formatted(later.scaleFactor(), earlier.number(), earlier.scaleFactor()),
+            "One of the two is from another run, or has the wrong number. Leave it out with"
+                + " --snapshots.");
+      }
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package org.accrete.formats.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.simulation.SnapshotHeader;
+import org.accrete.core.simulation.SnapshotList;
+import org.accrete.formats.simulation.ToySimulation.Code;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which snapshots belong together, and which are fit to load at all. */
+class SimulationSurveyTest {
+  @TempDir Path folder;
+
+  @Test
+  void aListChoosesSnapshotsAndTheRecordKnowsItsGaps() throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.GADGET4, 2, 1).with("Parameters/Seed", 7);
+    for (int number = 0; number < 7; number++) {
+      toy.add(number, 3, 9);
+    }
+    SimulationRecord run = read("0-1,3, 6");
+    assertEquals(List.of(0, 1, 3, 6), numbers(run));
+    assertEquals("2,4-5", run.gaps().toString());
+    assertEquals(
+        List.of("GADGET-4", 1000.0, true, "7"),
+        List.of(
+            run.code(), run.boxSize(), run.subhaloes(), run.parameters().getOrDefault("Seed", "")));
+    assertRefused("none of the snapshots 9 to 9", () -> read("0-1,9"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "1,", "3-1", "1-2-3", "-1", "a"})
+  void anythingElseIsNotAList(String text) {
+    assertRefused("such as 0-52,54", () -> SnapshotList.parse(text));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Header/BoxSize, 500, its box size is 500.0",
+    "Parameters/Omega0, 0.25, its Omega0 is 0.25",
+    "Header/Time, 0.001, 'its scale factor, 0.001, is out of order'"
+  })
+  void aSnapshotOfAnotherRunIsRefusedInALoadOrInAnAppend(
+      String attribute, double value, String words) throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).with("Parameters/Omega0", 0.3);
+    toy.add(0, 9, 9).add(1, 9, 9).with(attribute, value).add(2, 9, 9);
+    assertRefused(words, () -> read("0-2"));
+    SimulationRecord loaded = read("0-1");
+    Files.delete(folder.resolve("snap_000.hdf5"));
+    Files.delete(folder.resolve("snap_001.hdf5"));
+    assertRefused(words, () -> append(loaded));
+  }
+
+  @Test
+  void aRunThatHasKeptItsDarkMatterTakesNoOtherNumberOfIt() throws IOException {
+    new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9).add(1, 20, 9).add(2, 30, 9);
+    assertRefused("its number of dark-matter particles", () -> append(read("0")));
+    assertEquals(List.of(0, 1, 2), numbers(append(read("0-1")).orElseThrow()));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLoadedSnapshotMayBeDamagedButNotRewritten(Code code) throws IOException {
+    new ToySimulation(folder, code, 0, 1).add(0, 9, 9).add(1, 9, 9);
+    SimulationRecord loaded = read("0-1");
+    assertEquals(Optional.empty(), append(loaded));
+    new ToySimulation(folder, code, 0, 2).add(1, 9, 9);
+    assertRefused("snapshot 1: it has been rewritten", () -> append(loaded));
+    Path second =
+        SimulationFolder.find(folder, SnapshotSelection.ALL, _ -> {}).getLast().paths().getFirst();
+    Files.writeString(second, "damaged");
+    assertEquals(Optional.empty(), append(loaded));
+  }
+
+  @Test
+  void aRewriteThatKeepsEveryCountIsNoticed() throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9);
+    SimulationRecord loaded = read("0");
+    toy.writeUnordered("snap_000");
+    assertRefused("it has other particles", () -> append(loaded));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Header/OutputType, SubSampled, it is a subsample",
+    "Parameters/Snapshots:invoke_fof, 0, were not made for this snapshot"
+  })
+  void swiftsOwnWordThatItsGroupsAreNotWholeIsTaken(String attribute, String value, String words)
+      throws IOException {
+    new ToySimulation(folder, Code.SWIFT, 0, 1).with(attribute, value).add(0, 9, 9);
+    assertRefused(words, () -> read("0"));
+  }
+
+  @Test
+  void swiftsCatalogueMustCountItsParticles() throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.SWIFT, 0, 1).add(0, 9, 9);
+    assertEquals(List.of(0), numbers(read("0")));
+    toy.renumberGroups();
+    assertRefused("its Sizes gives group", () -> read("0"));
+  }
+
+  /** Reads every row, and returns the record. */
+  private SimulationRecord read(String snapshots) {
+    SimulationSurvey.Rows rows =
+        SimulationSurvey.of(folder, SnapshotList.parse(snapshots), null, null, null, null)
+            .open(Optional.empty())
+            .orElseThrow();
+    rows.sources().forEach(source -> source.readAll(_ -> {}));
+    return rows.simulation().added();
+  }
+
+  private Optional<SimulationRecord> append(SimulationRecord loaded) {
+    return SimulationSurvey.of(folder, SnapshotList.ALL, null, numbers(loaded), loaded, null)
+        .open(Optional.empty())
+        .map(rows -> rows.simulation().extend(loaded));
+  }
+
+  private static List<Integer> numbers(SimulationRecord run) {
+    return run.snapshots().stream().map(SnapshotHeader::number).toList();
+  }
+
+  private static void assertRefused(String words, Executable load) {
+    String message = String.valueOf(assertThrows(InputError.class, load).getMessage());
+    assertTrue(message.contains(words), message);
+  }
+}

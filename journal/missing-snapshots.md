@@ -1,0 +1,40 @@
+# The snapshot before is the one before among those loaded
+
+**The problem.** `lineage` joined on `s - 1` and `s - 2`, so with two snapshots missing it stopped at the gap and reported a complete answer. The
+`-trees` programs failed at any gap, and `descendants` had no check. Real runs lose snapshots, and IllustrisTNG's full ones are not consecutive.
+
+## Where the order comes from
+
+It cannot come from `member`, where a snapshot with no haloes looks like a missing one. Three sources were considered.
+
+- **`scale`, as an ordinary input.** `lineage` would stop working on data that has none. A user's own `scale` often lists the whole run, loaded or not. With two data sets it may come from the wrong one.
+- **Facts that the linker writes.** An append between linking and accepting the query would leave them out of date.
+- **An input that the leader binds** to the `scale` of the data set that `member` is read from, if that has [a record](simulation-record.md). This was chosen (`snapshots_of`, `RecordedSnapshots`).
+  It is bound in the same step as the other inputs, which also gives the note that names the gaps.
+
+## The rules
+
+Each variant ran on a generated universe of 20 million rows and 900 snapshots, on three nodes of one thread, on a busy shared machine. These are single runs.
+
+| variant | first run, s | with cached views, s |
+| --- | --- | --- |
+| the old program | 7.1 | 3.4 |
+| the same, with one scan in place of `first_use` and `last_use` | 8.0 | 2.6 |
+| joining on `next(r, s)` in place of `s - 1` | 11.8 | not run |
+| the old rules, a second relation for haloes just after a gap, and the check for gaps | 6.3 | 2.6 |
+
+The plain join was the first guess, and is the easiest to read. But `HoistInvariantJoins` caches the counts only if every rule of `shared` reads nothing but large inputs, so it
+gives that up. For the same reason the rules for gaps cannot be further rules of `shared`. The old rules are still sound beside a gap, where they find some of the right particles and no wrong ones. So they stay as they are, and
+`shared_over_gap` adds the rest. The planner drops its rules once it sees that there is no gap.
+
+The single scan took its stage from 1.1 s to 0.8 s in a first run, and from 1.4 s to 0.7 s later. That pays for finding the snapshots of `member`.
+With one snapshot left out, the program took 8.4 s and 2.8 s. With only every third, a third of the rows, it took 6.5 s and 4.7 s, since nothing that crosses a gap is cached.
+
+## Other assumptions that nothing checked
+
+- `sublink-trees` and `descendants` added up ranks of several particle types. The check of `gadget4-trees` moved to `parts/ranks`. `ranked` has no type, so the programs cannot pick the dark matter themselves.
+- A snapshot with haloes but no particles ended every tree, and so did `most_bound = 0`.
+- A halo could be in one snapshot by its particles and in another by the catalogue, or in a snapshot that `scale` lacks.
+- `ex-situ` took a star to be born outside any halo if `member` lacked the snapshot of its birth.
+
+**Tests.** `LibraryAnswers.theSnapshotsNumbersDoNotMatterIfTheyAreListed`, `broken-assumptions.csv` and `test_simulation_record.py`.
