@@ -104,12 +104,10 @@ public final class LoadCommand extends Subcommand {
     long startNanos = System.nanoTime();
     DatasetInfo loaded =
         load.apply(client.load(dataset, append, terminal.progressListener("Loading " + dataset)));
+    // An append that finds nothing new makes no load, and so has no cost.
+    String cost = loaded.cpuSeconds() == null ? "" : ": " + TextReports.cost(loaded);
     terminal.note(
-        "Loaded in "
-            + Units.seconds((System.nanoTime() - startNanos) / 1e9)
-            + ": "
-            + TextReports.cost(loaded)
-            + ".");
+        "Loaded in " + Units.seconds((System.nanoTime() - startNanos) / 1e9) + cost + ".");
     Optional.ofNullable(cluster.redundancyWarning()).ifPresent(terminal::warn);
     terminal.result(loaded, TextReports.datasets(List.of(loaded)));
     return DONE;
