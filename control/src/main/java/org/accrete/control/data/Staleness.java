@@ -5,8 +5,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.state.Catalogue;
@@ -30,12 +30,12 @@ final class Staleness {
   private final Map<String, Map<String, DatasetEntry.StoredRelation>> relations = new TreeMap<>();
 
   /** For each stale recipe, and each data set in which its inputs have changed, one such change. */
-  private final Map<Long, SortedMap<String, String>> changes = new HashMap<>();
+  private final Map<Long, NavigableMap<String, String>> changes = new HashMap<>();
 
   Staleness(Catalogue state) {
     this.state = state;
     for (Recipe recipe : state.all(Recipe.class)) {
-      SortedMap<String, String> found = new TreeMap<>();
+      NavigableMap<String, String> found = new TreeMap<>();
       for (Recipe.Input input : recipe.inputs()) {
         Optional<String> change = changeOf(input);
         if (change.isEmpty()) {
@@ -58,7 +58,7 @@ final class Staleness {
 
   /** Why the relation is stale, if it is. */
   Optional<String> reason(String dataset, String relation) {
-    SortedMap<String, String> found = changesOf(dataset, relation);
+    NavigableMap<String, String> found = changesOf(dataset, relation);
     return found.isEmpty()
         ? Optional.empty()
         : Optional.of(found.getOrDefault(dataset, found.firstEntry().getValue()));
@@ -120,10 +120,10 @@ final class Staleness {
     return String.join("\n", lines) + "\n" + RenewalAdvice.of(this, stale);
   }
 
-  private SortedMap<String, String> changesOf(String dataset, String relation) {
+  private NavigableMap<String, String> changesOf(String dataset, String relation) {
     return find(dataset, relation)
         .map(stored -> changes.get(stored.created()))
-        .orElse(Collections.emptySortedMap());
+        .orElse(Collections.emptyNavigableMap());
   }
 
   private Map<String, DatasetEntry.StoredRelation> byName(String dataset) {

@@ -130,6 +130,20 @@ class StaleRelationsTest extends QueryScenario {
   }
 
   @Test
+  void aLongChainIsJudgedWholeAndRenewedInSteps() {
+    save("sky", REACH.replace("reach", "step0"));
+    for (int step = 1; step < 300; step++) {
+      save("sky", copy("sky.step" + (step - 1), "step" + step));
+    }
+    append(10);
+
+    assertEquals(300, stale().size());
+    String refusal = refusalOfReading("sky.step299");
+    assertTrue(refusal.contains("First renew step279"), refusal);
+    assertEquals(20, refusal.lines().filter(line -> line.contains("accrete query")).count());
+  }
+
+  @Test
   void aRecipeGoesWithItsLastRelation() {
     save("sky", REACH);
     save("sky", REACH);
