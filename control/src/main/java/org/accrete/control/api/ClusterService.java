@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
-import org.accrete.control.state.Recipe;
-import org.accrete.control.state.RestoredRecipe;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;

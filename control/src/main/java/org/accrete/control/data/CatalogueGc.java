@@ -20,7 +20,7 @@ import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
-import org.accrete.control.state.Recipe;
+import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
@@ -79,7 +79,7 @@ public final class CatalogueGc {
                 && !isOfKeptQuery(receipt));
     Set<Long> recipes = new HashSet<>();
     state.all(DatasetEntry.class).forEach(dataset -> recipes.addAll(dataset.recipes()));
-    removeIf(Recipe.class, recipe -> !recipes.contains(recipe.version()));
+    removeIf(RecipeEntry.class, entry -> !recipes.contains(entry.recipe().version()));
 
     Set<Long> wanted = referencedTables();
     removeIf(

@@ -8,8 +8,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
-import org.accrete.control.state.Recipe;
-import org.accrete.control.state.RestoredRecipe;
+import org.accrete.control.state.StagedRecipe;
 import org.accrete.core.query.FairShare;
 import org.accrete.core.table.Statistics;
 
@@ -103,19 +102,14 @@ final class DatasetBudget {
           dataset.owner(),
           state.bytesOf(dataset)
               + dataset.tables().stream().mapToLong(state::tableBytes).sum()
-              + dataset.recipes().stream()
-                  .flatMap(version -> state.find(Recipe.class, version).stream())
-                  .mapToLong(state::bytesOf)
-                  .sum());
+              + dataset.recipes().stream().mapToLong(state::recipeBytes).sum());
     }
     for (LoadEntry load : state.all(LoadEntry.class)) {
       chargeOpen(
           load.caller().analyst(),
           (load.phase() == LoadEntry.Phase.COMMITTED ? 0 : state.bytesOf(load))
               + load.tables().stream().mapToLong(table -> bytesOf(load, table)).sum()
-              + state.all(RestoredRecipe.class, load.id()).stream()
-                  .mapToLong(state::bytesOf)
-                  .sum());
+              + state.all(StagedRecipe.class, load.id()).stream().mapToLong(state::bytesOf).sum());
     }
   }
 

@@ -30,7 +30,6 @@ import org.accrete.control.message.Page;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
-import org.accrete.control.state.Recipe;
 import org.accrete.control.state.TableDescription;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Route;
@@ -380,7 +379,7 @@ public final class DatasetManager {
         new DatasetStatus.Provenance(
             stored.created(),
             stored.version(),
-            state.find(Recipe.class, stored.created()).isPresent(),
+            state.recipe(stored.created()).isPresent(),
             staleness().reason(dataset, stored.name())));
   }
 

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.accrete.control.api.Recipe;
 import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.Recipe;
 
 /**
  * The inputs of a new {@link Recipe}. A query may replace a relation that it reads, directly or
@@ -33,7 +33,7 @@ record RecipeInputs(List<Recipe.Input> kept, List<Recipe.Input> superseded) {
                     || recipeOf(now, input)
                         .filter(made -> outdated.contains(made.version()))
                         .isPresent());
-    for (Recipe recipe : state.all(Recipe.class)) {
+    for (Recipe recipe : state.recipes()) {
       if (recipe.inputs().stream().anyMatch(isSuperseded)) {
         outdated.add(recipe.version());
       }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.accrete.control.api.Invocation;
-import org.accrete.control.state.Recipe;
+import org.accrete.control.api.Recipe;
 
 /** Writes the commands that renew stale relations, each after those of its own stale inputs. */
 final class RenewalAdvice {

@@ -8,13 +8,15 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.RestoredRecipe;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
-import org.accrete.control.state.Recipe;
-import org.accrete.control.state.RestoredRecipe;
+import org.accrete.control.state.RecipeEntry;
+import org.accrete.control.state.StagedRecipe;
 import org.accrete.core.rows.RelationSchema;
 
 /**
@@ -45,8 +47,9 @@ final class RestoredRecipes {
     }
     if (load.phase() == LoadEntry.Phase.OPEN) {
       datasets.budget().checkRoomToLoad(load.caller().analyst());
-      workingState.put(restored);
-      datasets.budget().chargeOpen(load.caller().analyst(), state.bytesOf(restored));
+      StagedRecipe staged = new StagedRecipe(restored);
+      workingState.put(staged);
+      datasets.budget().chargeOpen(load.caller().analyst(), state.bytesOf(staged));
     }
   }
 
@@ -55,7 +58,8 @@ final class RestoredRecipes {
    */
   void adopt(LoadEntry load) {
     List<RestoredRecipe> staged =
-        state.all(RestoredRecipe.class, load.id()).stream()
+        state.all(StagedRecipe.class, load.id()).stream()
+            .map(StagedRecipe::restored)
             .sorted(Comparator.comparingLong(each -> each.recipe().version()))
             .toList();
     if (staged.isEmpty()) {
@@ -67,7 +71,7 @@ final class RestoredRecipes {
     long version = dataset.version();
     for (RestoredRecipe restored : staged) {
       version = workingState.issueVersion();
-      workingState.put(renumbered(restored, version, dataset.name(), byName));
+      workingState.put(new RecipeEntry(renumbered(restored, version, dataset.name(), byName)));
       for (String relation : restored.relations()) {
         long saved = version;
         byName.computeIfPresent(relation, (_, stored) -> stored.createdAt(saved));
@@ -78,7 +82,7 @@ final class RestoredRecipes {
   }
 
   void discard(LoadEntry load) {
-    state.all(RestoredRecipe.class, load.id()).forEach(workingState::remove);
+    state.all(StagedRecipe.class, load.id()).forEach(workingState::remove);
   }
 
   private static Recipe renumbered(

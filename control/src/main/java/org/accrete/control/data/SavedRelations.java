@@ -10,6 +10,7 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.IfMatch;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Save;
 import org.accrete.control.api.Versioned;
@@ -17,7 +18,7 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.QueryOutcome;
-import org.accrete.control.state.Recipe;
+import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.SaveTarget;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.rows.RelationSchema;
@@ -112,20 +113,20 @@ public final class SavedRelations {
     List<Save> saves = new ArrayList<>();
     byVersion.forEach((version, relations) ->
         state
-            .find(Recipe.class, version)
+            .recipe(version)
             .ifPresent(recipe ->
                 saves.add(
                     new Save(
                         version,
                         relations,
                         outdatedInputs(dataset, recipe),
-                        state.bytesOf(recipe)))));
+                        state.recipeBytes(recipe.version())))));
     return saves;
   }
 
   public Recipe recipe(long version) {
     return state
-        .find(Recipe.class, version)
+        .recipe(version)
         .orElseThrow(() -> Refusal.notFound("the saved relation has been dropped or replaced"));
   }
 
@@ -138,8 +139,8 @@ public final class SavedRelations {
   }
 
   private void keep(String dataset, Recipe recipe) {
-    workingState.put(recipe);
-    datasets.budget().charge(datasets.named(dataset).owner(), state.bytesOf(recipe));
+    workingState.put(new RecipeEntry(recipe));
+    datasets.budget().charge(datasets.named(dataset).owner(), state.recipeBytes(recipe.version()));
   }
 
   private void checkPermitted(Caller caller, String name) {

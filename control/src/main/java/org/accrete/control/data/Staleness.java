@@ -8,10 +8,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
-import org.accrete.control.state.Recipe;
 
 /**
  * Which saved relations are stale, at one version of the catalogue. One is stale if a relation that
@@ -34,7 +34,7 @@ final class Staleness {
 
   Staleness(Catalogue state) {
     this.state = state;
-    for (Recipe recipe : state.all(Recipe.class)) {
+    for (Recipe recipe : state.recipes()) {
       NavigableMap<String, String> found = new TreeMap<>();
       for (Recipe.Input input : recipe.inputs()) {
         Optional<String> change = changeOf(input);
@@ -88,7 +88,7 @@ final class Staleness {
 
   /** The recipe of the relation that has this name now, if that was saved. */
   Optional<Recipe> recipeOf(String dataset, String relation) {
-    return find(dataset, relation).flatMap(stored -> state.find(Recipe.class, stored.created()));
+    return find(dataset, relation).flatMap(stored -> state.recipe(stored.created()));
   }
 
   /** What has happened to the input since it was read, if anything. */

@@ -11,10 +11,10 @@ import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
+import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Save;
 import org.accrete.control.api.Timeline;
-import org.accrete.control.state.Recipe;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
 

@@ -8,10 +8,10 @@ import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.RestoredRecipe;
 import org.accrete.control.api.Versioned;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.RequestReceipt;
-import org.accrete.control.state.RestoredRecipe;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.control.api.ClusterPolicy;
+import org.accrete.control.api.Recipe;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Part;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +135,20 @@ public final class Catalogue {
       bytes += bytesByKey.getOrDefault(EntryKey.of(kind, number), 0L);
     }
     return bytes;
+  }
+
+  /** Oldest first. */
+  public List<Recipe> recipes() {
+    return all(RecipeEntry.class).stream().map(RecipeEntry::recipe).toList();
+  }
+
+  public Optional<Recipe> recipe(long version) {
+    return find(RecipeEntry.class, version).map(RecipeEntry::recipe);
+  }
+
+  /** What the recipe of this version takes on the heap, if there is one. */
+  public long recipeBytes(long version) {
+    return bytesOf(version, EntryKind.RECIPE);
   }
 
   public boolean hasTable(long table) {

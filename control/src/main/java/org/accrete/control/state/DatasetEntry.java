@@ -32,7 +32,7 @@ public record DatasetEntry(
    * A relation, with one table for its first load and one for each append.
    *
    * @param created the version at which it was loaded, saved or replaced. Since then it has only
-   *     gained rows. If it was saved, its {@link Recipe} has this number.
+   *     gained rows. If it was saved, its {@link RecipeEntry} has this number.
    * @param version that at which its rows last changed
    */
   public record StoredRelation(

@@ -54,11 +54,11 @@ public enum EntryKind {
   @Tag(31)
   TIMELINE(TimelineEntry.class, false),
   @Tag(20)
-  RECIPE(Recipe.class, false),
+  RECIPE(RecipeEntry.class, false),
   @Tag(21)
   SETTING_VERSION(SettingVersion.class, false),
   @Tag(22)
-  RESTORED_RECIPE(RestoredRecipe.class, false),
+  RESTORED_RECIPE(StagedRecipe.class, false),
   @Tag(18)
   RECEIPT(RequestReceipt.class, false),
   @Tag(19)

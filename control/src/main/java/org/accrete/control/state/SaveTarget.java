@@ -3,6 +3,7 @@ package org.accrete.control.state;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.accrete.control.api.Recipe;
 import org.accrete.core.wire.Tag;
 
 /**

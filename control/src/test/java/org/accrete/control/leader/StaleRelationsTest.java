@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.Optional;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Recipe;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.DatasetEntry;
-import org.accrete.control.state.Recipe;
 import org.accrete.core.query.QueryState;
 import org.junit.jupiter.api.Test;
 
@@ -120,7 +120,7 @@ class StaleRelationsTest extends QueryScenario {
   @Test
   void aVersionTellsGainedRowsFromAReplacement() {
     save("sky", REACH);
-    Recipe.Input read = cluster.state().all(Recipe.class).getFirst().inputs().getFirst();
+    Recipe.Input read = cluster.state().recipes().getFirst().inputs().getFirst();
     append(10);
     assertTrue(edge().created() <= read.version() && read.version() < edge().version());
 
@@ -148,11 +148,11 @@ class StaleRelationsTest extends QueryScenario {
     save("sky", REACH);
     save("sky", REACH);
     cluster.pass(1000);
-    assertEquals(1, cluster.state().count(Recipe.class));
+    assertEquals(1, cluster.state().recipes().size());
 
     drop("sky", Optional.of("reach"));
     cluster.pass(1000);
-    assertEquals(0, cluster.state().count(Recipe.class));
+    assertEquals(0, cluster.state().recipes().size());
   }
 
   /** A program that copies {@code DATASET.RELATION}. */
@@ -200,7 +200,7 @@ class StaleRelationsTest extends QueryScenario {
 
   private List<String> stale() {
     return cluster
-        .ask(new LeaderRequest.ListDatasets(), LeaderReply.Datasets.class)
+        .ask(new LeaderRequest.ListDatasets("", 1 << 20), LeaderReply.Datasets.class)
         .statuses()
         .stream()
         .flatMap(dataset ->

@@ -14,9 +14,9 @@ import org.accrete.client.api.SubmissionInfo;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Invocation;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Save;
-import org.accrete.control.state.Recipe;
 
 /** Saved relations' recipes, as the API and backups have them. */
 record RecipeRoutes(ClusterService service) {

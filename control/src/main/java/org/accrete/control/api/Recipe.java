@@ -1,12 +1,10 @@
-package org.accrete.control.state;
+package org.accrete.control.api;
 
 import java.util.List;
-import org.accrete.control.api.QueryRequest;
 import org.accrete.core.wire.Tag;
 
 /**
- * How the relations of one save were made. It is an entry of its own because a program and its
- * facts may take megabytes, and a {@link DatasetEntry} is logged whole at every append.
+ * How the relations of one save were made.
  *
  * @param version that of the save, which each of its relations has as {@code created}
  * @param request with the program and its facts
@@ -16,22 +14,15 @@ import org.accrete.core.wire.Tag;
  *     inputs stand for them in {@code inputs}. If there are any, the query cannot simply be run
  *     again.
  */
-@Tag(20)
 public record Recipe(
     @Tag(1) long version,
     @Tag(2) QueryRequest request,
     @Tag(3) List<Input> inputs,
     @Tag(4) List<String> outputs,
-    @Tag(5) List<Input> superseded)
-    implements CatalogueEntry {
+    @Tag(5) List<Input> superseded) {
   /** A stored relation, at the version that a query read. */
   public record Input(@Tag(1) String dataset, @Tag(2) String relation, @Tag(3) long version) {
     /** For a version that this cluster has no number for. It is older than any. */
     public static final long UNKNOWN = -1;
-  }
-
-  @Override
-  public EntryKey key() {
-    return EntryKey.of(EntryKind.RECIPE, version);
   }
 }
