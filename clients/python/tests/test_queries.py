@@ -126,6 +126,7 @@ def test_analysts_keep_to_their_own_work(cluster, folder, monkeypatch):
 
 
 def test_another_clusters_certificate_is_not_trusted(cluster, folder, tmp_path):
-    accrete.command.run("credentials", tmp_path / "other")
+    other = ["--data", tmp_path / "data", "--credentials", tmp_path / "other"]
+    accrete.command.run("init", "--coordinators", "127.0.0.1:1", *other)
     with pytest.raises(accrete.Unavailable, match="CERTIFICATE_VERIFY_FAILED"):
         accrete.connect(folder, certificate=tmp_path / "other/cluster.pem")

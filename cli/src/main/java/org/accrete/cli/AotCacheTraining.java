@@ -44,7 +44,7 @@ public final class AotCacheTraining {
     // Large enough for the engine's loops to be compiled, so that their profiles are recorded.
     run("generate universe --rows 2M -D large");
     run("run lineage -F large -D out -j 2 --memory 1G");
-    run("credentials .accrete/credentials");
+    run("init --data node --credentials .accrete/credentials --coordinators " + address);
     String node =
         "node --data node -j 1 --memory 512M --partitions 2 --listen %s --coordinators %s"
             .formatted(address, address);

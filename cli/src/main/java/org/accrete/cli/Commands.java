@@ -6,9 +6,10 @@ import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.command.RootCommand;
 import org.accrete.cli.command.cluster.ClusterCommand;
 import org.accrete.cli.command.cluster.ConsoleCommand;
-import org.accrete.cli.command.cluster.CredentialsCommand;
+import org.accrete.cli.command.cluster.InitCommand;
 import org.accrete.cli.command.cluster.LimitsCommand;
 import org.accrete.cli.command.cluster.NodeCommand;
+import org.accrete.cli.command.cluster.RecoverCommand;
 import org.accrete.cli.command.cluster.RevokeCommand;
 import org.accrete.cli.command.cluster.TokenCommand;
 import org.accrete.cli.command.data.BackupCommand;
@@ -64,8 +65,9 @@ final class Commands {
           CancelCommand.class,
           FetchCommand.class,
           SnapshotCommand.class,
+          InitCommand.class,
           NodeCommand.class,
-          CredentialsCommand.class,
+          RecoverCommand.class,
           TokenCommand.class,
           RevokeCommand.class,
           LimitsCommand.class,

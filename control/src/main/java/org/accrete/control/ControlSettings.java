@@ -12,6 +12,7 @@ import org.accrete.core.env.NodeId;
  * @param rack empty if the operator named none
  * @param incarnation drawn at random each time the node starts
  * @param seeds the members through which it first looks for the cluster
+ * @param folder the id of its folder; empty if that has none
  * @param partitions how many there are to be; 0 to suit the nodes present at the first table
  * @param copies on how many hosts loaded and saved data is to be
  * @param memoryBytes the bound on the process, from which the usual quota follows
@@ -26,6 +27,7 @@ public record ControlSettings(
     List<NodeId> seeds,
     long pid,
     String dataDirectory,
+    String folder,
     int partitions,
     int copies,
     long memoryBytes,
@@ -33,6 +35,6 @@ public record ControlSettings(
 
   NodeIdentity identity() {
     return new NodeIdentity(
-        id, host, workers, memoryBytes, incarnation, pid, dataDirectory, rack, copies);
+        id, host, workers, memoryBytes, incarnation, pid, dataDirectory, rack, copies, folder);
   }
 }

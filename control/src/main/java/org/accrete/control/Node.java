@@ -19,8 +19,6 @@ import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.HeartbeatSettings;
-import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.CatalogueEdits;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.tree.CoordinatorDirectory;
@@ -107,7 +105,7 @@ public final class Node implements Network.Receiver {
     treeRouter =
         new TreeRouter(self.id(), timings, scheduler, network, this::ancestors, this::handle);
     sender = new ControlSender(network, treeRouter, (to, _, frame) -> treeRouter.reply(to, frame));
-    committedState = new CommittedState(scheduler);
+    committedState = new CommittedState(scheduler::nanos);
     peerMonitor = new PeerMonitor(self, timings, scheduler, sender);
     Network watched =
         (to, traffic, frame) -> {
@@ -253,11 +251,7 @@ public final class Node implements Network.Receiver {
     switch (message) {
       case ControlMessage.Ping ping -> treeNode.ping(from, ping);
       case ControlMessage.Pong pong -> treeNode.pong(from, pong);
-      case ControlMessage.Update update -> {
-        if (treeNode.sharedState().position().hasCluster() || mayJoin(update.edits())) {
-          treeNode.update(update);
-        }
-      }
+      case ControlMessage.Update update -> treeNode.update(update);
       case ControlMessage.UpdatePiece piece ->
           treeNode.assemble(from, piece).ifPresent(update -> handle(from, update));
       case ControlMessage.PieceRequest request -> treeNode.pieceRequested(from, request);
@@ -286,11 +280,7 @@ public final class Node implements Network.Receiver {
             .map(ControlMessage.JoinRefused::new)
             .ifPresent(refusal -> sender.send(request.identity().id(), refusal));
       }
-      case ControlMessage.Referral referral -> {
-        if (consensus.mayJoin(referral.coordinators())) {
-          coordinators.refer(referral.coordinators());
-        }
-      }
+      case ControlMessage.Referral referral -> coordinators.refer(referral.coordinators());
       case ControlMessage.JoinRefused(String reason) -> keptOut(reason);
       case ControlMessage.Suspicion doubt ->
           ifLeading(leader -> leader.membership().suspicion(from, doubt));
@@ -302,12 +292,6 @@ public final class Node implements Network.Receiver {
 
   private void ifLeading(Consumer<Leader> action) {
     lifecycle.leader().ifPresent(action);
-  }
-
-  private boolean mayJoin(CatalogueEdits state) {
-    Catalogue offered = new Catalogue();
-    offered.apply(state);
-    return consensus.mayJoin(offered.view().coordinators());
   }
 
   private void keptOut(String reason) {

@@ -2,19 +2,24 @@ package org.accrete.server;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.accrete.control.port.ClusterLineage;
 import org.accrete.core.env.NodeId;
+import org.accrete.server.process.DataFolder;
 import org.accrete.server.security.Credentials;
 import org.accrete.server.security.NodeTls;
 import org.accrete.server.security.Tls;
 import org.accrete.server.security.TokenSigner;
 
 /** Where a node listens and what guards it, checked before anything is started. */
-record ListenerConfig(InetSocketAddress address, TokenSigner tokens, Optional<NodeTls> tls) {
+record ListenerConfig(
+    InetSocketAddress address, TokenSigner tokens, ClusterLineage lineage, Optional<NodeTls> tls) {
   private static final Pattern ADDRESS = Pattern.compile("(.+):([0-9]{1,5})");
 
   static ListenerConfig of(ServerSettings settings) throws StartFailure {
@@ -29,16 +34,13 @@ record ListenerConfig(InetSocketAddress address, TokenSigner tokens, Optional<No
         };
     Credentials credentials = new Credentials(settings.credentials());
     try {
-      if (loopback && !encrypted) {
-        Credentials.create(credentials.folder());
+      if (loopback && predatesInit(credentials, settings.data())) {
+        Credentials.createWithTls(credentials.folder());
       } else if (!credentials.exist() || (encrypted && !credentials.haveTls())) {
         throw new StartFailure(
-            """
-            listening on %s needs credentials, and %s has none.
-            Run 'accrete credentials FOLDER' once, copy FOLDER to every machine, and start each \
-            node with --credentials FOLDER.\
-            """
-                .formatted(settings.listen(), credentials.folder()));
+            ("there are no credentials%s in %s. Copy the cluster's there, or name them with"
+                    + " --credentials. For a new cluster, run `accrete init` once")
+                .formatted(credentials.exist() ? " for TLS" : "", credentials.folder()));
       }
       Optional<NodeTls> tls = Optional.empty();
       if (encrypted) {
@@ -46,7 +48,7 @@ record ListenerConfig(InetSocketAddress address, TokenSigner tokens, Optional<No
       } else if (loopback && credentials.haveTls()) {
         tls = Optional.of(Tls.forNode(credentials).optional());
       }
-      return new ListenerConfig(listen, credentials.tokens(), tls);
+      return new ListenerConfig(listen, credentials.tokens(), credentials.lineage(), tls);
     } catch (IOException | IllegalArgumentException e) {
       throw new StartFailure(
           "cannot use the credentials in %s (%s); copy them again from another node"
@@ -56,6 +58,16 @@ record ListenerConfig(InetSocketAddress address, TokenSigner tokens, Optional<No
 
   String url(NodeId node) {
     return (tls.filter(NodeTls::required).isPresent() ? "https://" : "http://") + node + "/";
+  }
+
+  /**
+   * On loopback, a cluster that is older than {@code accrete init} may have no certificate, or have
+   * lost its credentials. Its folders must still open.
+   */
+  private static boolean predatesInit(Credentials credentials, Path data) throws IOException {
+    return credentials.exist()
+        ? credentials.lineage().cluster() == 0 && Files.isWritable(credentials.folder())
+        : DataFolder.clusterOf(data) != 0;
   }
 
   private static void checkNames(ServerSettings settings) throws StartFailure {

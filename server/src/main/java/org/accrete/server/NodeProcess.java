@@ -14,12 +14,14 @@ import java.util.logging.Logger;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.Node;
 import org.accrete.control.api.Caller;
+import org.accrete.control.port.ClusterLineage;
 import org.accrete.control.port.FolderIdentity;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.consensus.RaftConsensus;
 import org.accrete.server.consensus.SoloConsensus;
 import org.accrete.server.http.HttpServer;
+import org.accrete.server.identity.ClusterCreation;
 import org.accrete.server.process.BuildId;
 import org.accrete.server.process.CoordinatorRecord;
 import org.accrete.server.process.DataFolder;
@@ -94,10 +96,9 @@ public final class NodeProcess implements AutoCloseable {
 
   private void serve(ListenerConfig port) throws IOException, StartFailure {
     AllowedFolders allowed = allowedFolders();
-    DataFolder folder = own(new DataFolder(settings.data()));
+    DataFolder folder = own(ClusterCreation.open(settings.data(), port.lineage()));
     NodeId self = new NodeId(settings.advertise());
-    CoordinatorRecord identity =
-        own(new CoordinatorRecord(folder, settings.credentials(), self, settings.coordinatorIds()));
+    CoordinatorRecord identity = own(new CoordinatorRecord(folder, settings.credentials(), self));
     TcpTransport transport =
         new TcpTransport(
             self,
@@ -120,12 +121,8 @@ public final class NodeProcess implements AutoCloseable {
             NodeRuntime.assemble(
                 settings, folder, transport, transport::bytesSent, identity, consensus));
     Supplier<Optional<String>> obstacle =
-        () ->
-            transport
-                .obstacle()
-                .or(nodeRuntime.node()::obstacle)
-                .or(identity::obstacle)
-                .or(consensus::obstacle);
+        () -> transport.obstacle().or(nodeRuntime.node()::obstacle).or(consensus::obstacle);
+
     publish(nodeRuntime, port.tokens(), port.url(self), allowed, obstacle);
     boolean insecure = settings.encryption() == ServerSettings.Encryption.INSECURE_PLAINTEXT;
     HttpServer http = own(new HttpServer(api.join(), insecure));
@@ -146,7 +143,7 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   private void runAlone() throws IOException {
-    DataFolder folder = own(new DataFolder(settings.data()));
+    DataFolder folder = own(new DataFolder(settings.data(), ClusterLineage.UNKNOWN));
     SoloConsensus consensus = own(new SoloConsensus(new NodeId(settings.advertise())));
     CompletableFuture<Node> node = new CompletableFuture<>();
     Network network = (self, traffic, frame) -> node.join().receive(self, traffic, frame);

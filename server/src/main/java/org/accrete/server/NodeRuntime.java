@@ -64,6 +64,7 @@ record NodeRuntime(
                 settings.coordinatorIds(),
                 ProcessHandle.current().pid(),
                 folder.root().toString(),
+                folder.id(self),
                 settings.partitions(),
                 settings.copies(),
                 settings.memoryBytes(),

@@ -14,7 +14,7 @@ import org.accrete.core.env.NodeId;
  *
  * @param listen {@code HOST:PORT}
  * @param advertise the {@code HOST:PORT} by which others reach this node, and so its name
- * @param coordinators the first coordinators, at most five; later on, any members
+ * @param coordinators where to look for the cluster: at most five of its members
  * @param hostId nodes with the same one may be lost together
  * @param rack hosts with the same one may be lost together; empty for none
  * @param memoryBytes the bound on the whole process; see {@link MemoryPlan}
@@ -22,7 +22,7 @@ import org.accrete.core.env.NodeId;
  * @param expectedNodes how many nodes the cluster waits for before it forms
  * @param partitions fixed when the cluster forms; 0 to have it follow the nodes and their threads
  * @param copies on how many hosts loaded and saved data is to be
- * @param credentials the folder that {@code Credentials.create} made
+ * @param credentials the folder that {@code accrete init} made
  * @param allowedFolders where loads may read files on this node
  * @param backupFolder where this node may write and read backups
  * @param failureTimeout its floor, if the operator has set one

@@ -30,6 +30,9 @@ import org.accrete.client.HttpTransport;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Json;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.identity.ClusterCreation;
+import org.accrete.server.identity.Survivor;
 import org.accrete.server.process.Logs;
 import org.accrete.server.security.Credentials;
 import org.accrete.server.security.Tls;
@@ -40,27 +43,50 @@ final class InProcessCluster implements AutoCloseable {
   private final Map<Integer, NodeProcess> running = new HashMap<>();
   private final HttpClient http;
   private final String scheme;
-  private final String operator;
+  private String operator;
   private final Optional<SSLContext> trust;
 
   InProcessCluster(Path root, int count, ServerSettings.Encryption encryption) throws Exception {
     boolean tls = encryption == ServerSettings.Encryption.ALWAYS;
     Path keys = root.resolve("credentials");
-    Credentials credentials = tls ? Credentials.createWithTls(keys) : Credentials.create(keys);
+    Credentials credentials = new Credentials(keys);
+    List<String> addresses = freeAddresses(count);
+    List<String> coordinators = addresses.subList(0, Math.min(count, 3));
+    init(root, coordinators);
+    if (tls) {
+      Credentials.createWithTls(keys);
+    }
     operator = credentials.operatorToken();
     scheme = tls ? "https://" : "http://";
     trust = tls ? Optional.of(Tls.forClient(credentials.certificate())) : Optional.empty();
     HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     http = trust.map(client::sslContext).orElse(client).build();
-    List<String> addresses = freeAddresses(count);
     Files.createDirectories(root.resolve("allowed"));
     for (String address : addresses) {
-      settings.add(
-          settings(root, address, addresses.subList(0, count < 3 ? 1 : 3), count, encryption));
+      settings.add(settings(root, address, coordinators, count, encryption));
       running.put(running.size(), NodeProcess.start(settings.getLast()));
       Logs.configure(Level.SEVERE);
     }
     awaitReady();
+  }
+
+  static void init(Path root, List<String> coordinators) throws IOException {
+    ClusterCreation.init(
+        folder(root, coordinators.getFirst()),
+        new Credentials(root.resolve("credentials")),
+        coordinators.stream().map(NodeId::new).toList());
+  }
+
+  /** Recovers from the folder of a node, with every node stopped. */
+  void recover(int node) throws IOException {
+    Credentials credentials = new Credentials(settings.get(node).credentials());
+    Survivor survivor = Survivor.read(folder(node), credentials.lineage()).orElseThrow();
+    ClusterCreation.recover(survivor, folder(node), credentials, survivor.log().coordinators());
+    operator = credentials.operatorToken();
+  }
+
+  private static Path folder(Path root, String address) {
+    return root.resolve(address.replace(':', '-'));
   }
 
   void awaitReady() throws Exception {
@@ -78,7 +104,7 @@ final class InProcessCluster implements AutoCloseable {
       int count,
       ServerSettings.Encryption encryption) {
     return new ServerSettings(
-        root.resolve(address.replace(':', '-')),
+        folder(root, address),
         address,
         address,
         coordinators,

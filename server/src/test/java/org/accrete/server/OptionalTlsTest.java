@@ -17,8 +17,12 @@ class OptionalTlsTest {
   /** A client that has a certificate never tries plain text. */
   @Test
   void aNodeOnLoopbackThatHasAKeyAlsoTakesTls(@TempDir Path root) throws Exception {
-    Credentials credentials = Credentials.createWithTls(root.resolve("credentials"));
+
     try (var nodes = new InProcessCluster(root, 2, ServerSettings.Encryption.OFF_LOOPBACK)) {
+      Credentials credentials = Credentials.createWithTls(root.resolve("credentials"));
+      nodes.stop(1);
+      nodes.start(1);
+      nodes.awaitReady();
       HttpTransport secure =
           new HttpTransport(
               nodes.operator(), Optional.of(Tls.forClient(credentials.certificate())));

@@ -13,6 +13,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.server.ServerSettings.Encryption;
+import org.accrete.server.security.Credentials;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +25,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A node that cannot start says why, and what to do. */
 class StartTest {
   @TempDir Path root;
+
+  @BeforeEach
+  void makeCredentials() throws IOException {
+    Credentials.create(root.resolve("credentials"));
+  }
 
   private String refusal(String address, List<String> coordinators) {
     ServerSettings settings =
@@ -35,8 +43,10 @@ class StartTest {
   }
 
   @Test
-  void offLoopbackWithoutCredentials() {
-    assertSays("accrete credentials", refusal("192.0.2.1:7400", List.of("192.0.2.1:7400")));
+  void withoutCredentials() throws IOException {
+    FileUtils.deleteFully(root.resolve("credentials"));
+    assertSays("accrete init", refusal("192.0.2.1:7400", List.of("192.0.2.1:7400")));
+    assertSays("accrete init", refusal("127.0.0.1:1", List.of("127.0.0.1:1")));
   }
 
   @Test
@@ -72,7 +82,8 @@ class StartTest {
   @Test
   @Timeout(180)
   void anExpectedNodeThatHasJoinedIsNotWaitedForAgain() throws Exception {
-    try (InProcessCluster nodes = new InProcessCluster(root, 3, Encryption.OFF_LOOPBACK)) {
+    try (InProcessCluster nodes =
+        new InProcessCluster(root.resolve("cluster"), 3, Encryption.OFF_LOOPBACK)) {
       nodes.stop(2);
       ClusterStatus status;
       do {
@@ -86,13 +97,25 @@ class StartTest {
   }
 
   @Test
-  void theStatusSaysThatOneHostHasTheOnlyCoordinator() throws Exception {
-    try (InProcessCluster nodes = new InProcessCluster(root, 2, Encryption.OFF_LOOPBACK)) {
-      String status =
-          InProcessCluster.text(
-              nodes.send(1, nodes.operator(), "GET", "/api/v1/cluster", new byte[0]));
-      assertSays("\"redundancy_warning\":\"Every coordinator is on " + nodes.address(0), status);
-      assertSays("\"degraded\":true", status);
+  @Timeout(180)
+  void aClusterThatWasMadeForOneHostTellsANodeOfAnotherWhatToDo() throws Exception {
+    Path folder = root.resolve("cluster");
+    try (InProcessCluster nodes = new InProcessCluster(folder, 1, Encryption.OFF_LOOPBACK);
+        var _ =
+            NodeProcess.start(
+                InProcessCluster.settings(
+                    folder,
+                    InProcessCluster.freeAddresses(1).getFirst(),
+                    List.of(nodes.address(0)),
+                    1,
+                    Encryption.OFF_LOOPBACK))) {
+      ClusterStatus status;
+      do {
+        Thread.sleep(20);
+        status = nodes.get(0, "/api/v1/cluster", ClusterStatus.class);
+        assertEquals(1, status.nodes().size());
+      } while (status.warnings().isEmpty());
+      assertSays("accrete recover", status.warnings().getFirst());
     }
   }
 
@@ -104,7 +127,7 @@ class StartTest {
   @CsvSource({
     "store/parts/1, cluster, earlier release",
     "consensus/log/x/current/log_0-9, cluster, earlier release",
-    "store/parts/1, format-4.cluster-0000000000000001, format version 4",
+    "store/parts/1, format-5.cluster-0000000000000001, format version 5",
     "store/format-2.cluster-0000000000000002, format-2.cluster-0000000000000001, mixes the files"
   })
   void aFolderThatCannotBeReadIsLeftAlone(String one, String other, String reason)

@@ -7,10 +7,12 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.HttpReply;
 import org.accrete.server.ServerSettings.Encryption;
+import org.accrete.server.security.Credentials;
 import org.accrete.workloads.GeneratorSpec;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -36,7 +38,12 @@ class WrongStartTest {
       awaitRefusal(nodes, 1, "old folders");
 
       nodes.stop(0);
-      Files.delete(nodes.folder(0).resolve("last-seen"));
+      Files.deleteIfExists(nodes.folder(0).resolve("last-seen"));
+      nodes.start(0);
+      awaitRefusal(nodes, 1, "old folders");
+
+      nodes.stop(0);
+      nodes.recover(0);
       nodes.start(0);
       assertEquals(List.of("early"), datasets(nodes));
     }
@@ -56,13 +63,13 @@ class WrongStartTest {
       startOn(nodes, 1, "backup");
       awaitRefusal(nodes, 1, "old folders");
       nodes.stop(0);
-      Files.delete(nodes.folder(0).resolve("last-seen"));
+      nodes.recover(0);
       nodes.start(0);
       load(nodes, "precious");
       stopAndCopy(nodes, 1, "right");
 
       startOn(nodes, 1, "abandoned");
-      awaitRefusal(nodes, 1, "old folders");
+      awaitRefusal(nodes, 1, "has no log");
 
       nodes.stop(0);
       startOn(nodes, 1, "right");
@@ -85,9 +92,47 @@ class WrongStartTest {
     }
   }
 
+  @Test
+  void foundersThatNobodyContradicts() throws Exception {
+    try (InProcessCluster nodes = new InProcessCluster(root, 3, Encryption.OFF_LOOPBACK)) {
+      load(nodes, "precious");
+      stopAndCopy(nodes, 3, "right");
+      FileUtils.deleteFully(root.resolve("credentials/founded"));
+      for (int node = 0; node < 3; node++) {
+        FileUtils.deleteFully(nodes.folder(node));
+        nodes.start(node);
+      }
+      awaitRefusal(nodes, 3, "accrete init");
+
+      stopAndCopy(nodes, 3, "wrong");
+      startOn(nodes, 3, "right");
+      assertEquals(List.of("precious"), datasets(nodes));
+    }
+  }
+
+  /** The token is signed as a node would sign it whose clock was thousands of years ahead. */
+  @Test
+  void aTokenThatARestoreTookFromTheLogIsRevokedThoughAFastClockMadeIt() throws Exception {
+    try (InProcessCluster nodes = new InProcessCluster(root, 1, Encryption.OFF_LOOPBACK)) {
+      String operator = nodes.operator();
+      String ada =
+          new Credentials(root.resolve("credentials"))
+              .tokens()
+              .mint("ada", Optional.empty(), 900_000_000_000_000_000L);
+      assertEquals(200, nodes.send(0, ada, "GET", "/api/v1/datasets", new byte[0]).status());
+      nodes.stop(0);
+      nodes.recover(0);
+      nodes.start(0);
+      nodes.awaitReady();
+      for (String token : List.of(operator, ada)) {
+        assertEquals(401, nodes.send(0, token, "GET", "/api/v1/datasets", new byte[0]).status());
+      }
+    }
+  }
+
   /** A link to nowhere cannot be written through, whoever runs the test. */
   @Test
-  void aFounderThatCannotKeepARecordFoundsNothingButStillServesItsCluster() throws Exception {
+  void aCoordinatorThatCannotKeepARecordStillServesItsCluster() throws Exception {
     try (InProcessCluster nodes = new InProcessCluster(root, 1, Encryption.OFF_LOOPBACK)) {
       load(nodes, "precious");
       stopAndCopy(nodes, 1, "right");
@@ -96,7 +141,7 @@ class WrongStartTest {
       Files.createSymbolicLink(records, root.resolve("unmounted/founded"));
       FileUtils.deleteFully(nodes.folder(0));
       nodes.start(0);
-      awaitRefusal(nodes, 1, "cannot keep a record");
+      awaitRefusal(nodes, 1, "has no log");
 
       nodes.stop(0);
       startOn(nodes, 1, "right");

@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.Terminal;
 import org.accrete.client.api.ClusterStatus;
+import org.accrete.server.identity.Survivor;
 import org.accrete.server.security.Credentials;
 import org.accrete.server.security.OwnerOnly;
 
@@ -38,7 +39,7 @@ public final class LocalCluster {
     return folder;
   }
 
-  /** Chooses ports and makes credentials, unless the folder holds a cluster already. */
+  /** Chooses ports and makes a cluster, unless the folder holds a cluster already. */
   public void create(int nodes, LocalClusterConfig.Settings settings) throws IOException {
     try (FileChannel _ = folder.lock()) {
       if (!folder.exists()) {
@@ -52,6 +53,39 @@ public final class LocalCluster {
     try (FileChannel _ = folder.lock()) {
       LocalClusterConfig config = new LocalClusterConfig(settings, folder.config().nodes());
       save(config.plus(PortRegistry.reserve(moreNodes, folder.path())));
+    }
+  }
+
+  /**
+   * Adds nodes, and starts none. A cluster that thereby leaves its one host is stopped, and
+   * recovered with coordinators on several. Returns whether that was so.
+   */
+  public boolean add(int nodes) throws IOException {
+    LocalClusterConfig before = folder.config();
+    reconfigure(before.settings(), nodes);
+    boolean leavesItsHost = before.hasOneHost() && !folder.config().hasOneHost();
+    if (leavesItsHost) {
+      stop();
+      recover(latestLog());
+    }
+    return leavesItsHost;
+  }
+
+  /** The latest of the logs in the nodes' folders. The nodes must be stopped. */
+  public Survivor latestLog() throws IOException {
+    return new LocalIdentity(folder, folder.config()).latestLog();
+  }
+
+  /** Gives the stopped cluster a new identity and this log's data, and returns its id. */
+  public long recover(Survivor survivor) throws IOException {
+    try (FileChannel _ = folder.lock()) {
+      LocalClusterConfig config = folder.config();
+      config =
+          LocalClusterConfig.of(
+              config.settings(),
+              config.nodes().stream().map(LocalClusterConfig.Node::port).toList());
+      folder.save(config);
+      return new LocalIdentity(folder, config).recover(survivor);
     }
   }
 
@@ -77,6 +111,9 @@ public final class LocalCluster {
     try (FileChannel _ = folder.lock()) {
       LocalClusterConfig config = folder.config();
       List<NodeLauncher> down = launchers().stream().filter(each -> each.find().isEmpty()).toList();
+      if (down.size() == config.nodes().size()) {
+        new LocalIdentity(folder, config).requireALog();
+      }
       down.forEach(launcher -> requireFreePort(launcher.node()));
       OwnerOnly.folder(folder.logs());
       for (NodeLauncher launcher : down) {
@@ -108,13 +145,12 @@ public final class LocalCluster {
   }
 
   private void save(LocalClusterConfig config) throws IOException {
+    folder.save(config);
+    new LocalIdentity(folder, config).initIfAbsent();
     // Without --tls the key is for curl and Prometheus, which never see a temporary cluster.
     if (config.settings().tls() || !temporary) {
       Credentials.createWithTls(folder.credentials());
-    } else {
-      Credentials.create(folder.credentials());
     }
-    folder.save(config);
   }
 
   private List<NodeLauncher> launchers() throws IOException {

@@ -1,15 +1,15 @@
 package org.accrete.cli.local;
 
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.accrete.control.placement.CoordinatorSpread;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster's nodes and settings: all that is needed to start it again. */
 public record LocalClusterConfig(Settings settings, List<Node> nodes) {
-  private static final int COORDINATORS = 3;
 
   /**
    * What all nodes share.
@@ -52,47 +52,70 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
     }
   }
 
-  /** One process. Its host is only a label, which says what may be lost together. */
+  /**
+   * One process. Its host is only a label, which says what may be lost together.
+   *
+   * @param coordinator whether {@code init} and {@code recover} make it one
+   */
   public record Node(String name, int port, String host, boolean coordinator) {
     public String address() {
       return "127.0.0.1:" + port;
     }
   }
 
-  /**
-   * A node for each port. Three are coordinators, on as many hosts as there are to choose from. But
-   * two hosts get equally many, so that no commit can be on one of them alone.
-   */
+  /** A node for each port. */
   static LocalClusterConfig of(Settings settings, List<Integer> ports) {
-    int hosts = Math.ceilDiv(ports.size(), settings.nodesPerHost());
-    int wanted = ports.size() < COORDINATORS ? 1 : COORDINATORS;
-    if (hosts == 2) {
-      wanted = 2 * Math.min(2, ports.size() - settings.nodesPerHost());
-    }
-    Set<Integer> coordinators = new HashSet<>();
-    for (int place = 0; place < settings.nodesPerHost(); place++) {
-      for (int node = place;
-          node < ports.size() && coordinators.size() < wanted;
-          node += settings.nodesPerHost()) {
-        coordinators.add(node);
-      }
-    }
-    return new LocalClusterConfig(settings, List.of()).plus(ports, coordinators);
+    return new LocalClusterConfig(settings, List.of()).plus(ports);
   }
 
-  /** This configuration with a worker for each of the ports. */
+  /** This configuration with one more node for each of the ports. */
   LocalClusterConfig plus(List<Integer> ports) {
-    return plus(ports, Set.of());
+    if (ports.isEmpty()) {
+      return this;
+    }
+    List<Integer> all = Stream.concat(nodes.stream().map(Node::port), ports.stream()).toList();
+    List<Integer> coordinators = chooseCoordinators(all.size());
+    return new LocalClusterConfig(
+        settings,
+        IntStream.range(0, all.size())
+            .mapToObj(index ->
+                new Node(
+                    "node" + index,
+                    all.get(index),
+                    "host" + index / settings.nodesPerHost(),
+                    coordinators.contains(index)))
+            .toList());
   }
 
-  private LocalClusterConfig plus(List<Integer> ports, Set<Integer> coordinators) {
-    List<Node> all = new ArrayList<>(nodes);
-    for (int port : ports) {
-      int index = all.size();
-      String host = "host" + index / settings.nodesPerHost();
-      all.add(new Node("node" + index, port, host, coordinators.contains(index)));
-    }
-    return new LocalClusterConfig(settings, List.copyOf(all));
+  boolean hasOneHost() {
+    return nodes.size() <= settings.nodesPerHost();
+  }
+
+  /**
+   * Those that the leader would choose, on as many racks and hosts as there are. But two hosts get
+   * equally many, so that no commit can be on one of them alone.
+   */
+  private List<Integer> chooseCoordinators(int count) {
+    int perHost = settings.nodesPerHost();
+    int perRack = Math.max(1, settings.hostsPerRack());
+    int hosts = Math.ceilDiv(count, perHost);
+    int wanted =
+        switch (hosts) {
+          case 1 -> count < CoordinatorSpread.FEW ? 1 : CoordinatorSpread.FEW;
+          case 2 -> 2 * Math.min(2, count - perHost);
+          default ->
+              CoordinatorSpread.wanted(
+                  IntStream.iterate(hosts, left -> left > 0, left -> left - perRack)
+                      .mapToObj(left -> Math.min(left, perRack))
+                      .toList());
+        };
+    return IntStream.range(0, count)
+        .boxed()
+        .sorted(
+            Comparator.comparing((Integer node) -> node % perHost)
+                .thenComparing(node -> node / perHost % perRack))
+        .limit(wanted)
+        .toList();
   }
 
   /** Like a host, a rack is only a label. */

@@ -13,6 +13,7 @@ class LocalClusterConfigTest {
     "1, 1, host0",
     "2, 1, host0 host1",
     "4, 1, host0 host1 host2",
+    "6, 1, host0 host1 host2 host3 host4",
     "7, 3, host0 host1 host2",
     "3, 2, host0 host1",
     "4, 2, host0 host0 host1 host1"
@@ -22,8 +23,7 @@ class LocalClusterConfigTest {
         new LocalClusterConfig.Settings(
             1, 1L << 30, 0, nodesPerHost, 0, false, List.of(), null, 0, 0, 0);
     LocalClusterConfig config =
-        LocalClusterConfig.of(settings, IntStream.range(1, nodes + 1).boxed().toList())
-            .plus(List.of(99));
+        LocalClusterConfig.of(settings, IntStream.range(1, nodes + 1).boxed().toList());
     assertEquals(
         List.of(hosts.split(" ")),
         config.nodes().stream()

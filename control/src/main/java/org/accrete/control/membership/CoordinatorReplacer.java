@@ -8,20 +8,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.ControlMessage;
+import org.accrete.control.placement.CoordinatorSpread;
+import org.accrete.control.placement.CoordinatorSpread.Crowding;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Member;
 import org.accrete.core.env.NodeId;
 
 /**
- * Keeps the number of voting coordinators up, by having a worker take the place of one that stays
- * away, or is being drained. It also adds a third to two. Consensus makes the change safely
- * whatever is asked of it; this class only chooses.
+ * Keeps as many voting coordinators as {@link CoordinatorSpread} wants, on as many hosts and racks
+ * as there are. A worker takes the place of one that stays away, or is being drained. Consensus
+ * makes each change safely whatever is asked of it; this class only chooses.
  *
  * <p>A replacement costs one copy of the log, and the old coordinator can return as a worker. So
  * there is no need to be sure that it is gone for good.
@@ -29,9 +32,6 @@ import org.accrete.core.env.NodeId;
 final class CoordinatorReplacer {
   /** Long enough for a restart, in failure timeouts: about ten seconds. */
   private static final int TIMEOUTS_BEFORE_REPLACEMENT = 7;
-
-  /** With fewer, those that stay are no majority, and could not finish a replacement. */
-  private static final int FEWEST_TO_REPLACE = 3;
 
   private final LeaderContext context;
   private final WorkingState workingState;
@@ -63,8 +63,8 @@ final class CoordinatorReplacer {
     referOneOf(longAbsent);
     if (mayReplace
         && now >= replaceAtMillis
-        && (toReplace(voters, longAbsent).stream().anyMatch(leaving -> replace(leaving, voters))
-            || addThird(voters))) {
+        && (toReplace(voters, longAbsent).stream().anyMatch(leaving -> release(leaving, voters))
+            || (absent(voters).isEmpty() && improve(voters.members(), longAbsent)))) {
       replaceAtMillis = now + context.timings().silenceNanos() / 1_000_000;
     }
   }
@@ -75,22 +75,25 @@ final class CoordinatorReplacer {
       throw Refusal.unavailable(node + " is just becoming a coordinator; try again");
     }
     List<NodeId> members = new ArrayList<>(context.consensus().voters().members());
-    if (members.contains(node) && members.size() < FEWEST_TO_REPLACE) {
+    if (members.contains(node) && members.size() < CoordinatorSpread.FEW) {
       throw Refusal.failed(
           "%s must keep running: it is a coordinator, and only a cluster with three or more can replace one"
               .formatted(node));
     }
     for (NodeId leaving : List.copyOf(members)) {
       if (leaving.equals(node) || isDraining(leaving)) {
-        NodeId successor =
+        Optional<NodeId> successor =
             successors(leaving, members)
+                .map(Member::id)
                 .filter(other -> !other.equals(node))
-                .findFirst()
-                .orElseThrow(() ->
-                    Refusal.failed(
-                        "draining %s would leave no worker to replace the coordinator %s; add a node on another host first"
-                            .formatted(node, leaving)));
-        members.set(members.indexOf(leaving), successor);
+                .findFirst();
+        if (successor.isEmpty() && !canDoWithout(leaving, members)) {
+          throw Refusal.failed(
+              "draining %s would leave no worker to replace the coordinator %s; add a node on another host first"
+                  .formatted(node, leaving));
+        }
+        members.remove(leaving);
+        successor.ifPresent(members::add);
       }
     }
   }
@@ -108,14 +111,25 @@ final class CoordinatorReplacer {
                     node,
                     successor(node, voters).isPresent()
                         ? "a worker will replace it unless it returns"
-                        : "start it, or add a node on another host to replace it"));
-      } else if (isDraining(node) && successor(node, voters).isEmpty()) {
+                        : canDoWithout(node, voters.members())
+                            ? "the others will do without it unless it returns"
+                            : "start it, or add a node on another host to replace it"));
+      } else if (isDraining(node)
+          && successor(node, voters).isEmpty()
+          && !canDoWithout(node, voters.members())) {
         warnings.add(
             "coordinator %s is being drained, but must keep running; add a node on another host to replace it"
                 .formatted(node));
       }
     }
     return warnings;
+  }
+
+  /** How many coordinators there should be, which is more than there are while they grow. */
+  int wanted(List<NodeId> members) {
+    return context.consensus().isResizable()
+        ? Math.max(members.size(), CoordinatorSpread.wantedAmong(eligible().toList()))
+        : members.size();
   }
 
   List<NodeId> absent(Consensus.Voters voters) {
@@ -177,64 +191,122 @@ final class CoordinatorReplacer {
     return state.find(Member.class, node.address()).filter(Member::draining).isPresent();
   }
 
-  /**
-   * Gives two coordinators on two hosts a third. Those of one host gain none: back on old or empty
-   * disks, that host would elect a leader alone, and serve a rival of the cluster that had left it.
-   */
-  private boolean addThird(Consensus.Voters voters) {
-    List<String> hosts = voters.members().stream().map(this::hostOf).distinct().toList();
-    if (voters.members().size() != 2 || hosts.size() != 2 || !absent(voters).isEmpty()) {
-      return false;
-    }
-    Optional<NodeId> third =
-        state.view().live().stream()
-            .filter(node -> !node.draining() && !hosts.contains(node.host()))
-            .map(Member::id)
-            .min(Comparator.comparing(node -> attempts.getOrDefault(node, 0)));
-    if (third.isPresent() && context.consensus().add(third.get())) {
-      attempts.merge(third.get(), 1, Integer::sum);
-      workingState.logAfterCommit("adding the coordinator " + third.get());
-      return true;
-    }
-    return false;
+  /** Replaces a coordinator, or if no worker can take its place, does without it. */
+  private boolean release(NodeId leaving, Consensus.Voters voters) {
+    return successor(leaving, voters)
+        .map(successor -> replace(leaving, successor))
+        .orElseGet(() -> canDoWithout(leaving, voters.members()) && remove(leaving));
   }
 
-  private boolean replace(NodeId lost, Consensus.Voters voters) {
-    Optional<NodeId> successor = successor(lost, voters);
-    if (successor.isPresent() && context.consensus().replace(lost, successor.get())) {
-      attempts.merge(successor.get(), 1, Integer::sum);
-      workingState.logAfterCommit("replacing coordinator " + lost + " by " + successor.get());
-      return true;
+  /** With every coordinator well: adds one, moves one to where it is less crowded, or drops one. */
+  private boolean improve(List<NodeId> members, List<NodeId> longAbsent) {
+    if (members.size() < wanted(members)) {
+      List<Member> others = described(members);
+      return candidates(members, others, crowding -> crowding.host() == 0)
+          .findFirst()
+          .filter(node -> add(node.id()))
+          .isPresent();
     }
-    return false;
+    List<NodeId> mostCrowdedFirst =
+        members.stream()
+            .filter(node -> !node.equals(context.self().id()))
+            .sorted(Comparator.comparing((NodeId node) -> crowding(node, members)).reversed())
+            .toList();
+    // A host that is only restarting still counts, so that it does not cost two coordinators.
+    List<Member> expected =
+        state.members().stream()
+            .filter(node -> !node.draining() && !longAbsent.contains(node.id()))
+            .toList();
+    return mostCrowdedFirst.stream().anyMatch(node -> moveApart(node, members))
+        || (members.size() > CoordinatorSpread.FEW
+            && members.size() > CoordinatorSpread.wantedAmong(expected)
+            && mostCrowdedFirst.stream()
+                .limit(1)
+                .anyMatch(node -> canDoWithout(node, members) && remove(node)));
+  }
+
+  private boolean moveApart(NodeId node, List<NodeId> members) {
+    Crowding now = crowding(node, members);
+    return !now.equals(Crowding.NONE)
+        && candidates(members, without(node, members), crowding -> crowding.compareTo(now) < 0)
+            .findFirst()
+            .filter(successor -> replace(node, successor.id()))
+            .isPresent();
+  }
+
+  private boolean canDoWithout(NodeId node, List<NodeId> members) {
+    return context.consensus().isResizable()
+        && without(node, members).stream().map(Member::host).distinct().count()
+            >= CoordinatorSpread.FEW;
+  }
+
+  private boolean add(NodeId node) {
+    boolean begun = context.consensus().add(node);
+    attempts.merge(node, begun ? 1 : 0, Integer::sum);
+    return logIf(begun, "adding the coordinator " + node);
+  }
+
+  private boolean remove(NodeId node) {
+    return logIf(context.consensus().remove(node), "removing the coordinator " + node);
+  }
+
+  private boolean replace(NodeId leaving, NodeId successor) {
+    boolean begun = context.consensus().replace(leaving, successor);
+    attempts.merge(successor, begun ? 1 : 0, Integer::sum);
+    return logIf(begun, "replacing coordinator " + leaving + " by " + successor);
+  }
+
+  private boolean logIf(boolean begun, String news) {
+    if (begun) {
+      workingState.logAfterCommit(news);
+    }
+    return begun;
   }
 
   private Optional<NodeId> successor(NodeId lost, Consensus.Voters voters) {
-    return successors(lost, voters.members()).findFirst();
+    return successors(lost, voters.members()).map(Member::id).findFirst();
+  }
+
+  /** Never a worker that would put more coordinators on a host than the lost one's had. */
+  private Stream<Member> successors(NodeId lost, List<NodeId> members) {
+    long most = crowding(lost, members).host();
+    return candidates(members, without(lost, members), crowding -> crowding.host() <= most);
   }
 
   /**
-   * First a worker on the host with the fewest other coordinators. It is never one that would put
-   * more coordinators on a host than the lost one's had. One that was tried in vain goes to the
-   * back.
+   * The workers that may join those who stay, the least crowded first. One that was tried in vain
+   * goes to the back, and one on the host of a coordinator that leaves goes behind its equals.
    */
-  private Stream<NodeId> successors(NodeId lost, List<NodeId> members) {
-    Map<String, Integer> staying = new HashMap<>();
-    members.stream()
-        .filter(node -> !node.equals(lost))
-        .forEach(node -> staying.merge(hostOf(node), 1, Integer::sum));
-    int most = staying.getOrDefault(hostOf(lost), 0);
-    return state.view().live().stream()
-        .filter(node -> !members.contains(node.id()) && !node.draining())
-        .filter(node -> staying.getOrDefault(node.host(), 0) <= most)
+  private Stream<Member> candidates(
+      List<NodeId> members, List<Member> staying, Predicate<Crowding> acceptable) {
+    List<String> hosts = members.stream().map(state::hostOf).toList();
+    return eligible()
+        .filter(node -> !members.contains(node.id()) && acceptable.test(Crowding.of(node, staying)))
         .sorted(
             Comparator.comparing((Member node) -> attempts.getOrDefault(node.id(), 0))
-                .thenComparing(node -> staying.getOrDefault(node.host(), 0))
-                .thenComparing(node -> node.host().equals(hostOf(lost))))
-        .map(Member::id);
+                .thenComparing(node -> Crowding.of(node, staying))
+                .thenComparing(node -> hosts.contains(node.host())));
   }
 
-  private String hostOf(NodeId node) {
-    return state.find(Member.class, node.address()).map(Member::host).orElse(node.address());
+  private Stream<Member> eligible() {
+    return state.view().live().stream().filter(node -> !node.draining());
+  }
+
+  private Crowding crowding(NodeId node, List<NodeId> members) {
+    return state
+        .find(Member.class, node.address())
+        .map(member -> Crowding.of(member, without(node, members)))
+        .orElse(Crowding.NONE);
+  }
+
+  private List<Member> without(NodeId node, List<NodeId> members) {
+    return described(members.stream().filter(other -> !other.equals(node)).toList());
+  }
+
+  /** Leaves out those that have never joined. */
+  private List<Member> described(List<NodeId> nodes) {
+    return nodes.stream()
+        .flatMap(node -> state.find(Member.class, node.address()).stream())
+        .toList();
   }
 }

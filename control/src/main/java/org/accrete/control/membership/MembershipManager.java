@@ -53,6 +53,7 @@ public final class MembershipManager {
 
   private final JoinRequests joinRequests;
   private final RefusedNodes refusedNodes;
+  private final AdmissionRules admission;
   private final ListeningPeriod listening;
   private final CoordinatorReplacer coordinatorReplacer;
   private final BrokenLinks brokenLinks;
@@ -83,6 +84,7 @@ public final class MembershipManager {
     this.brokenLinks = new BrokenLinks(workingState, detector);
     this.joinRequests = new JoinRequests(context.sender(), context.timings());
     this.refusedNodes = new RefusedNodes(context, workingState);
+    this.admission = new AdmissionRules(context, state, refusedNodes, this::isKnownToRun);
     this.listening = new ListeningPeriod(context.timings(), this::isMember);
     this.coordinatorReplacer = new CoordinatorReplacer(context, workingState);
     Epoch last = state.epoch();
@@ -147,7 +149,7 @@ public final class MembershipManager {
           ("node %s stays out: it has too little --memory for what the coordinators keep of queries"
                   + " and their answers. Give it as much as the others, or drop some queries")
               .formatted(identity.id()));
-    } else {
+    } else if (admission.allow(identity)) {
       joinRequests.request(identity);
       listening.asked(identity);
     }
@@ -259,7 +261,7 @@ public final class MembershipManager {
     Consensus.Voters voters = context.consensus().voters();
     return new ClusterReport.Coordination(
         HistoryPosition.format(state.history().cluster()),
-        voters.members().size(),
+        coordinatorReplacer.wanted(voters.members()),
         voters.members().size() - coordinatorReplacer.absent(voters).size(),
         Stream.concat(coordinatorReplacer.warnings().stream(), refusedNodes.warnings().stream())
             .toList());
@@ -273,7 +275,7 @@ public final class MembershipManager {
     }
     List<NodeIdentity> joiners = List.of();
     if (!losses.isEmpty() || workingState.millis() >= admitAtMillis) {
-      joiners = joinRequests.takeReady(workingState.millis());
+      joiners = takeJoiners();
     }
     if (!losses.isEmpty() || !joiners.isEmpty()) {
       change(losses, joiners);
@@ -299,7 +301,7 @@ public final class MembershipManager {
     if (state.epoch().number() > 0) {
       fault("leader " + predecessor + " was replaced", takeoverFaultMillis);
     }
-    List<NodeIdentity> joiners = new ArrayList<>(joinRequests.takeReady(workingState.millis()));
+    List<NodeIdentity> joiners = new ArrayList<>(takeJoiners());
     boolean restarted = !isMember(context.self());
     if (restarted) {
       joiners.add(context.self());
@@ -316,6 +318,10 @@ public final class MembershipManager {
       listening.skip();
     }
     awaitingMembers = false;
+  }
+
+  private List<NodeIdentity> takeJoiners() {
+    return admission.withoutCopies(joinRequests.takeReady(workingState.millis()));
   }
 
   private void change(List<FailureDetector.Failure> losses, List<NodeIdentity> joiners) {

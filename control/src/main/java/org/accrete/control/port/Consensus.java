@@ -82,28 +82,24 @@ public interface Consensus {
    */
   boolean replace(NodeId leaving, NodeId successor);
 
-  /**
-   * Like {@link #replace}, but nobody leaves.
-   *
-   * @return false if nothing was begun, as in a log whose members are fixed
-   */
+  /** Whether the number of coordinators can change. If not, the next two methods do nothing. */
+  default boolean isResizable() {
+    return false;
+  }
+
+  /** Like {@link #replace}, but nobody leaves. */
   default boolean add(NodeId successor) {
+    return false;
+  }
+
+  /** Like {@link #replace}, but nobody takes the place. */
+  default boolean remove(NodeId leaving) {
     return false;
   }
 
   /** Whether a change that is under way may yet make the node a coordinator. */
   default boolean isSuccessor(NodeId node) {
     return false;
-  }
-
-  /**
-   * Tells a node that has never joined a cluster of one with these coordinators. If it is founding
-   * another, it gives that up, unless it is too late.
-   *
-   * @return whether it may join; if not, ask again
-   */
-  default boolean mayJoin(List<NodeId> coordinators) {
-    return true;
   }
 
   /**

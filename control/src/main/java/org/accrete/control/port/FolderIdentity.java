@@ -29,11 +29,6 @@ public interface FolderIdentity {
     return Optional.empty();
   }
 
-  /** Whether the node is known never to have been in a cluster. */
-  default boolean mayFound() {
-    return !lastSeen().position().hasCluster();
-  }
-
   /** For a node whose folder does not outlive it. */
   static FolderIdentity inMemory() {
     AtomicReference<LastSeen> recorded = new AtomicReference<>(LastSeen.NOTHING);

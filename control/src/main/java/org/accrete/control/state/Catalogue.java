@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.Recipe;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Part;
 import org.jspecify.annotations.Nullable;
@@ -168,6 +169,11 @@ public final class Catalogue {
     return all(Member.class).stream()
         .filter(member -> !member.retired() || member.coordinator())
         .toList();
+  }
+
+  /** A node that has never joined is taken to have a host of its own. */
+  public String hostOf(NodeId node) {
+    return find(Member.class, node.address()).map(Member::host).orElse(node.address());
   }
 
   /** The same object until the epoch, a member or the placement changes. */

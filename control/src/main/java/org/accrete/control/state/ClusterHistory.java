@@ -12,8 +12,8 @@ import org.accrete.core.wire.Tag;
  *
  * <p>Invariant: a node acts only on a state whose history includes the last one that it acted on. A
  * node deletes the files that the state does not name, so any other state would destroy data.
- * Coordinators that start on empty folders make a new id. Coordinators that all start on old
- * folders keep the id, but begin a new term at a version that nodes saw in another.
+ * Coordinators that all start on old folders keep the id, but begin a new term at a version that
+ * nodes saw in another.
  *
  * @param build the code that the latest leader runs
  * @param terms the latest leader terms, oldest first
@@ -29,7 +29,9 @@ public record ClusterHistory(@Tag(1) long cluster, @Tag(2) String build, @Tag(3)
   /** One leader's term, by its {@link LogEntry#author}. */
   public record Term(@Tag(1) long id, @Tag(2) long firstVersion) {}
 
-  /** A cluster takes the id of its first term, which is random. */
+  /**
+   * A log that began with no {@link FirstState} takes the id of its first term, which is random.
+   */
   public ClusterHistory with(Term term, String leadersBuild) {
     Stream<Term> earlier = terms.stream().skip(terms.size() < MOST_TERMS ? 0 : 1);
     return new ClusterHistory(

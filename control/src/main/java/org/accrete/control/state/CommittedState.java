@@ -6,10 +6,10 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.env.Scheduler;
 import org.accrete.core.wire.StoredCodec;
 
 /**
@@ -22,7 +22,7 @@ import org.accrete.core.wire.StoredCodec;
 public final class CommittedState implements Consensus.StateMachine {
   private record Lineage(ClusterHistory history, long version) {}
 
-  private final Scheduler clock;
+  private final LongSupplier nanos;
 
   /** Those that have come of the next change. It takes effect with its last. */
   private final List<LogEntry.Piece> pieces = new ArrayList<>();
@@ -34,9 +34,9 @@ public final class CommittedState implements Consensus.StateMachine {
   private long changedAt;
   private volatile Lineage lineage = new Lineage(ClusterHistory.NONE, 0);
 
-  public CommittedState(Scheduler clock) {
-    this.clock = clock;
-    this.changedAt = clock.nanos();
+  public CommittedState(LongSupplier nanos) {
+    this.nanos = nanos;
+    this.changedAt = nanos.getAsLong();
   }
 
   @Override
@@ -114,7 +114,7 @@ public final class CommittedState implements Consensus.StateMachine {
 
   /** How long ago the last change was applied here. */
   public synchronized long idleNanos() {
-    return clock.nanos() - changedAt;
+    return nanos.getAsLong() - changedAt;
   }
 
   private void collect(LogEntry.Piece piece) {
@@ -136,7 +136,7 @@ public final class CommittedState implements Consensus.StateMachine {
     version = logEntry.version();
     author = logEntry.author();
     time = logEntry.time();
-    changedAt = clock.nanos();
+    changedAt = nanos.getAsLong();
     lineage = new Lineage(catalogue.history(), version);
   }
 }

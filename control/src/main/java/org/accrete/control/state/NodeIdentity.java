@@ -10,6 +10,7 @@ import org.accrete.core.wire.Tag;
  * @param incarnation drawn at random when it starts, since a disk that counted might be rolled back
  * @param rack hosts with the same one may be lost together; empty if the operator named none
  * @param copies on how many hosts its operator wants loaded and saved data
+ * @param folder the id of its folder, which outlasts its address; empty if that has none
  */
 @RetiredTags(6)
 public record NodeIdentity(
@@ -21,4 +22,5 @@ public record NodeIdentity(
     @Tag(7) long pid,
     @Tag(8) String dataDirectory,
     @Tag(9) String rack,
-    @Tag(10) int copies) {}
+    @Tag(10) int copies,
+    @Tag(11) String folder) {}

@@ -2,9 +2,6 @@ package org.accrete.control.tree;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.accrete.control.message.ControlMessage;
-import org.accrete.control.message.ControlSender;
-import org.accrete.control.state.ClusterView;
 import org.accrete.core.env.NodeId;
 
 /**
@@ -44,18 +41,6 @@ public final class CoordinatorDirectory {
   /** Takes another node's word for who the coordinators are. */
   public void refer(List<NodeId> coordinators) {
     referred = coordinators;
-  }
-
-  /**
-   * Tells the founders that were replaced, and are not members, who the coordinators are. If all of
-   * them came back on empty folders and heard nothing, they would found a new cluster.
-   */
-  void referFormerFounders(ClusterView view, ControlSender sender) {
-    if (!known.isEmpty()) {
-      sender.send(
-          seeds.stream().filter(seed -> !known.contains(seed) && !view.isLive(seed)).toList(),
-          new ControlMessage.Referral(known));
-    }
   }
 
   /** Takes the committed state's word. */

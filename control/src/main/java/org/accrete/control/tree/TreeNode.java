@@ -101,9 +101,7 @@ public final class TreeNode {
     if (now >= beatAt) {
       beatAt = now + timings.heartbeatNanos();
       children.forEach(this::ping);
-      if (coordinators.isCoordinator(self.id())) {
-        coordinators.referFormerFounders(sharedState.state().view(), sender);
-      }
+
       if (isTurnToAskToJoin(now) && outOfTouch(now)) {
         List<NodeId> contacts = coordinators.contacts();
         sender.send(contacts, new ControlMessage.JoinRequest(self, contacts));

@@ -188,7 +188,7 @@ class CatalogueGcTest {
         () -> Instant.EPOCH,
         new ControlSender((_, _, _) -> {}),
         silent,
-        new CommittedState(clock),
+        new CommittedState(clock::nanos),
         FolderIdentity.inMemory(),
         Runnable::run,
         new PlanningPool(clock, Runnable::run),

@@ -4,20 +4,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.Optional;
+import java.util.List;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
-import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorReplacementTest {
-  private final LeaderFixture cluster = new LeaderFixture();
+  private final LeaderFixture cluster = new LeaderFixture(List.of(), it -> it.resizable = true);
 
   @Test
   void oneThatRestartsKeepsItsPlace() {
@@ -32,48 +29,12 @@ class CoordinatorReplacementTest {
 
   @Test
   void aClusterIsDegradedWhileOneOfItsHostsHasEveryCoordinator() {
+    cluster.resizable = false;
     cluster.coordinators = Members.ids(0);
     cluster.pass(1_000);
     assertEquals(0, status().underReplicated());
     assertTrue(status().degraded());
     assertTrue(status().redundancyWarning().orElseThrow().startsWith("Every coordinator is on"));
-  }
-
-  @Test
-  void aClusterThatBeganOnOneHostGetsItsLogOntoAnother() {
-    cluster.coordinators = Members.ids(0);
-    cluster.pass(30_000);
-    ExpectedFailure.of(
-        "bug-grown-cluster-has-one-coordinator.md",
-        "cannot survive",
-        () -> assertEquals(Optional.empty(), status().redundancyWarning()));
-  }
-
-  @Test
-  void oneThatBeganOnTwoHostsGainsAThirdCoordinator() {
-    cluster.coordinators = Members.ids(0, 1);
-    cluster.pass(30_000);
-    assertEquals(Members.ids(0, 1, 2), cluster.state().view().coordinators());
-    assertFalse(status().degraded());
-  }
-
-  /** On old or empty disks, that host would serve a rival of a cluster that had left it. */
-  @ParameterizedTest
-  @ValueSource(ints = {5, 1})
-  void coordinatorsThatMayHaveBegunOnOneHostStayThere(int third) {
-    cluster.start(worker(4, "host0"));
-    cluster.start(worker(5, "host0"));
-    cluster.coordinators = Members.ids(0, 4, third);
-    cluster.pass(30_000);
-    assertEquals(Members.ids(0, 4, third), cluster.coordinators);
-  }
-
-  @Test
-  void norDoTwoOnOneHostGainAThird() {
-    cluster.start(worker(4, "host0"));
-    cluster.coordinators = Members.ids(0, 4);
-    cluster.pass(30_000);
-    assertEquals(Members.ids(0, 4), cluster.coordinators);
   }
 
   @Test
@@ -110,6 +71,7 @@ class CoordinatorReplacementTest {
 
   @Test
   void oneThatIsDrainedKeepsItsPlaceWhileItsVoteIsNeeded() {
+    cluster.resizable = false;
     cluster.start(worker(4, "host4"));
     cluster.kill(2);
     cluster.ask(drain(1, true), LeaderReply.Done.class);
@@ -127,6 +89,7 @@ class CoordinatorReplacementTest {
 
   @Test
   void theOnlyCoordinatorCannotBeDrained() {
+    cluster.resizable = false;
     cluster.coordinators = Members.ids(0);
     assertTrue(cluster.refusal(drain(0, true)).message().contains("must keep running"));
   }
@@ -151,7 +114,7 @@ class CoordinatorReplacementTest {
   }
 
   private static NodeIdentity worker(int node, String host) {
-    return new NodeIdentity(Members.id(node), host, 1, 1 << 30, node, node, "data", "", 3);
+    return new NodeIdentity(Members.id(node), host, 1, 1 << 30, node, node, "data", "", 3, "");
   }
 
   private ClusterReport status() {

@@ -123,6 +123,9 @@ final class LeaderFixture implements Consensus {
 
   List<NodeId> coordinators = Members.ids(0, 1, 2);
 
+  /** Whether their number may change. */
+  boolean resizable;
+
   /** What the leader's own record of its position answers when it is synced. */
   CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
 
@@ -143,7 +146,7 @@ final class LeaderFixture implements Consensus {
       };
 
   private final ManualClock clock = new ManualClock();
-  final CommittedState committedState = new CommittedState(clock);
+  final CommittedState committedState = new CommittedState(clock::nanos);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> rounds = new ArrayDeque<>();
   private final Map<Long, LeaderReply> replies = new HashMap<>();
@@ -162,6 +165,12 @@ final class LeaderFixture implements Consensus {
 
   /** These nodes ask to join too, but answer no probe until they are started. */
   LeaderFixture(List<NodeIdentity> slow) {
+    this(slow, _ -> {});
+  }
+
+  /** The same, with settings that hold from the first election. */
+  LeaderFixture(List<NodeIdentity> slow, Consumer<LeaderFixture> settings) {
+    settings.accept(this);
     leader = nextLeader();
     slow.forEach(leader.membership()::joinRequested);
     NODES.forEach(this::start);
@@ -243,7 +252,8 @@ final class LeaderFixture implements Consensus {
         node.pid(),
         node.dataDirectory(),
         node.rack(),
-        node.copies());
+        node.copies(),
+        node.folder());
   }
 
   /** Every process ends, and others start after so long. They replay the log. */
@@ -410,6 +420,17 @@ final class LeaderFixture implements Consensus {
   @Override
   public boolean replace(NodeId lost, NodeId successor) {
     coordinators = coordinators.stream().map(node -> node.equals(lost) ? successor : node).toList();
+    return true;
+  }
+
+  @Override
+  public boolean isResizable() {
+    return resizable;
+  }
+
+  @Override
+  public boolean remove(NodeId leaving) {
+    coordinators = coordinators.stream().filter(node -> !node.equals(leaving)).toList();
     return true;
   }
 

@@ -91,7 +91,7 @@ class LeaderTermTest {
     assertEquals(epoch + 2, cluster.state().epoch().number());
     NodeIdentity old = LeaderFixture.NODES.get(2);
     cluster.start(
-        new NodeIdentity(old.id(), old.host(), 1, old.memoryBytes(), 99, 99, "data", "", 3));
+        new NodeIdentity(old.id(), old.host(), 1, old.memoryBytes(), 99, 99, "data", "", 3, ""));
     assertEquals(epoch + 3, cluster.state().epoch().number());
     assertTrue(cluster.state().view().isLive(old.id(), 99));
     assertEquals(0, node(2).owned().size());

@@ -59,7 +59,7 @@ class LoadingTest {
         cluster.state().view().placement().get(cluster.state().view().partitionOf(part)).holders();
     NodeIdentity was = cluster.state().view().findLive(holders.getLast()).orElseThrow().identity();
     cluster.start(
-        new NodeIdentity(was.id(), was.host(), 1, was.memoryBytes(), 99, 99, "data", "", 3));
+        new NodeIdentity(was.id(), was.host(), 1, was.memoryBytes(), 99, 99, "data", "", 3, ""));
     cluster.pass(30_000);
     assertTrue(cluster.state().view().isWherePlaced(part, holders));
     LoadedBlock block = new LoadedBlock(part, Statistics.counted(1));

@@ -169,7 +169,7 @@ class StateSizeTest extends QueryScenario {
       finish(queries.getLast());
     }
     NodeIdentity small =
-        new NodeIdentity(Members.id(9), "small", 1, 448 << 20, 9, 9, "data", "", 3);
+        new NodeIdentity(Members.id(9), "small", 1, 448 << 20, 9, 9, "data", "", 3, "");
     cluster.start(small);
     cluster.pass(500);
     List<String> warnings =

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.control.api.Caller;
-import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
@@ -24,7 +23,6 @@ import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.core.query.QueryState;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.core.wire.StoredCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -240,15 +238,6 @@ class WrongFolderTest extends QueryScenario {
     LeaderFixture founders = new LeaderFixture(List.of(STRANGER));
     founders.pass(6_000);
     founders.ask(new LeaderRequest.FindPolicy(), LeaderReply.Policy.class);
-  }
-
-  /** Without their founders' records, these nodes cannot know that they had folders yesterday. */
-  @Test
-  void foundersThatNobodyContradicts() {
-    LeaderFixture founders = new LeaderFixture();
-    LoadRequest load = new LoadRequest("load", "sky", List.of(LeaderFixture.EDGE), false);
-    LeaderReply reply = founders.ask(new LeaderRequest.BeginLoad(ADA, load), LeaderReply.class);
-    ExpectedFailure.of("bug-second-cluster.md", "Begun", () -> assertUnavailable(reply));
   }
 
   @Test

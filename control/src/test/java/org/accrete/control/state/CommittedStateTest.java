@@ -17,7 +17,7 @@ import org.accrete.core.wire.StoredCodec;
 import org.junit.jupiter.api.Test;
 
 class CommittedStateTest {
-  private final CommittedState committedState = new CommittedState(new ManualClock());
+  private final CommittedState committedState = new CommittedState(new ManualClock()::nanos);
 
   @Test
   void aRepeatedEntryDoesNotUndoALaterOne() {
@@ -40,7 +40,7 @@ class CommittedStateTest {
   void aSnapshotReplacesEverything() throws IOException {
     committedState.apply(change(1, 7, 10));
     committedState.apply(change(2, 7, 20));
-    CommittedState other = new CommittedState(new ManualClock());
+    CommittedState other = new CommittedState(new ManualClock()::nanos);
     CatalogueEdits stray =
         new CatalogueEdits(List.of(new RequestReceipt("stray", 1, 1)), List.of());
     other.apply(StoredCodec.encode(LogEntry.class, new LogEntry(1, 8, ClusterTime.ORIGIN, stray)));
@@ -66,7 +66,8 @@ class CommittedStateTest {
     assertTrue(committedState.contradicts(abandoned.at(3)));
 
     committedState.clear();
-    assertEquals(new CommittedState(new ManualClock()).asLogEntry(), committedState.asLogEntry());
+    assertEquals(
+        new CommittedState(new ManualClock()::nanos).asLogEntry(), committedState.asLogEntry());
   }
 
   @Test
@@ -78,7 +79,7 @@ class CommittedStateTest {
     Stream.of(deposed.get(0), pieces.get(0), deposed.get(1), pieces.get(1), pieces.get(0))
         .forEach(committedState::apply);
     assertEquals(List.of(), committedState.asLogEntry().edits().puts());
-    CommittedState other = new CommittedState(new ManualClock());
+    CommittedState other = new CommittedState(new ManualClock()::nanos);
     other.restore(new ByteArrayInputStream(snapshot()));
     other.apply(pieces.get(2));
     assertTrue(other.isAt(1, 7));

@@ -16,7 +16,7 @@ public final class Members {
     return IntStream.range(0, nodes)
         .mapToObj(n ->
             new NodeIdentity(
-                id(n), "host" + n / nodesPerHost, workers, 1 << 30, n, n, "data", "", 3))
+                id(n), "host" + n / nodesPerHost, workers, 1 << 30, n, n, "data", "", 3, ""))
         .map(identity -> Member.admitted(identity).withCoordinator(identity.pid() < 3))
         .toList();
   }

@@ -12,8 +12,12 @@ sealed interface ConsensusRequest {
   /** Answered with a {@link CoordinatorStatus}. */
   record GetStatus() implements ForLog {}
 
-  /** Answered with a {@link Ballot}. */
-  record Vote(byte[] message) implements ForLog {}
+  /**
+   * Answered with a {@link Ballot}.
+   *
+   * @param first whether the candidate has a {@link FirstLog} in which nothing has been decided
+   */
+  record Vote(byte[] message, boolean first) implements ForLog {}
 
   record Append(byte[] message) implements ForLog {}
 

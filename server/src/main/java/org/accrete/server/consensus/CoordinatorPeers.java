@@ -23,6 +23,11 @@ record CoordinatorPeers(
     return identity.lastSeen().position().cluster();
   }
 
+  /** Whether this node has ever acted on a state of its cluster. */
+  boolean hasJoined() {
+    return identity.lastSeen().position().version() > 0;
+  }
+
   /** The floor of the failure timeout. */
   Duration timeout() {
     return Duration.ofNanos(timings.silenceNanos());

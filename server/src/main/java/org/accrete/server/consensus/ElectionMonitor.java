@@ -71,7 +71,7 @@ final class ElectionMonitor {
   byte[] serve(ConsensusRequest.ForLog request, VoterConfiguration senders) throws IOException {
     return switch (request) {
       case ConsensusRequest.GetStatus _ -> Codec.encode(CoordinatorStatus.class, status(senders));
-      case ConsensusRequest.Vote(byte[] message) -> server.vote(message, senders, hearsALeader());
+      case ConsensusRequest.Vote vote -> server.vote(vote, senders, hearsALeader());
       case ConsensusRequest.Append(byte[] message) -> server.appendEntries(message, senders);
       case ConsensusRequest.Install(byte[] message) -> server.installSnapshot(message, senders);
       case ConsensusRequest.ReadIndex(byte[] message) -> server.readIndex(message);
@@ -121,11 +121,17 @@ final class ElectionMonitor {
             .map(Map.Entry::getKey)
             .toList();
     List<NodeId> missing = missing();
-    if (!missing.isEmpty() && hasMoved()) {
+    if (server.isUnused() && !server.configuration().contains(peers.self())) {
+      return Optional.of(
+          "%s has the cluster's first log, which names only the coordinators %s. Advertise one of those addresses, or name this one in `accrete recover --coordinators`"
+              .formatted(peers.self(), server.configuration().all()));
+    } else if (!missing.isEmpty() && hasMoved()) {
       return Optional.of(
           "the log of %s names the coordinators %s, which do not answer. If their addresses have changed, see 'New addresses' in docs/operations.md"
               .formatted(peers.self(), missing));
-    } else if (server.configuration().isMajority(empty) && empty.size() < all.size()) {
+    } else if (server.configuration().isMajority(empty)
+        && empty.size() < all.size()
+        && !server.isUnused()) {
       return Optional.of("the coordinators " + empty + " have lost their logs" + SEE);
     } else if (missing.isEmpty()) {
       return Optional.empty();

@@ -55,7 +55,7 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
   LinkRpc(CoordinatorPeers peers, RestartGuard restartGuard, RatisServer server) {
     this.peers = peers;
     this.server = server;
-    voteCollector = new VoteCollector(peers, restartGuard);
+    voteCollector = new VoteCollector(peers, restartGuard, server::isUnused);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.accrete.control.port.HistoryPosition;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
@@ -71,11 +72,6 @@ record LogFolder(Path root) {
   /** Copies of files that were cut short, or taken out of a log that is still in use. */
   Path cutOff() {
     return root.resolve("cut-off");
-  }
-
-  /** A file that the operator makes to say that this disk has not been rolled back. */
-  Path trustFile() {
-    return root.resolve("trust-this-disk");
   }
 
   /** Nothing, if that file is missing or damaged. */
@@ -163,11 +159,6 @@ record LogFolder(Path root) {
     }
   }
 
-  /** Whether an empty log here is a loss, and not a cluster's first start. */
-  boolean hadLog() {
-    return Files.exists(damaged());
-  }
-
   boolean hasLog() {
     return !Files.notExists(group());
   }
@@ -196,6 +187,11 @@ record LogFolder(Path root) {
     Files.move(log(), place);
     LogFiles.sync(root);
     return place;
+  }
+
+  /** Where the {@link FirstLog} of a cluster waits until the credentials name that cluster. */
+  LogFolder staged(long cluster) {
+    return new LogFolder(log().resolve("first-" + HistoryPosition.format(cluster)));
   }
 
   /** For a log that the coordinators are known not to need. Only the last such log is kept. */

@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
+import org.accrete.control.port.Consensus;
+import org.accrete.core.env.NodeId;
 import org.accrete.server.consensus.SegmentFile.Condition;
 import org.accrete.server.process.ChecksummedFile;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -80,6 +83,30 @@ final class LogRecovery {
       return run(folder, false);
     }
     return recovery.repair();
+  }
+
+  /** Applies all of the log that can be read, committed or not, and repairs nothing. */
+  static SurvivingLog replay(LogFolder folder, Consensus.StateMachine machine) throws IOException {
+    undoUnfinishedInstall(folder);
+    folder.releaseKeptSegment();
+    LogRecovery recovery = new LogRecovery(folder);
+    recovery.read();
+    AppliedState applied = new AppliedState(machine);
+    if (recovery.snapshot.isPresent()) {
+      applied.restore(recovery.snapshotIndex, recovery.snapshot.get());
+    }
+    for (Usable each : recovery.usable) {
+      each.file()
+          .parse(
+              LogFiles.read(each.file().path()),
+              entry -> RatisStateMachine.applyChange(entry, applied));
+    }
+    List<NodeId> coordinators =
+        Stream.ofNullable(recovery.configuration)
+            .flatMap(entry -> entry.getConfigurationEntry().getPeersList().stream())
+            .map(peer -> RatisIds.node(peer.getId()))
+            .toList();
+    return new SurvivingLog(recovery.lastTerm, recovery.next - 1, coordinators, recovery.loss);
   }
 
   /** Ratis moves the old snapshot's folder away, and then moves the new one into its place. */
@@ -186,7 +213,7 @@ final class LogRecovery {
   }
 
   private void requireNoLoss() throws IOException {
-    if (loss.isPresent() && Files.notExists(folder.trustFile())) {
+    if (loss.isPresent()) {
       throw new IOException(
           loss.get()
               + ", and no other coordinator has a copy; see 'A damaged log' in docs/operations.md");

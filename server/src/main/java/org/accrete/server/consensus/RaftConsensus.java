@@ -1,7 +1,6 @@
 package org.accrete.server.consensus;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -32,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * opened again, what {@link LogRecovery} finds damaged is fetched from the others, and a full disk
  * is waited out.
  *
- * <p>Invariant: logs of two clusters never meet, and a node that has belonged to a cluster never
- * helps to found another.
+ * <p>Invariant: logs of two clusters never meet, and no node begins a log by itself. Every log
+ * descends from a {@link FirstLog}, which only an operator's command writes.
  */
 public final class RaftConsensus implements Consensus, AutoCloseable {
   private static final Logger LOG = Logger.getLogger(RaftConsensus.class.getName());
@@ -59,11 +58,6 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private volatile @Nullable ElectionMonitor monitor;
   private volatile boolean resting;
 
-  /** Whether this node began as a founder, and has not given that up. */
-  private volatile boolean founding;
-
-  private volatile boolean heardOfAnotherCluster;
-
   private volatile long calledAtNanos = System.nanoTime();
   private volatile long standByAtNanos = System.nanoTime() - IDLE_NANOS;
   private volatile boolean closed;
@@ -72,8 +66,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   /**
    * Opens nothing until {@link #start}.
    *
-   * @param seeds if they include this node, and it has never joined a cluster, it founds one with
-   *     the others
+   * @param seeds the addresses that the operator gave
    */
   public RaftConsensus(
       Path folder,
@@ -103,8 +96,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
             self, host, rpc, identity, timings, new HistoryCheck(self, applied::join));
     replacement = new Replacement(peers, serving, timer);
     termCheck = new TermCheck(peers);
-    founding = identity.mayFound() && seeds.contains(self);
-    resting = !this.folder.hasLog() && !founding;
+    resting = !this.folder.hasLog();
   }
 
   /** Opens the log in the background, if there is or should be one. */
@@ -146,6 +138,14 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     if (resting && !folder.hasLog() && wasCoordinator()) {
       return Optional.of(
           "the coordinator " + peers.self() + " has lost its log" + ElectionMonitor.SEE);
+    } else if (resting
+        && !folder.hasLog()
+        && seeds.contains(peers.self())
+        && knownCoordinators().isEmpty()) {
+      return Optional.of(
+          ("%s has no log, and waits for a coordinator that has one. If a volume is missing, mount"
+                  + " it. Only `accrete init` makes a new cluster")
+              .formatted(peers.self()));
     }
     return Optional.of(lastWarning).filter(text -> !resting && !text.isEmpty());
   }
@@ -181,15 +181,25 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   @Override
   public boolean replace(NodeId leaving, NodeId successor) {
-    return change(Optional.of(leaving), successor);
+    return change(Optional.of(leaving), Optional.of(successor));
+  }
+
+  @Override
+  public boolean isResizable() {
+    return true;
   }
 
   @Override
   public boolean add(NodeId successor) {
-    return change(Optional.empty(), successor);
+    return change(Optional.empty(), Optional.of(successor));
   }
 
-  private boolean change(Optional<NodeId> leaving, NodeId successor) {
+  @Override
+  public boolean remove(NodeId leaving) {
+    return change(Optional.of(leaving), Optional.empty());
+  }
+
+  private boolean change(Optional<NodeId> leaving, Optional<NodeId> successor) {
     ElectionMonitor current = monitor;
     return current != null && caughtUp() && replacement.begin(current, leaving, successor);
   }
@@ -202,17 +212,6 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
             .filter(voters -> voters.isJoint() && !voters.previous().contains(node))
             .filter(voters -> voters.contains(node))
             .isPresent();
-  }
-
-  /** A cluster whose coordinators are all among the founders cannot be a rival: it is theirs. */
-  @Override
-  public boolean mayJoin(List<NodeId> coordinators) {
-    if (!founding || peers.cluster() != 0 || seeds.containsAll(coordinators)) {
-      return true;
-    }
-    heardOfAnotherCluster = true;
-    LockSupport.unpark(watcher);
-    return false;
   }
 
   @Override
@@ -257,15 +256,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private byte[] serve(NodeId from, byte[] bytes) throws IOException {
     ConsensusRequest.Envelope envelope = Codec.decode(ConsensusRequest.Envelope.class, bytes);
     peers.histories().requireSameCluster(from, envelope.cluster(), peers.cluster());
-    if (envelope.cluster() != 0 && !mayJoin(envelope.configuration().all())) {
-      throw new IOException(peers.self() + " is founding another cluster");
-    }
-    if (envelope.cluster() == 0
-        && heardOfAnotherCluster
-        && !founding
-        && seeds.containsAll(envelope.configuration().all())) {
-      throw new IOException(peers.self() + " no longer helps to found a cluster");
-    }
+
     ConsensusRequest.Answer answer =
         switch (envelope.request()) {
           case ConsensusRequest.GetToken _ ->
@@ -319,11 +310,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
       }
       try {
         openAndLive();
-        if (mustStopFounding()) {
-          folder.setLogAside();
-          founding = false;
-          resting = true;
-        }
+
       } catch (IOException | RuntimeException e) {
         // Ratis throws unchecked exceptions too, for a full disk or a log that it has closed.
         String cause = folder.isFull() ? "the disk is full; free some space" : Failures.cause(e);
@@ -352,7 +339,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     try {
       folder.retireLog();
       applied.join().clear();
-      founding = false;
+
       resting = true;
       dropped.complete(null);
     } catch (IOException e) {
@@ -365,7 +352,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     LogRecovery.Outcome found = LogRecovery.run(folder, alone);
     folder.keepReserve();
     // The log's own configuration takes precedence, so this counts only while it has none.
-    List<NodeId> group = founding || (alone && found.snapshotIndex() >= 0) ? seeds : List.of();
+    List<NodeId> group = alone && found.snapshotIndex() >= 0 ? seeds : List.of();
     return new RatisServer(folder, found, peers, group, applied.join());
   }
 
@@ -376,20 +363,17 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
       server.mustBeAlive();
       LockSupport.parkNanos(REPLAY_POLL_NANOS);
     }
-    RestartGuard restartGuard = server.restartGuard();
+
     ElectionMonitor current = new ElectionMonitor(peers, server);
     LogScrubber scrubber = new LogScrubber(folder, server, serving);
     LogCompactor compactor = new LogCompactor(folder, server, serving);
     boolean wasListed = wasCoordinator();
     monitor = current;
     try {
-      while (!closed && !resting && !mustStopFounding() && reset.requested().isEmpty()) {
+      while (!closed && !resting && reset.requested().isEmpty()) {
         server.mustBeAlive();
         folder.requireRoom();
-        if (Files.deleteIfExists(folder.trustFile()) && !restartGuard.proven()) {
-          LOG.warning("voting at once, on the operator's word that this disk is not an old one");
-          restartGuard.admit(restartGuard.openingId());
-        }
+
         Voters voters = current.voters();
         scrubber.step(
             server.leads()
@@ -399,7 +383,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
         // A successor that is cut off may not have heard that it is one, and must keep its vote.
         wasListed |= wasCoordinator();
         boolean mayBeNew = !wasListed && server.configuration().contains(peers.self());
-        resting = isUnneeded() && !(restartGuard.proven() && mayBeNew);
+        resting = isUnneeded() && !(server.restartGuard().proven() && mayBeNew);
       }
     } finally {
       monitor = null;
@@ -409,10 +393,6 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private boolean isUnneeded() {
     long now = System.nanoTime();
     return now - standByAtNanos < IDLE_NANOS && now - calledAtNanos > IDLE_NANOS;
-  }
-
-  private boolean mustStopFounding() {
-    return founding && heardOfAnotherCluster && peers.cluster() == 0 && applied.join().isEmpty();
   }
 
   private boolean wasCoordinator() {

@@ -44,7 +44,7 @@ final class RatisServer implements AutoCloseable {
   private final Voter voter;
   private final RatisStateMachine reader;
   private final CoordinatorPeers peers;
-  private final boolean hadLog;
+
   private final SecondHost secondHost = new SecondHost();
   private final Staging staging = new Staging();
   private final RaftServer server;
@@ -71,7 +71,7 @@ final class RatisServer implements AutoCloseable {
     restartGuard = new RestartGuard(peers.self());
     voter = new Voter(this, peers.self());
     reader = new RatisStateMachine(folder, expected.snapshotIndex(), applied, restartGuard);
-    hadLog = folder.hadLog();
+
     server =
         RaftServer.newBuilder()
             .setServerId(RatisIds.id(peers.self()))
@@ -205,6 +205,10 @@ final class RatisServer implements AutoCloseable {
         leads());
   }
 
+  boolean isUnused() {
+    return FirstLog.isUnused(division.getRaftLog());
+  }
+
   long syncedIndex() {
     return division.getRaftLog().getFlushIndex();
   }
@@ -238,19 +242,21 @@ final class RatisServer implements AutoCloseable {
             .build());
   }
 
-  byte[] vote(byte[] message, VoterConfiguration senders, boolean hearsALeader) throws IOException {
-    RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message);
+  byte[] vote(ConsensusRequest.Vote vote, VoterConfiguration senders, boolean hearsALeader)
+      throws IOException {
+    RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(vote.message());
     if (request.getPreVote() && hearsALeader) {
       // Ratis sends no heartbeats while a write is under way, so a slow one times followers out.
       throw new IOException("the leader is well");
     }
     // A pre-vote binds nobody, and its answer is how a candidate learns the latest term.
     requireCurrentTerm(request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm(), senders);
-    if ((hadLog || peers.cluster() != 0) && request.getCandidateLastEntry().getTerm() <= 0) {
-      throw new IOException("this cluster had a log, and must not start again without one");
+
+    if (vote.first() && peers.hasJoined()) {
+      throw new IOException("this cluster has been at work, and must not begin again");
     }
     folder.requireRoom();
-    return Codec.encode(ConsensusRequest.Ballot.class, voter.vote(request));
+    return Codec.encode(ConsensusRequest.Ballot.class, voter.vote(request, vote.first()));
   }
 
   boolean canVoteFor(NodeId candidate) {

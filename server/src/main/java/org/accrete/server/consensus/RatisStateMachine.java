@@ -65,6 +65,14 @@ final class RatisStateMachine extends BaseStateMachine {
     return message(ByteBuffer.allocate(1 + Long.BYTES).put(ADMISSION).putLong(openingId));
   }
 
+  /** Does nothing unless the entry is a {@link #change}. */
+  static void applyChange(LogEntryProto entry, AppliedState applied) {
+    ByteString data = entry.getStateMachineLogEntry().getLogData();
+    if (!data.isEmpty() && data.byteAt(0) == CHANGE) {
+      applied.apply(entry.getIndex(), data.substring(1).toByteArray());
+    }
+  }
+
   /** Why the log can no longer be written, if so. */
   Optional<Throwable> failure() {
     return Optional.ofNullable(failure);
@@ -95,12 +103,11 @@ final class RatisStateMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     ByteString data = entry.getStateMachineLogEntry().getLogData();
-    ByteString body = data.substring(1);
+
     if (data.byteAt(0) == ADMISSION) {
-      restartGuard.admit(body.asReadOnlyByteBuffer().getLong());
-    } else {
-      applied.apply(entry.getIndex(), body.toByteArray());
+      restartGuard.admit(data.substring(1).asReadOnlyByteBuffer().getLong());
     }
+    applyChange(entry, applied);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }

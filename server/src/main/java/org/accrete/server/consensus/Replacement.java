@@ -16,7 +16,7 @@ import org.accrete.core.wire.Codec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leader's side of replacing or adding a coordinator, one at a time.
+ * The leader's side of replacing, adding or removing a coordinator, one at a time.
  *
  * <p>A successor may have a log from an earlier time as a coordinator, even from a history that was
  * given up for a backup, so it is first told to drop it. That is safe only if it is no coordinator
@@ -66,29 +66,30 @@ final class Replacement {
     return isUnderWay() && node.equals(successor);
   }
 
-  /** See {@link Consensus#replace} and {@link Consensus#add}. */
-  boolean begin(ElectionMonitor monitor, Optional<NodeId> leaving, NodeId successor) {
+  /** See {@link Consensus#replace}, {@link Consensus#add} and {@link Consensus#remove}. */
+  boolean begin(ElectionMonitor monitor, Optional<NodeId> leaving, Optional<NodeId> successor) {
     if (isUnderWay()) {
       return false;
     }
-    this.successor = successor;
+    this.successor = successor.orElse(null);
     running =
         running
             .thenComposeAsync(_ -> run(monitor, leaving, successor), executor)
             .exceptionally(failure -> {
-              LOG.warning(
-                  successor
-                      + " could not "
-                      + leaving.map(node -> "replace " + node).orElse("be added")
-                      + ": "
-                      + Failures.cause(failure));
+              LOG.warning(describe(leaving, successor) + ": " + Failures.cause(failure));
               return null;
             });
     return true;
   }
 
+  private static String describe(Optional<NodeId> leaving, Optional<NodeId> successor) {
+    return successor
+        .map(node -> node + " could not " + leaving.map(old -> "replace " + old).orElse("be added"))
+        .orElseGet(() -> leaving.orElseThrow() + " could not be removed");
+  }
+
   private CompletableFuture<Void> run(
-      ElectionMonitor monitor, Optional<NodeId> leaving, NodeId successor) {
+      ElectionMonitor monitor, Optional<NodeId> leaving, Optional<NodeId> successor) {
     RatisServer server = monitor.server();
     List<NodeId> staying =
         monitor.voters().voting().stream()
@@ -102,7 +103,20 @@ final class Replacement {
     // Ratis would not let a leader that is leaving stand again, though it had the longest log.
     return leaving.equals(Optional.of(peers.self()))
         ? server.client().handOver(staying.getFirst())
-        : swap(server, staying, leaving, successor);
+        : successor
+            .map(node -> swap(server, staying, leaving, node))
+            .orElseGet(() -> remove(server, staying, leaving));
+  }
+
+  private CompletableFuture<Void> remove(
+      RatisServer server, List<NodeId> staying, Optional<NodeId> leaving) {
+    VoterConfiguration before = server.configuration();
+    VoterConfiguration after = before.replacing(leaving, Optional.empty());
+    return before.isJoint()
+        ? CompletableFuture.completedFuture(null)
+        : allAnswer(staying, before)
+            .thenComposeAsync(
+                _ -> server.client().replace(before.current(), after.current()), executor);
   }
 
   private CompletableFuture<Void> swap(
@@ -112,7 +126,7 @@ final class Replacement {
       return CompletableFuture.completedFuture(null);
     }
     server.staging().require(() -> allAnswer(staying, before));
-    VoterConfiguration after = before.replacing(leaving, successor);
+    VoterConfiguration after = before.replacing(leaving, Optional.of(successor));
     Duration timeout = peers.timeout().multipliedBy(3);
     return peers
         .ask(successor, before, new ConsensusRequest.GetToken(), timeout)

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
 import org.accrete.server.rpc.RpcChannel;
@@ -35,15 +36,17 @@ final class VoteCollector {
 
   private final CoordinatorPeers peers;
   private final RestartGuard restartGuard;
+  private final BooleanSupplier logIsUnused;
 
-  VoteCollector(CoordinatorPeers peers, RestartGuard restartGuard) {
+  VoteCollector(CoordinatorPeers peers, RestartGuard restartGuard, BooleanSupplier logIsUnused) {
+    this.logIsUnused = logIsUnused;
     this.peers = peers;
     this.restartGuard = restartGuard;
   }
 
   RequestVoteReplyProto requestVote(
       NodeId voter, VoterConfiguration voters, RequestVoteRequestProto request) throws IOException {
-    if (peers.cluster() != 0 && request.getCandidateLastEntry().getTerm() <= 0) {
+    if (request.getCandidateLastEntry().getTerm() <= 0) {
       throw new IOException("this cluster had a log, and must not start again without one");
     }
     boolean proven = restartGuard.proven();
@@ -80,7 +83,11 @@ final class VoteCollector {
     RequestVoteRequestProto.Builder addressed = request.toBuilder();
     addressed.getServerRequestBuilder().setReplyId(RatisIds.id(voter).toByteString());
     return peers
-        .ask(voter, voters, new ConsensusRequest.Vote(addressed.build().toByteArray()), TIMEOUT)
+        .ask(
+            voter,
+            voters,
+            new ConsensusRequest.Vote(addressed.build().toByteArray(), logIsUnused.getAsBoolean()),
+            TIMEOUT)
         .thenApply(VoteCollector::read);
   }
 

@@ -21,6 +21,9 @@ import org.apache.ratis.server.protocol.TermIndex;
  * <p>A log that is empty, or too old to name the candidate, only <i>endorses</i> it: it knows of
  * nothing that the candidate lacks. That counts as the vote beyond a majority and no more, so a
  * former coordinator cannot take over from coordinators that were restored from a backup.
+ *
+ * <p>A cluster's first election is the exception, since only one coordinator has a log then. An
+ * empty one gives it a full vote.
  */
 final class Voter {
   private record Vote(long term, NodeId candidate) {}
@@ -57,7 +60,8 @@ final class Voter {
     }
   }
 
-  synchronized Ballot vote(RequestVoteRequestProto request) throws IOException {
+  synchronized Ballot vote(RequestVoteRequestProto request, boolean firstElection)
+      throws IOException {
     NodeId candidate = RatisIds.node(request.getServerRequest().getRequestorId());
     Vote vote = new Vote(request.getCandidateTerm(), candidate);
     if (!request.getPreVote()) {
@@ -71,7 +75,9 @@ final class Voter {
     if (!timely || !isUpToDate(request)) {
       return ballot(server.isRunning() ? server.askRatis(request) : reply(request, false), proven);
     }
-    if (server.lastEntry().getTerm() <= 0 || !server.configuration().contains(candidate)) {
+    if (server.lastEntry().getTerm() <= 0
+        ? !firstElection
+        : !server.configuration().contains(candidate)) {
       return new Ballot(Optional.empty(), false);
     }
     if (request.getPreVote()) {

@@ -33,10 +33,10 @@ record VoterConfiguration(long index, List<NodeId> current, List<NodeId> previou
     return current.contains(node) || previous.contains(node);
   }
 
-  VoterConfiguration replacing(Optional<NodeId> leaving, NodeId successor) {
+  VoterConfiguration replacing(Optional<NodeId> leaving, Optional<NodeId> successor) {
     Stream<NodeId> staying = current.stream().filter(node -> !leaving.equals(Optional.of(node)));
     return new VoterConfiguration(
-        index, Stream.concat(staying, Stream.of(successor)).toList(), List.of());
+        index, Stream.concat(staying, successor.stream()).toList(), List.of());
   }
 
   boolean isJoint() {

@@ -3,27 +3,32 @@ package org.accrete.server.process;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Optional;
+import java.util.UUID;
+import org.accrete.control.port.ClusterLineage;
 import org.accrete.control.port.FolderIdentity;
-import org.accrete.control.port.HistoryPosition;
+import org.accrete.core.env.NodeId;
 import org.accrete.server.security.OwnerOnly;
 
 /** A node's folder, closed to other users, and locked so that no second node works in it. */
 public final class DataFolder implements AutoCloseable {
 
+  private static final String ID_PREFIX = "folder-id.";
+
   private final Path root;
   private final FileChannel lock;
   private final IdentityFiles identity;
 
-  /** Refuses, and leaves untouched, a folder that this build cannot read. */
-  public DataFolder(Path root) throws IOException {
+  /** Refuses, and leaves untouched, a folder that this build or these credentials cannot use. */
+  public DataFolder(Path root, ClusterLineage lineage) throws IOException {
     this.root = Files.createDirectories(root).toAbsolutePath().normalize();
     List<Path> subfolders = List.of(tables(), consensus().resolve("log"));
-    IdentityFiles.readCluster(this.root, subfolders);
+    IdentityFiles.readCluster(this.root, subfolders, lineage);
     OwnerOnly.folder(this.root);
     lock =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -32,11 +37,20 @@ public final class DataFolder implements AutoCloseable {
       throw new IOException("another node is using it");
     }
     try {
-      identity = new IdentityFiles(this.root, subfolders);
+      identity = new IdentityFiles(this.root, subfolders, lineage);
     } catch (IOException e) {
       lock.close();
       throw e;
     }
+  }
+
+  /** The id of the cluster that a folder belongs to, or 0. Its node may be running. */
+  public static long clusterOf(Path root) throws IOException {
+    return IdentityFiles.readCluster(root, List.of(), ClusterLineage.UNKNOWN);
+  }
+
+  public static Path consensusIn(Path root) {
+    return root.resolve("consensus");
   }
 
   public Path root() {
@@ -48,16 +62,36 @@ public final class DataFolder implements AutoCloseable {
   }
 
   public Path consensus() {
-    return root.resolve("consensus");
+    return consensusIn(root);
   }
 
   public FolderIdentity identity() {
     return identity;
   }
 
-  /** How far the folder had got, if it was opened without its {@code last-seen}. */
-  Optional<HistoryPosition> givenUp() {
-    return identity.givenUp();
+  /**
+   * The folder's own id, which is drawn at its node's first start, and is the name of an empty
+   * file. A folder that joined a cluster before it had one takes the key that its {@link
+   * CoordinatorRecord} has, and so does every old copy of it.
+   */
+  public String id(NodeId self) throws IOException {
+    try (DirectoryStream<Path> markers = Files.newDirectoryStream(root, ID_PREFIX + "*")) {
+      for (Path marker : markers) {
+        return marker.toFile().getName().substring(ID_PREFIX.length());
+      }
+    }
+    UUID id =
+        identity.lastSeen().position().hasCluster()
+            ? UUID.nameUUIDFromBytes((self + " " + root).getBytes(StandardCharsets.UTF_8))
+            : UUID.randomUUID();
+    Files.createFile(root.resolve(ID_PREFIX + id));
+    FolderSync.names(root);
+    return id.toString();
+  }
+
+  /** Makes this a folder of another cluster, and keeps its tables. */
+  public void moveTo(long cluster) throws IOException {
+    identity.moveTo(cluster);
   }
 
   @Override

@@ -19,8 +19,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.accrete.control.port.ClusterLineage;
 import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
@@ -29,14 +29,14 @@ import org.accrete.control.port.LastSeen;
  * The files that say what a node's folder is.
  *
  * <p>The format version and the cluster's id are the <i>name</i> of an empty file, such as {@code
- * format-3.cluster-00c0ffee00c0ffee}. So damage to the contents of files cannot change them, and
+ * format-4.cluster-00c0ffee00c0ffee}. So damage to the contents of files cannot change them, and
  * they can be written on a full disk. Each subfolder with data has that marker too, since it may be
  * mounted or copied by itself. The rest of a {@link LastSeen} is written in the background, to the
  * {@link LastSeenFiles}.
  */
 final class IdentityFiles implements FolderIdentity, AutoCloseable {
   /** Raised with every release that changes anything stored; see docs/storage-format.md. */
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   private static final int OLDEST_READABLE_VERSION = 2;
 
@@ -56,8 +56,8 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
    *
    * @throws IOException as {@link #readCluster} does
    */
-  IdentityFiles(Path root, List<Path> subfolders) throws IOException {
-    long cluster = readCluster(root, subfolders);
+  IdentityFiles(Path root, List<Path> subfolders, ClusterLineage lineage) throws IOException {
+    long cluster = readCluster(root, subfolders, lineage);
     lastSeenFiles = new LastSeenFiles(root);
     marked = Stream.concat(Stream.of(root), subfolders.stream()).toList();
     mark(cluster);
@@ -67,9 +67,10 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
   /**
    * The id of the folder's cluster, or 0 if it has never joined one. Changes nothing.
    *
-   * @throws IOException if this build cannot read the folder
+   * @throws IOException if this build cannot read the folder, or it is not of that lineage
    */
-  static long readCluster(Path root, List<Path> subfolders) throws IOException {
+  static long readCluster(Path root, List<Path> subfolders, ClusterLineage lineage)
+      throws IOException {
     Set<Long> clusters = new TreeSet<>(readMarkers(root));
     boolean holdsData = false;
     for (Path subfolder : subfolders) {
@@ -81,12 +82,22 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
           "it holds data but no format version, so it was written by an earlier release");
     }
     clusters.remove(0L);
+    if (clusters.stream().anyMatch(lineage.replaced()::contains)) {
+      clusters.remove(lineage.cluster()); // A crash interrupted moveTo.
+    }
     if (clusters.size() > 1) {
       throw new IOException(
           "it mixes the files of the clusters "
               + clusters.stream().map(HistoryPosition::format).toList());
     }
-    return clusters.stream().findAny().orElse(0L);
+    long cluster = clusters.stream().findAny().orElse(0L);
+    if (!lineage.admits(cluster)) {
+      throw new IOException(
+          "it belongs to cluster %s, and the credentials to cluster %s"
+              .formatted(
+                  HistoryPosition.format(cluster), HistoryPosition.format(lineage.cluster())));
+    }
+    return cluster;
   }
 
   @Override
@@ -94,8 +105,11 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
     return latest;
   }
 
-  Optional<HistoryPosition> givenUp() {
-    return lastSeenFiles.givenUp();
+  /** Makes this a folder of another cluster, of which it has seen nothing. */
+  synchronized void moveTo(long cluster) throws IOException {
+    latest = lastSeenFiles.forget(cluster);
+    mark(cluster);
+    FolderSync.ancestors(marked.getFirst());
   }
 
   @Override
@@ -125,12 +139,7 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
     for (Path folder : marked) {
       Path marker = Files.createDirectories(folder).resolve(markerName(FORMAT_VERSION, cluster));
       Optional<Path> outdated =
-          IntStream.rangeClosed(OLDEST_READABLE_VERSION, FORMAT_VERSION)
-              .boxed()
-              .flatMap(version -> Stream.of(markerName(version, cluster), markerName(version, 0)))
-              .map(folder::resolve)
-              .filter(Files::exists)
-              .findFirst();
+          markers(folder).stream().map(name -> folder.resolve(name.group())).findFirst();
       if (Files.exists(marker)) {
         continue;
       } else if (outdated.isPresent()) {
@@ -155,11 +164,7 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
   /** The clusters that the folder's markers name. */
   private static List<Long> readMarkers(Path folder) throws IOException {
     List<Long> clusters = new ArrayList<>();
-    for (String name : Objects.requireNonNullElse(folder.toFile().list(), new String[0])) {
-      Matcher marker = MARKER.matcher(name);
-      if (!marker.matches()) {
-        continue;
-      }
+    for (Matcher marker : markers(folder)) {
       int version = Integer.parseInt(marker.group(1));
       if (version < OLDEST_READABLE_VERSION || version > FORMAT_VERSION) {
         throw new IOException(
@@ -169,6 +174,13 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
       clusters.add(HexFormat.fromHexDigitsToLong(marker.group(2)));
     }
     return clusters;
+  }
+
+  private static List<Matcher> markers(Path folder) {
+    return Stream.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0]))
+        .map(MARKER::matcher)
+        .filter(Matcher::matches)
+        .toList();
   }
 
   private static boolean holdsFiles(Path folder) throws IOException {

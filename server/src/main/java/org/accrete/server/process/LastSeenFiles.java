@@ -1,7 +1,6 @@
 package org.accrete.server.process;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -21,8 +20,8 @@ import org.accrete.core.wire.StoredCodec;
 /**
  * How far a node has followed its cluster, which keeps old coordinators from deleting its tables.
  *
- * <p>The operator gives that up by deleting the file {@code last-seen}. Damage must not do the
- * same, so the position is also the name of an empty file, which can be renamed on a full disk too.
+ * <p>The position is in the file {@code last-seen}, which may be damaged or lost. So it is also the
+ * name of an empty file, which can be renamed on a full disk too.
  */
 final class LastSeenFiles {
   private static final Pattern MARKER =
@@ -30,7 +29,6 @@ final class LastSeenFiles {
 
   private final Path root;
   private final Path file;
-  private Optional<HistoryPosition> givenUp = Optional.empty();
 
   LastSeenFiles(Path root) {
     this.root = root;
@@ -51,8 +49,7 @@ final class LastSeenFiles {
     try {
       stored = StoredCodec.decode(LastSeen.class, ChecksummedFile.read(file));
     } catch (NoSuchFileException deleted) {
-      givenUp = named;
-      return forget(cluster);
+      stored = LastSeen.only(cluster);
     } catch (IOException | MalformedMessage damaged) {
       if (named.isEmpty() && cluster != 0) {
         throw new IOException(
@@ -72,17 +69,9 @@ final class LastSeenFiles {
         .orElse(own);
   }
 
-  /** What the marker said, if {@link #read} found that the file had been deleted. */
-  Optional<HistoryPosition> givenUp() {
-    return givenUp;
-  }
-
   /** If both fail, an older position is still a true one, and only checks less strictly. */
   void write(LastSeen seen) {
-    if (Files.notExists(file)) {
-      // After a crash, a marker without the file would pass for the operator's consent.
-      writeFile(seen);
-    }
+
     try {
       rename(seen.position());
     } catch (IOException refused) {
@@ -96,7 +85,7 @@ final class LastSeenFiles {
       // This syncs the folder, and with it the marker's name.
       ChecksummedFile.write(file, StoredCodec.encode(LastSeen.class, seen));
     } catch (IOException full) {
-      keepMarkerInForce();
+      syncMarker();
     }
   }
 
@@ -115,22 +104,20 @@ final class LastSeenFiles {
     }
   }
 
-  /** Without even an empty {@code last-seen}, the marker would count as given up. */
-  private void keepMarkerInForce() {
-    try (FileChannel names = FileChannel.open(root)) {
-      if (Files.notExists(file)) {
-        Files.createFile(file);
-      }
-      names.force(true);
+  private void syncMarker() {
+    try {
+      FolderSync.names(root);
     } catch (IOException refused) {
       // The next position is another chance.
     }
   }
 
-  private LastSeen forget(long cluster) throws IOException {
+  LastSeen forget(long cluster) throws IOException {
+    Files.deleteIfExists(file);
     for (Matcher marker : markers()) {
       Files.delete(root.resolve(marker.group()));
     }
+    FolderSync.names(root);
     return LastSeen.only(cluster);
   }
 

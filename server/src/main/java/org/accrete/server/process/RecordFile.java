@@ -1,7 +1,5 @@
 package org.accrete.server.process;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,33 +9,29 @@ import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.accrete.control.port.HistoryPosition;
-import org.accrete.core.env.NodeId;
 
 /**
  * Where a {@link CoordinatorRecord} is kept: in the name of an empty file, which a full disk can
- * still change. Clusters may share credentials, so a record holds for one address and one folder.
+ * still change. The name begins with the id of the node's folder.
  */
 final class RecordFile {
   private final Path folder;
-  private final UUID key;
+  private final String key;
   private final Pattern names;
   private HistoryPosition written = HistoryPosition.NONE;
 
-  RecordFile(Path credentials, NodeId self, Path data, List<NodeId> seeds) {
+  RecordFile(Path credentials, String key) {
+    this.key = key;
     folder = credentials.toAbsolutePath().resolve("founded");
-    key = keyOf(self + " " + data);
-    // An earlier build had the founders in the key, and recorded only the cluster.
     names =
         Pattern.compile(
-            "(?:%s|%s)\\.cluster-([0-9a-f]{16})(?:\\.term-([0-9a-f]{16})\\.version-([0-9]{1,18}))?"
-                .formatted(key, keyOf(self + " " + data + " " + seeds)));
+            Pattern.quote(key)
+                + "\\.cluster-([0-9a-f]{16})\\.term-([0-9a-f]{16})\\.version-([0-9]{1,18})");
   }
 
   Path folder() {
@@ -48,10 +42,6 @@ final class RecordFile {
     return ownFiles().stream()
         .map(RecordFile::positionOf)
         .max(Comparator.comparingLong(HistoryPosition::version));
-  }
-
-  void requireWritable() throws IOException {
-    Files.delete(Files.createTempFile(Files.createDirectories(folder), "draft", null));
   }
 
   /** Returns once the position is durable. For one thread at a time. */
@@ -110,11 +100,7 @@ final class RecordFile {
   private static HistoryPosition positionOf(Matcher name) {
     return new HistoryPosition(
         HexFormat.fromHexDigitsToLong(name.group(1)),
-        HexFormat.fromHexDigitsToLong(Objects.requireNonNullElse(name.group(2), "0")),
-        Long.parseLong(Objects.requireNonNullElse(name.group(3), "0")));
-  }
-
-  private static UUID keyOf(String text) {
-    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8));
+        HexFormat.fromHexDigitsToLong(name.group(2)),
+        Long.parseLong(name.group(3)));
   }
 }

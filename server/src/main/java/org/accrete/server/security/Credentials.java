@@ -6,10 +6,15 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.accrete.control.port.ClusterLineage;
+import org.accrete.control.port.HistoryPosition;
 
 /**
  * A cluster's secrets, in one folder that is copied to every node. Analysts get only a token and,
@@ -30,11 +35,54 @@ public record Credentials(Path folder) {
     return credentials;
   }
 
+  /**
+   * Draws a new secret for the cluster that the lineage names, and deletes the key for TLS. Secret
+   * and lineage are one file, which is replaced last, so no crash leaves an old secret with a new
+   * id.
+   */
+  public void renew(ClusterLineage lineage) throws IOException {
+    Credentials draft =
+        new Credentials(Files.createTempDirectory(OwnerOnly.folder(folder), "draft"));
+    writeOnce(
+        draft.secretFile(),
+        Stream.concat(
+                Stream.of(HexFormat.of().formatHex(TokenSigner.newSecret())),
+                Stream.concat(Stream.of(lineage.cluster()), lineage.replaced().stream())
+                    .map(HistoryPosition::format))
+            .collect(Collectors.joining("\n")));
+    create(draft.folder());
+    Files.deleteIfExists(certificate());
+    Files.deleteIfExists(keyStore());
+    Files.move(draft.operatorTokenFile(), operatorTokenFile(), StandardCopyOption.ATOMIC_MOVE);
+    sync(folder);
+    Files.move(draft.secretFile(), secretFile(), StandardCopyOption.ATOMIC_MOVE);
+    sync(folder);
+    Files.delete(draft.folder());
+    sync(folder.resolve(".."));
+  }
+
+  /** The lines after the secret: the cluster's id, and then the ids of those that it replaces. */
+  public ClusterLineage lineage() throws IOException {
+    List<Long> ids =
+        exist() ? secretLines().skip(1).map(HexFormat::fromHexDigitsToLong).toList() : List.of();
+    return ids.isEmpty()
+        ? ClusterLineage.UNKNOWN
+        : new ClusterLineage(ids.getFirst(), ids.subList(1, ids.size()));
+  }
+
   /** Also makes the key and certificate for TLS, unless they exist. */
-  public static Credentials createWithTls(Path folder) throws IOException {
+  public static synchronized Credentials createWithTls(Path folder) throws IOException {
     Credentials credentials = create(folder);
     if (!credentials.haveTls()) {
-      Tls.generate(credentials);
+      // Several nodes may be starting at once, and must all end up with the same.
+      try (FileChannel lock =
+          FileChannel.open(
+              folder.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        lock.lock();
+        if (!credentials.haveTls()) {
+          Tls.generate(credentials);
+        }
+      }
     }
     return credentials;
   }
@@ -53,7 +101,7 @@ public record Credentials(Path folder) {
   }
 
   public TokenSigner tokens() throws IOException {
-    return new TokenSigner(HexFormat.of().parseHex(Files.readString(secretFile()).strip()));
+    return new TokenSigner(HexFormat.of().parseHex(secretLines().findFirst().orElse("")));
   }
 
   /** The certificate that every node presents, in PEM. It is not secret. */
@@ -63,6 +111,10 @@ public record Credentials(Path folder) {
 
   Path keyStore() {
     return folder.resolve("node.p12");
+  }
+
+  private Stream<String> secretLines() throws IOException {
+    return Files.readString(secretFile()).strip().lines();
   }
 
   private Path secretFile() {

@@ -194,7 +194,7 @@ class BadDiskTest {
       int victim = (group.leader() + 1) % 3;
       group.confirmed(victim);
       group.stop(victim);
-      cutShort(group.folder(victim), "log_0-", 10);
+      cutShort(group.folder(victim), "log_2-", 10);
       group.start(victim);
 
       group.awaitCaughtUp();
@@ -217,17 +217,13 @@ class BadDiskTest {
   }
 
   @Test
-  void theOperatorCanVouchForADiskWhenTheThirdIsGoneForGood() throws Exception {
+  void theOperatorCanRecoverWhenTheThirdIsGoneForGood() throws Exception {
     try (TestCoordinators group = new TestCoordinators(root, 3)) {
       group.stop(2);
       group.commit("kept");
       group.close();
-      for (int member = 0; member < 2; member++) {
-        Files.createFile(new LogFolder(group.folder(member)).trustFile());
-        group.start(member);
-      }
-      assertEquals(List.of("kept"), group.confirmed(0));
-      assertFalse(Files.exists(new LogFolder(group.folder(0)).trustFile()), "it counts only once");
+      group.recover(0, 0, 1, 3);
+      assertEquals(List.of("kept"), group.confirmed(3));
     }
   }
 
@@ -246,11 +242,7 @@ class BadDiskTest {
       assertEquals(Optional.empty(), group.findLeader());
 
       group.close();
-      for (int member = 1; member < 3; member++) {
-        FileUtils.deleteFully(group.folder(member));
-        TestFolders.copy(group.folder(0), group.folder(member));
-      }
-      IntStream.range(0, 3).forEach(group::start);
+      group.recover(0, 0, 1, 2);
       assertEquals(List.of("kept"), group.confirmed(2));
     }
   }

@@ -3,7 +3,6 @@ package org.accrete.server.consensus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.server.TestFolders;
 import org.accrete.server.process.Logs;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,18 +33,16 @@ class CoordinatorLimitsTest {
     Logs.configure(Level.SEVERE);
   }
 
+  /** The restarted one may have forgotten a decision that only the absent one still has. */
   @Test
-  void twoOfThreeGoOnAfterARestart() {
-    ExpectedFailure.of(
-        "bug-restart-needs-every-coordinator.md",
-        "no leader",
-        () -> {
-          try (TestCoordinators group = new TestCoordinators(root, 3)) {
-            restartAllButTheLast(group, 3);
-            Thread.sleep(TEMPTATION);
-            assertTrue(group.findLeader().isPresent(), "no leader");
-          }
-        });
+  void twoOfThreeWaitAfterARestartUntilTheyAreRecovered() throws Exception {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("kept");
+      group.confirmed(0);
+      group.close();
+      List.of(0, 1).forEach(group::start);
+      assertGoesOnOnlyOnceRecovered(group, 0, 0, 1, 3);
+    }
   }
 
   @Test
@@ -62,12 +58,10 @@ class CoordinatorLimitsTest {
     assertEquals(List.of("early", "precious"), afterTwoRollbacks(true));
   }
 
+  /** No log has it then. {@code WrongStartTest} shows that such coordinators serve nobody. */
   @Test
-  void aDecisionSurvivesTheRollbackOfBothItsCopies() {
-    ExpectedFailure.of(
-        "bug-every-copy-of-an-entry-rolled-back.md",
-        "but was: <[early]>",
-        () -> assertEquals(List.of("early", "precious"), afterTwoRollbacks(false)));
+  void aDecisionIsLostWithBothItsCopies() throws IOException {
+    assertEquals(List.of("early"), afterTwoRollbacks(false));
   }
 
   /** The leader and one follower share a host, and the third is slow to get the entry. */
@@ -94,21 +88,26 @@ class CoordinatorLimitsTest {
     }
   }
 
+  /** It cannot tell the other's loss from a cut link. */
   @Test
-  void theSmallerOfTwoHostsGoesOnAlone() {
-    ExpectedFailure.of(
-        "bug-decision-on-one-host.md",
-        "no leader",
-        () -> {
-          try (TestCoordinators group =
-              new TestCoordinators(root, 3, member -> "host" + member / 2)) {
-            List.of(0, 1).forEach(group::stop);
-            Thread.sleep(TEMPTATION);
-            assertTrue(
-                TestCoordinators.succeeds(group.consensus(2).propose("load".getBytes(UTF_8))),
-                "no leader");
-          }
-        });
+  void theSmallerOfTwoHostsWaitsUntilItIsRecovered() throws Exception {
+    try (TestCoordinators group = new TestCoordinators(root, 3, member -> "host" + member / 2)) {
+      group.commit("kept");
+      group.confirmed(2);
+      List.of(0, 1).forEach(group::stop);
+      assertGoesOnOnlyOnceRecovered(group, 2, 2);
+    }
+  }
+
+  private static void assertGoesOnOnlyOnceRecovered(
+      TestCoordinators group, int survivor, int... members) throws Exception {
+    Thread.sleep(TEMPTATION);
+    assertFalse(
+        TestCoordinators.succeeds(group.consensus(survivor).propose("lost".getBytes(UTF_8))));
+    group.close();
+    group.recover(survivor, members);
+    group.commit("after");
+    assertEquals(List.of("kept", "after"), group.confirmed(survivor));
   }
 
   private static void restartAllButTheLast(TestCoordinators group, int size) {

@@ -6,11 +6,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
 import org.accrete.server.process.Logs;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -23,7 +26,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Coordinators 0 and 1 found a cluster, and then gain 2. */
+/** The number of coordinators changes. Mostly 0 and 1 begin, and then gain 2. */
 @Execution(ExecutionMode.CONCURRENT)
 class GrowthTest {
   @TempDir Path root;
@@ -94,6 +97,42 @@ class GrowthTest {
       List.of(0, 1, 2).forEach(group::start);
       group.commit("after");
       assertEquals(List.of("early", "after"), group.confirmed(group.leader()));
+    }
+  }
+
+  @Test
+  void oneGrowsToFiveAndShrinksToThreeOfWhichItIsNone() {
+    try (TestCoordinators group = new TestCoordinators(root, 1)) {
+      group.commit("early");
+      IntStream.range(1, 5).forEach(group::add);
+      List.of(0, 1).forEach(group::stop);
+      for (int lost : List.of(0, 1)) {
+        TestCoordinators.await(
+            "a removal",
+            () -> {
+              RaftConsensus leader = group.consensus(group.leader());
+              leader.remove(group.id(lost));
+              return !leader.voters().members().contains(group.id(lost));
+            });
+      }
+      group.stop(2);
+      group.commit("late");
+      assertEquals(List.of("early", "late"), group.confirmed(4));
+    }
+  }
+
+  /** The others have since been replaced, and reinstalled as workers. */
+  @Test
+  void aBackupOfTheFirstLogWinsNoVoteOfNodesThatKnowBetter() throws Exception {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.close();
+      for (int member = 0; member < 3; member++) {
+        group.wipe(member);
+      }
+      group.identity(1).record(new LastSeen(new HistoryPosition(1, 1, 50), List.of()));
+      group.recover(0, 0, 1, 2);
+      Thread.sleep(Duration.ofSeconds(5));
+      assertEquals(Optional.empty(), group.findLeader());
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.logging.Level;
+import java.util.stream.Stream;
 import org.accrete.control.port.LastSeen;
 import org.accrete.server.process.Logs;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -71,7 +72,9 @@ class LogRecoveryTest {
       for (String entry : List.of("a", "b")) {
         group.commit(entry);
         group.stop(0);
-        for (Path file : group.files(0, "log_")) {
+        for (Path file :
+            Stream.concat(group.files(0, "log_").stream(), group.files(0, "snapshot.").stream())
+                .toList()) {
           if (file.startsWith(group.folder(0).resolve("log"))) {
             Files.writeString(file, "garbled " + entry);
           }
@@ -207,7 +210,8 @@ class LogRecoveryTest {
       awaitObstacle(group, 0, "no other coordinator has a copy");
       assertEquals(Optional.empty(), group.findLeader());
 
-      Files.createFile(new LogFolder(group.folder(0)).trustFile());
+      group.stop(0);
+      group.recover(0, 0);
       assertEquals(List.of("kept"), group.confirmed(0));
     }
   }

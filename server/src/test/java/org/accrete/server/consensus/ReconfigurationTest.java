@@ -275,9 +275,8 @@ class ReconfigurationTest {
     }
   }
 
-  /** Node 0 is needed by both, and hears first from the other founders. */
   @Test
-  void foundersOnEmptyDisksGiveUpWhenTheyHearOfTheCluster() throws Exception {
+  void foundersOnEmptyDisksElectNobodyAndLaterFollowTheCluster() throws Exception {
     try (TestCoordinators group = new TestCoordinators(root, 3)) {
       replace(group, 1, 3);
       replace(group, 2, 4);
@@ -288,7 +287,8 @@ class ReconfigurationTest {
         FileUtils.deleteFully(group.folder(founder));
         group.start(founder);
       }
-      group.awaitCaughtUp();
+      Thread.sleep(TEMPTATION);
+      assertEquals(Optional.empty(), group.findLeader());
       group.heal();
       TestCoordinators.await("the right log", () -> !group.entries(0).isEmpty());
       assertEquals(List.of("1", "2"), group.confirmed(0));

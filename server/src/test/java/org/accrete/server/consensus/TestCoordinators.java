@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,6 +74,7 @@ final class TestCoordinators implements AutoCloseable {
       beforeRestore.run();
       applied.clear();
       applied.addAll(List.of(new String(snapshot.readAllBytes(), UTF_8).split(",")));
+      applied.remove("");
     }
 
     @Override
@@ -139,8 +141,35 @@ final class TestCoordinators implements AutoCloseable {
         IntStream.range(0, size + SPARES)
             .mapToObj(i -> new NodeId("coordinator" + i + ":1"))
             .toList();
+    if (!SurvivingLog.isIn(folder(0))) {
+      begin(0, new Entries(() -> {}), ids.subList(0, size));
+    }
     IntStream.range(0, size).forEach(this::start);
     awaitCaughtUp();
+  }
+
+  /**
+   * Does what {@code accrete recover} does, with every member stopped, and starts the new group.
+   */
+  void recover(int survivor, int... members) throws IOException {
+    Entries kept = new Entries(() -> {});
+    SurvivingLog.replay(folder(survivor), kept);
+    for (int member : members) {
+      new LogFolder(folder(member)).retireLog();
+    }
+    begin(survivor, kept, IntStream.of(members).mapToObj(ids::get).toList());
+    IntStream.of(members).forEach(this::start);
+  }
+
+  private void begin(int member, Entries state, List<NodeId> coordinators) {
+    FirstLog log = new FirstLog(folder(member), 1);
+    try {
+      log.stage(coordinators, state::snapshot);
+      log.install();
+      log.finish();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   NodeId id(int member) {

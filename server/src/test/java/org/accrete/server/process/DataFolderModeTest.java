@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.accrete.control.port.ClusterLineage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,7 +25,7 @@ class DataFolderModeTest {
 
   @Test
   void anOpenFolderIsClosedAtTheNextStart() throws IOException {
-    new DataFolder(root).close();
+    new DataFolder(root, ClusterLineage.UNKNOWN).close();
     Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwxrwxr-x"));
     assertEquals("rwx------", modeAfterOpening());
   }
@@ -37,7 +38,7 @@ class DataFolderModeTest {
   }
 
   private String modeAfterOpening() throws IOException {
-    new DataFolder(root).close();
+    new DataFolder(root, ClusterLineage.UNKNOWN).close();
     return mode();
   }
 

@@ -13,6 +13,7 @@ import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.util.ArrayList;
 import java.util.List;
+import org.accrete.control.port.ClusterLineage;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,12 +48,20 @@ class LastSeenTest {
   }
 
   @Test
-  void deletingTheFileDoesForGood() throws IOException {
+  void norDoesDeletingTheFile() throws IOException {
     Files.delete(root.resolve("last-seen"));
-    assertEquals(LastSeen.only(7).position(), position());
-    HistoryPosition restored = new HistoryPosition(7, 4, 50);
-    record(restored);
-    assertEquals(restored, position());
+    assertEquals(SEEN, position());
+  }
+
+  @Test
+  void movingToAnotherClusterDoesForGood() throws IOException {
+    try (DataFolder folder = new DataFolder(root, ClusterLineage.UNKNOWN)) {
+      folder.moveTo(8);
+    }
+    assertEquals(LastSeen.only(8).position(), position());
+    HistoryPosition recovered = new HistoryPosition(8, 4, 50);
+    record(recovered);
+    assertEquals(recovered, position());
   }
 
   @Test
@@ -76,7 +85,7 @@ class LastSeenTest {
   void aNewFolderSaysWhenItJoinedBeforeItNamesItsCluster(@TempDir Path empty)
       throws IOException, InterruptedException {
     List<String> made = new ArrayList<>();
-    try (DataFolder folder = new DataFolder(empty);
+    try (DataFolder folder = new DataFolder(empty, ClusterLineage.UNKNOWN);
         WatchService watcher = empty.getFileSystem().newWatchService()) {
       empty.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
       folder.identity().record(new LastSeen(SEEN, List.of()));
@@ -93,13 +102,13 @@ class LastSeenTest {
   }
 
   private void record(HistoryPosition position) throws IOException {
-    try (DataFolder folder = new DataFolder(root)) {
+    try (DataFolder folder = new DataFolder(root, ClusterLineage.UNKNOWN)) {
       folder.identity().record(new LastSeen(position, List.of()));
     }
   }
 
   private HistoryPosition position() throws IOException {
-    try (DataFolder folder = new DataFolder(root)) {
+    try (DataFolder folder = new DataFolder(root, ClusterLineage.UNKNOWN)) {
       return folder.identity().lastSeen().position();
     }
   }

@@ -85,7 +85,7 @@ final class SimulatedCluster implements AutoCloseable {
   /** What the coordinators have committed. */
   Catalogue committedState() {
     CommittedState state =
-        new CommittedState(new SimulatedProcess(timeline, latencies, new SeededRandom(0)));
+        new CommittedState(new SimulatedProcess(timeline, latencies, new SeededRandom(0))::nanos);
     log.entries().forEach(state::apply);
     Catalogue catalogue = new Catalogue();
     catalogue.apply(state.asLogEntry().edits());

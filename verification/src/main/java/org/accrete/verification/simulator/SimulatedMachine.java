@@ -106,6 +106,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
             cluster.coordinators,
             ++starts,
             "data",
+            "",
             cluster.shape.partitions(),
             3,
             1 << 30,

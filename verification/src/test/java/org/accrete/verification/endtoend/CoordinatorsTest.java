@@ -26,6 +26,8 @@ class CoordinatorsTest {
   private static final String SMALL = " --threads 1 --memory 512M";
   private static final String QUERY = "query shortest-paths --dataset web";
 
+  private static final String TWO_WORKERS = "5 --nodes-per-host 2";
+
   private final Shell shell;
   private final List<Process> started = new ArrayList<>();
 
@@ -41,7 +43,7 @@ class CoordinatorsTest {
 
   @Test
   void eightNodesOutliveAllTheirFirstCoordinators() throws Exception {
-    JsonNode answer = startWithData(8);
+    JsonNode answer = startWithData("8 --nodes-per-host 2");
     List<JsonNode> founders = coordinators(shell.json("cluster status"));
     for (JsonNode founder : founders) {
       kill(founder);
@@ -75,22 +77,25 @@ class CoordinatorsTest {
 
   @Test
   void coordinatorsOnEmptyFoldersMakeNoWorkerDeleteAnything() throws Exception {
-    survivesAWrongStart("belongs to cluster", false);
-  }
-
-  @Test
-  void norDoCoordinatorsOnOldFolders() throws Exception {
-    survivesAWrongStart("old folders", true);
+    JsonNode answer = startWithData(TWO_WORKERS);
+    JsonNode status = shell.json("cluster status");
+    List<Path> parts = restartOnWrongFolders(status, false);
+    for (JsonNode node : coordinators(status)) {
+      awaitListening(node);
+    }
+    shell.run("generate graph --rows 1k --dataset lost").expect(CommandFailure.UNAVAILABLE);
+    assertSurvives(status, parts, answer);
   }
 
   @Test
   void foundersOnEmptyFoldersFoundNothingThoughNoOtherNodeRuns() throws Exception {
-    JsonNode answer = startWithData(3);
+    JsonNode answer = startWithData("3");
     JsonNode status = shell.json("cluster status");
     List<JsonNode> founders = coordinators(status);
     String seeds =
         founders.stream().map(node -> node.get("id").asText()).collect(Collectors.joining(","));
     shell.json("cluster stop");
+    Folders.delete(shell.path("cluster/credentials/founded"));
     for (JsonNode node : founders) {
       Files.move(folder(node), sibling(node, "right"));
       startNode(node.get("id").asText(), folder(node), seeds);
@@ -101,7 +106,7 @@ class CoordinatorsTest {
     shell
         .with("ACCRETE_PATIENCE", "30s")
         .run("generate graph --rows 1k --dataset lost")
-        .expect(CommandFailure.UNAVAILABLE, "founds no other");
+        .expect(CommandFailure.UNAVAILABLE, "has no log");
 
     // One of the disks never returns.
     killStarted();
@@ -124,43 +129,25 @@ class CoordinatorsTest {
     shell.run("cluster start --dir cluster").expect(2, "belongs to cluster 00000000000000aa");
   }
 
-  /** One worker runs throughout, and the other is restarted with the coordinators. */
-  private void survivesAWrongStart(String reason, boolean old) throws Exception {
-    List<JsonNode> coordinators =
-        coordinators(shell.json("cluster start --dir cluster --nodes 5" + SMALL));
-    if (old) {
-      shell.json("cluster stop");
-      for (JsonNode node : coordinators) {
-        for (Path file : Folders.tree(folder(node))) {
-          Files.copy(file, sibling(node, "old").resolve(folder(node).relativize(file)));
-        }
+  @Test
+  void norDoCoordinatorsOnOldFolders() throws Exception {
+    JsonNode first = shell.json("cluster start --dir cluster --nodes " + TWO_WORKERS + SMALL);
+    shell.json("cluster stop");
+    for (JsonNode node : coordinators(first)) {
+      for (Path file : Folders.tree(folder(node))) {
+        Files.copy(file, sibling(node, "old").resolve(folder(node).relativize(file)));
       }
     }
-    JsonNode answer = startWithData(5);
+    JsonNode answer = startWithData(TWO_WORKERS);
     JsonNode status = shell.json("cluster status");
-    kill(worker(status));
-    coordinators(status).forEach(CoordinatorsTest::kill);
-    List<Path> parts = workersParts(status);
-    for (JsonNode node : coordinators) {
-      Files.move(folder(node), sibling(node, "right"));
-      if (old) {
-        Files.move(sibling(node, "old"), folder(node));
-      }
-    }
-
-    // With these records, coordinators on wrong folders would not get as far as leading.
-    Folders.delete(shell.path("cluster/credentials/founded"));
-
-    String founders =
-        coordinators.stream().map(node -> node.get("id").asText()).collect(Collectors.joining(","));
-    for (JsonNode node : Stream.concat(coordinators.stream(), Stream.of(worker(status))).toList()) {
-      startNode(node.get("id").asText(), folder(node), founders);
-    }
+    List<Path> parts = restartOnWrongFolders(status, true);
     JsonNode wrong =
         shell.until(
             "cluster status",
             now -> now.get("ready").asBoolean() && now.get("warnings").size() == 2);
-    wrong.get("warnings").forEach(each -> assertTrue(each.asText().contains(reason), each::asText));
+    wrong
+        .get("warnings")
+        .forEach(each -> assertTrue(each.asText().contains("old folders"), each::asText));
     shell.write("small.dl", ".decl n(x: number) .output n n(0). n(x + 1) :- n(x), x < 3.");
     wrong
         .get("warnings")
@@ -174,12 +161,38 @@ class CoordinatorsTest {
     for (int query = 0; query < 12; query++) {
       shell.json("query small.dl");
     }
+    assertSurvives(status, parts, answer);
+  }
+
+  /** One worker runs throughout, and the other is restarted too. Returns the workers' files. */
+  private List<Path> restartOnWrongFolders(JsonNode status, boolean old) throws Exception {
+    List<JsonNode> coordinators = coordinators(status);
+    kill(worker(status));
+    coordinators.forEach(CoordinatorsTest::kill);
+    List<Path> parts = workersParts(status);
+    for (JsonNode node : coordinators) {
+      Files.move(folder(node), sibling(node, "right"));
+      if (old) {
+        Files.move(sibling(node, "old"), folder(node));
+      }
+    }
+    // With these records, coordinators on old folders would not get as far as leading.
+    Folders.delete(shell.path("cluster/credentials/founded"));
+    String founders =
+        coordinators.stream().map(node -> node.get("id").asText()).collect(Collectors.joining(","));
+    for (JsonNode node : Stream.concat(coordinators.stream(), Stream.of(worker(status))).toList()) {
+      startNode(node.get("id").asText(), folder(node), founders);
+    }
+    return parts;
+  }
+
+  private void assertSurvives(JsonNode status, List<Path> parts, JsonNode answer) throws Exception {
     assertEquals(List.of(), parts.stream().filter(Files::notExists).toList());
 
     killStarted();
     // The operator let that history go on, and so must give it up too.
     Folders.delete(shell.path("cluster/credentials/founded"));
-    for (JsonNode node : coordinators) {
+    for (JsonNode node : coordinators(status)) {
       Folders.delete(folder(node));
       Files.move(sibling(node, "right"), folder(node));
     }
@@ -188,7 +201,7 @@ class CoordinatorsTest {
     assertEquals(answer, shell.json(QUERY).get("outputs"));
   }
 
-  private JsonNode startWithData(int nodes) throws Exception {
+  private JsonNode startWithData(String nodes) throws Exception {
     shell.json("cluster start --dir cluster --nodes " + nodes + SMALL);
     shell.json("generate graph --rows 300k --dataset web");
     return shell.json(QUERY).get("outputs");
@@ -230,7 +243,7 @@ class CoordinatorsTest {
     return parts;
   }
 
-  private static List<JsonNode> coordinators(JsonNode status) {
+  static List<JsonNode> coordinators(JsonNode status) {
     return status
         .get("nodes")
         .valueStream()
@@ -252,7 +265,7 @@ class CoordinatorsTest {
     return Collections.frequency(status.findValuesAsText("state"), "up");
   }
 
-  private static Path folder(JsonNode node) {
+  static Path folder(JsonNode node) {
     return Path.of(node.get("data_dir").asText());
   }
 
@@ -260,7 +273,7 @@ class CoordinatorsTest {
     return Path.of(folder(node) + "." + suffix);
   }
 
-  private static void kill(JsonNode node) {
+  static void kill(JsonNode node) {
     ProcessHandle process = ProcessHandle.of(node.get("pid").asLong()).orElseThrow();
     process.destroyForcibly();
     while (process.info().commandLine().isPresent()) {

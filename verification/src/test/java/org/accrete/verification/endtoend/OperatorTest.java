@@ -181,6 +181,7 @@ class OperatorTest {
     try (ServerSocket taken =
         new ServerSocket(shell.reservePort(), 1, InetAddress.getLoopbackAddress())) {
       address = "127.0.0.1:" + taken.getLocalPort();
+      shell.json("init --data data --coordinators " + address);
       node = "node --data data --listen " + address + " --coordinators " + address + SMALL;
       shell.run(node).expect(2, address, "in use");
     }
@@ -199,6 +200,7 @@ class OperatorTest {
   void aClientOnLoopbackFindsOutThatItsNodeUsesTls() throws Exception {
     int port = shell.reservePort();
     String names = " --listen 127.0.0.1:" + port + " --coordinators localhost:" + port;
+    shell.json("init --data data --coordinators localhost:" + port);
     Process process = shell.start("node --data data --tls" + names + SMALL);
     try {
       Shell remote = shell.with("ACCRETE_CLUSTER", "127.0.0.1:" + port);

@@ -92,7 +92,7 @@ class ReleaseTest {
       Shell client = shell.with("ACCRETE_CLUSTER", address);
       client.until("cluster status", now -> now.get("ready").asBoolean());
       assertEquals(
-          "format-3\n",
+          "format-4\n",
           shell.script("find data -name 'format-*' | grep -o 'format-[0-9]*' | sort -u").out());
       client.json("restore restored backup");
       for (String dataset : List.of("kept", "restored")) {

@@ -122,7 +122,7 @@ class WithoutClusterTest {
           cluster start --dir new --nodes 0              | 2 | --nodes
           cluster start --dir new --nodes 1 --memory big | 2 | not a size
           node --data d --listen 7 --coordinators a:1    | 2 | not HOST:PORT
-          node --data d --listen 0.0.0.0:7 --advertise a --coordinators a:7 | 2 | no credentials
+          node --data d --listen 127.0.0.1:7 --coordinators 127.0.0.1:7 | 2 | no credentials
           datasets --cluster nowhere                     | 3 | no cluster in nowhere
           datasets --cluster 127.0.0.1:1,127.0.0.1:2     | 3 | cannot reach the cluster
           """)

@@ -75,7 +75,7 @@ public final class ClusterCommand {
 
   @Command(
       name = "add",
-      description = "Add workers to a local cluster, even while queries run.",
+      description = "Add nodes to a local cluster, even while queries run.",
       footer = "%nExample:%n  accrete cluster add --dir /tmp/cluster --nodes 2")
   static final class Add extends OfCluster {
     @Option(
@@ -89,7 +89,12 @@ public final class ClusterCommand {
     public Integer call() throws IOException {
       LocalCluster cluster =
           local("Start `accrete node` on the new machine, and it joins by itself.");
-      cluster.reconfigure(cluster.folder().config().settings(), nodes);
+      if (cluster.add(nodes)) {
+        terminal()
+            .warn(
+                "The cluster is leaving its one host, so it restarts with new credentials. It keeps"
+                    + " its data, but every analyst needs a new token.");
+      }
       ClusterStatus status = cluster.startAllOrNone(terminal());
       return done(status, TextReports.cluster(status));
     }

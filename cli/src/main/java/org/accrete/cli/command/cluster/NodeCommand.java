@@ -16,7 +16,6 @@ import org.accrete.server.MemoryPlan;
 import org.accrete.server.NodeProcess;
 import org.accrete.server.ServerSettings;
 import org.accrete.server.StartFailure;
-import org.accrete.server.security.Credentials;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +27,7 @@ import picocli.CommandLine.Option;
     footer =
         """
 
-        Every node needs a copy of the same credentials; see `accrete credentials`.
+        Every node needs a copy of the credentials that `accrete init` made.
 
         Example:
           accrete node --data /scratch/accrete --listen 0.0.0.0:7400 --advertise rack1-1 \\
@@ -57,8 +56,7 @@ public final class NodeCommand extends Subcommand {
       split = ",",
       hideParamSyntax = true,
       description =
-          "The HOST:PORT of the first coordinators: usually 3, on different hosts. To join later,"
-              + " any members.")
+          "Where to find the cluster: the HOST:PORT of its coordinators, or of any members.")
   private List<String> coordinators;
 
   @Option(
@@ -82,9 +80,7 @@ public final class NodeCommand extends Subcommand {
   @Option(
       names = "--credentials",
       paramLabel = "DIR",
-      description =
-          "Default: $ACCRETE_CREDENTIALS, or ~/.accrete/credentials. On loopback they are made if"
-              + " need be.")
+      description = "Default: $ACCRETE_CREDENTIALS, or ~/.accrete/credentials.")
   private @Nullable Path credentials;
 
   // Sizes the partitions and the limits on silence for the whole cluster, and not for the nodes
@@ -98,10 +94,9 @@ public final class NodeCommand extends Subcommand {
 
   @Mixin private NodeFolderOptions folders;
 
-  // Hides traffic from the machine's other users, and keeps tokens from an impostor on a dead
-  // node's port. Off by default on loopback, where it needs certificates and cost first runs up to
-  // a fifth (6.3 s became 7.7). Turn it on if the machine is shared. See
-  // journal/bug-forged-answers-on-loopback.md and journal/performance-runs.md.
+  // Hides traffic from the machine's other users, and lets a browser check which node serves the
+  // console. Off by default on loopback, where it cost first runs up to a fifth (6.3 s became 7.7).
+  // Turn it on if the machine is shared. See journal/performance-runs.md.
   @Option(names = "--tls", description = "Use TLS even on loopback.")
   private boolean tls;
 
@@ -169,7 +164,7 @@ public final class NodeCommand extends Subcommand {
         Math.max(expectedNodes, coordinators.size()),
         sized.partitions(),
         sized.copies() > 0 ? sized.copies() : ServerSettings.DEFAULT_COPIES,
-        credentials != null ? credentials : usualCredentials(),
+        credentials != null ? credentials : UserHome.credentialsFor(coordinators),
         encryption,
         folders.allowed(),
         folders.backups(),
@@ -187,28 +182,7 @@ public final class NodeCommand extends Subcommand {
     return address;
   }
 
-  /** Only on loopback are they made: elsewhere a missing folder may be an unmounted one. */
-  private Path usualCredentials() throws IOException {
-    Path folder = UserHome.credentialsFor(coordinators);
-    boolean loopback = UserHome.isLoopback(listen);
-    boolean encrypted = tls || !(plaintext || loopback);
-    Credentials usual = new Credentials(folder);
-    if (!usual.exist() || (encrypted && !usual.haveTls())) {
-      if (!loopback) {
-        throw CommandFailure.badInput(
-            ("there are no credentials%s in %s; copy the cluster's there, or for a new cluster run"
-                    + " `accrete credentials %<s` once")
-                .formatted(usual.exist() ? " for TLS" : "", folder));
-      }
-      CredentialsCommand.create(folder, encrypted);
-      terminal()
-          .warn(
-              "Made credentials in " + folder + ". Every node of the cluster needs the same ones.");
-    }
-    return folder;
-  }
-
-  private static void requireAddress(String option, String address) {
+  static void requireAddress(String option, String address) {
     if (!ClusterLocation.ADDRESS.matcher(address).matches()) {
       throw CommandFailure.badInput(option + ": '" + address + "' is not HOST:PORT");
     }

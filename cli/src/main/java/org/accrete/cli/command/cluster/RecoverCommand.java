@@ -1,0 +1,169 @@
+package org.accrete.cli.command.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.cli.local.LocalCluster;
+import org.accrete.cli.local.UserHome;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.cli.terminal.Units;
+import org.accrete.control.port.HistoryPosition;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.identity.ClusterCreation;
+import org.accrete.server.identity.Survivor;
+import org.accrete.server.security.Credentials;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "recover",
+    description = "Make a new cluster from a surviving log. It keeps the data, and no old token.",
+    footer =
+        """
+
+        Stop every node first. Run it on the coordinator whose log --dry-run shows to be the latest.
+        Then copy the new credentials to every machine, and start the nodes.
+
+        Examples:
+          accrete recover --data /scratch/accrete --credentials /etc/accrete/credentials \\
+              --coordinators rack1-1:7400,rack4-1:7400,rack5-1:7400
+          accrete recover --dir /tmp/cluster\
+        """)
+public final class RecoverCommand extends ClusterCommand.OfCluster {
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description = "A stopped coordinator's folder. A local cluster needs only --dir.")
+  private @Nullable Path data;
+
+  @Option(
+      names = "--coordinators",
+      paramLabel = "A,B,C",
+      split = ",",
+      hideParamSyntax = true,
+      description = "The new coordinators, with this node among them. Default: those of the log.")
+  private List<String> coordinators = new ArrayList<>();
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "They are replaced. Default: $ACCRETE_CREDENTIALS, or ~/.accrete/credentials.")
+  private @Nullable Path credentials;
+
+  @Option(names = "--dry-run", description = "Only say how far the log goes.")
+  private boolean dryRun;
+
+  /**
+   * What was recovered.
+   *
+   * @param clusterId of the new cluster; none in a dry run
+   * @param lastDecision when the log's last decision was made
+   */
+  record Outcome(
+      @Nullable String clusterId,
+      String formerClusterId,
+      String data,
+      long term,
+      long index,
+      String lastDecision,
+      List<String> datasets,
+      List<String> mayBeLost) {}
+
+  @Override
+  public Integer call() {
+    try {
+      return data == null ? recoverLocal() : recover(data);
+    } catch (IOException e) {
+      throw CommandFailure.badInput(e.getMessage() + ".");
+    }
+  }
+
+  private int recoverLocal() throws IOException {
+    if (credentials != null || !coordinators.isEmpty()) {
+      throw CommandFailure.badInput("name the surviving coordinator's folder with --data DIR.");
+    }
+    LocalCluster cluster = local("Name the surviving coordinator's folder with --data DIR.");
+    if (dryRun) {
+      return report(cluster.latestLog(), null, "");
+    }
+    cluster.stop();
+    Survivor survivor = cluster.latestLog();
+    return report(
+        survivor,
+        cluster.recover(survivor),
+        "Start it with `accrete cluster start --dir " + cluster.folder().path() + "`.");
+  }
+
+  private int recover(Path folder) throws IOException {
+    Credentials renewed =
+        new Credentials(credentials != null ? credentials : UserHome.credentialsFor(coordinators));
+    Survivor survivor =
+        Survivor.read(folder, renewed.lineage())
+            .orElseThrow(() ->
+                CommandFailure.badInput(
+                    folder + " has no log that can be read. Run this on another coordinator."));
+    List<NodeId> chosen =
+        coordinators.isEmpty() ? survivor.log().coordinators() : InitCommand.ids(coordinators);
+    if (dryRun) {
+      return report(survivor, null, "");
+    } else if (chosen.isEmpty()) {
+      throw CommandFailure.badInput(
+          "this log has lost its list of coordinators. Give --coordinators.");
+    }
+    return report(
+        survivor,
+        ClusterCreation.recover(survivor, folder, renewed, chosen),
+        "Copy %s to every machine, and start the nodes. It needs all of its coordinators, %s, to begin."
+            .formatted(renewed.folder(), chosen));
+  }
+
+  private int report(Survivor survivor, @Nullable Long cluster, String next) {
+    String decided = survivor.decidedAt().truncatedTo(ChronoUnit.SECONDS).toString();
+    Outcome outcome =
+        new Outcome(
+            cluster == null ? null : HistoryPosition.format(cluster),
+            HistoryPosition.format(survivor.cluster()),
+            survivor.data().toString(),
+            survivor.log().lastTerm(),
+            survivor.log().lastIndex(),
+            decided,
+            survivor.datasets(),
+            losses(survivor, decided));
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "The log of cluster %s in %s ends in term %d, at entry %d. It has %s."
+            .formatted(
+                outcome.formerClusterId(),
+                outcome.data(),
+                outcome.term(),
+                outcome.index(),
+                outcome.datasets().isEmpty()
+                    ? "no data sets"
+                    : "the data sets " + String.join(", ", outcome.datasets())));
+    lines.addAll(outcome.mayBeLost());
+    if (cluster != null) {
+      lines.add("Made the cluster " + outcome.clusterId() + ". Every earlier token is void.");
+      lines.add(next);
+    }
+    return done(outcome, String.join("\n", lines));
+  }
+
+  private static List<String> losses(Survivor survivor, String decided) {
+    List<String> losses = new ArrayList<>();
+    losses.add(
+        ("Whatever was loaded, saved or answered after %s may be lost: the nodes will delete its"
+                + " files. Whatever was dropped since is listed again, but cannot be read.")
+            .formatted(decided));
+    long lacking = survivor.seenVersion() - survivor.state().version();
+    if (lacking > 0) {
+      losses.add(
+          "This log lacks at least %s that its node has seen. Another coordinator may have them."
+              .formatted(Units.plural(lacking, "decision")));
+    }
+    survivor.log().damage().ifPresent(cause -> losses.add("The log is cut short: " + cause + "."));
+    return losses;
+  }
+}

@@ -1,0 +1,88 @@
+package org.accrete.cli.local;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.control.port.ClusterLineage;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.consensus.SurvivingLog;
+import org.accrete.server.identity.ClusterCreation;
+import org.accrete.server.identity.Survivor;
+import org.accrete.server.process.DataFolder;
+import org.accrete.server.security.Credentials;
+
+/** Does for a local cluster what an operator does with {@code init} and {@code recover}. */
+record LocalIdentity(ClusterFolder folder, LocalClusterConfig config) {
+
+  /** Makes the cluster, unless credentials or some node's folder show that there is one. */
+  void initIfAbsent() throws IOException {
+    if (!credentials().exist() && !anyFolderHasACluster()) {
+      ClusterCreation.init(firstCoordinator(), credentials(), coordinators());
+    }
+  }
+
+  /** Nodes that start with no log among them would only wait. */
+  void requireALog() {
+    if (dataFolders().stream().noneMatch(Survivor::hasLog)) {
+      throw noLog();
+    }
+  }
+
+  /** A log from before a recovery counts only if there is no later one. */
+  Survivor latestLog() throws IOException {
+    ClusterLineage lineage = credentials().lineage();
+    List<Survivor> survivors = new ArrayList<>();
+    for (Path data : dataFolders()) {
+      Survivor.read(data, lineage).ifPresent(survivors::add);
+    }
+    return survivors.stream()
+        .max(
+            Comparator.comparing((Survivor each) -> -lineage.replaced().indexOf(each.cluster()))
+                .thenComparing(Survivor::log, SurvivingLog.BY_PROGRESS))
+        .orElseThrow(this::noLog);
+  }
+
+  long recover(Survivor survivor) throws IOException {
+    return ClusterCreation.recover(survivor, firstCoordinator(), credentials(), coordinators());
+  }
+
+  private CommandFailure noLog() {
+    return new CommandFailure(
+        CommandFailure.UNAVAILABLE,
+        ("no node's folder in %s has the cluster's log. If a volume is missing, mount it. To give"
+                + " the cluster up and start afresh, delete every node's folder and %s.")
+            .formatted(folder.path(), folder.credentials()));
+  }
+
+  private boolean anyFolderHasACluster() throws IOException {
+    for (Path data : dataFolders()) {
+      if (DataFolder.clusterOf(data) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Credentials credentials() {
+    return new Credentials(folder.credentials());
+  }
+
+  private List<Path> dataFolders() {
+    return config.nodes().stream().map(folder::data).toList();
+  }
+
+  private Path firstCoordinator() {
+    return folder.data(
+        config.nodes().stream()
+            .filter(LocalClusterConfig.Node::coordinator)
+            .findFirst()
+            .orElseThrow());
+  }
+
+  private List<NodeId> coordinators() {
+    return config.coordinators().stream().map(NodeId::new).toList();
+  }
+}

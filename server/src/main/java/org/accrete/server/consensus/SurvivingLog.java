@@ -1,0 +1,32 @@
+package org.accrete.server.consensus;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.accrete.control.port.Consensus;
+import org.accrete.core.env.NodeId;
+
+/**
+ * What could be read of the log of a node that is stopped.
+ *
+ * @param damage why it ends early, if it does
+ */
+public record SurvivingLog(
+    long lastTerm, long lastIndex, List<NodeId> coordinators, Optional<String> damage) {
+  /** Raft's order, in which the greatest log of a majority holds every committed entry. */
+  public static final Comparator<SurvivingLog> BY_PROGRESS =
+      Comparator.comparingLong(SurvivingLog::lastTerm).thenComparingLong(SurvivingLog::lastIndex);
+
+  /** Takes a node's {@code consensus} folder. */
+  public static boolean isIn(Path folder) {
+    return new LogFolder(folder).hasLog();
+  }
+
+  /** Applies its entries. The last may never have been committed, but a leader did decide them. */
+  public static SurvivingLog replay(Path folder, Consensus.StateMachine machine)
+      throws IOException {
+    return LogRecovery.replay(new LogFolder(folder), machine);
+  }
+}

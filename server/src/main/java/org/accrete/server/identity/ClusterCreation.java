@@ -1,0 +1,126 @@
+package org.accrete.server.identity;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.stream.Stream;
+import org.accrete.control.port.ClusterLineage;
+import org.accrete.control.port.HistoryPosition;
+import org.accrete.control.state.FirstState;
+import org.accrete.control.state.LogEntry;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.StoredCodec;
+import org.accrete.server.consensus.FirstLog;
+import org.accrete.server.process.DataFolder;
+import org.accrete.server.security.Credentials;
+
+/**
+ * The only code that makes a cluster, from nothing or from another cluster's log.
+ *
+ * <p>Invariant: a secret is used with one {@link FirstLog} only. Nodes and clients must hold the
+ * secret, so nothing of an earlier cluster can join this one, or answer in its name.
+ *
+ * <p>The log is staged first, and takes effect when the credentials are replaced. Each folder then
+ * changes over when it is next {@linkplain #open opened}, so a crash leaves one cluster or the
+ * other.
+ */
+public final class ClusterCreation {
+  private ClusterCreation() {}
+
+  /**
+   * Makes an empty cluster, with no certificate yet, and returns its id. The folder is one of the
+   * coordinators'.
+   */
+  public static long init(Path data, Credentials credentials, List<NodeId> coordinators)
+      throws IOException {
+    if (credentials.exist()) {
+      throw new IOException(
+          ("%s holds a cluster's credentials already. Name another folder, or delete that one to"
+                  + " give its cluster up")
+              .formatted(credentials.folder()));
+    }
+    try (DataFolder folder = lock(data, ClusterLineage.UNKNOWN)) {
+      HistoryPosition position = folder.identity().lastSeen().position();
+      if (position.hasCluster()) {
+        throw new IOException(
+            ("%s belongs to cluster %s. Name an empty folder, or keep that cluster's data with"
+                    + " `accrete recover`")
+                .formatted(data, HistoryPosition.format(position.cluster())));
+      }
+      ClusterLineage lineage = new ClusterLineage(drawId(), List.of());
+      begin(folder, credentials, lineage, coordinators, FirstState.ofNewCluster(lineage.cluster()));
+      return lineage.cluster();
+    }
+  }
+
+  /** Makes a cluster with a survivor's data, and returns its id. */
+  public static long recover(
+      Survivor survivor, Path data, Credentials credentials, List<NodeId> coordinators)
+      throws IOException {
+    ClusterLineage before = credentials.lineage();
+    List<Long> replaced =
+        Stream.concat(Stream.of(survivor.cluster(), before.cluster()), before.replaced().stream())
+            .filter(cluster -> cluster != 0)
+            .distinct()
+            .toList();
+    ClusterLineage lineage = new ClusterLineage(drawId(), replaced);
+    try (DataFolder folder = lock(data, lineage)) {
+      LogEntry first = FirstState.recoveredFrom(survivor.state(), lineage.cluster(), coordinators);
+      begin(folder, credentials, lineage, coordinators, first);
+    }
+    Credentials.createWithTls(credentials.folder());
+    return lineage.cluster();
+  }
+
+  /**
+   * Opens a node's folder. One of a cluster that these credentials replace keeps its tables, and
+   * gives up its log and its position: the operator has brought the credentials here.
+   */
+  public static DataFolder open(Path data, ClusterLineage lineage) throws IOException {
+    DataFolder folder = new DataFolder(data, lineage);
+    try {
+      long cluster = folder.identity().lastSeen().position().cluster();
+      if (lineage.replaced().contains(cluster)
+          || (cluster == 0 && new FirstLog(folder.consensus(), lineage.cluster()).isStaged())) {
+        changeOver(folder, lineage.cluster());
+      }
+      return folder;
+    } catch (IOException e) {
+      folder.close();
+      throw e;
+    }
+  }
+
+  static DataFolder lock(Path data, ClusterLineage lineage) throws IOException {
+    try {
+      return new DataFolder(data, lineage);
+    } catch (IOException e) {
+      throw new IOException("cannot use the folder " + data + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static void begin(
+      DataFolder folder,
+      Credentials credentials,
+      ClusterLineage lineage,
+      List<NodeId> coordinators,
+      LogEntry first)
+      throws IOException {
+    new FirstLog(folder.consensus(), lineage.cluster())
+        .stage(coordinators, out -> StoredCodec.write(LogEntry.class, first, out));
+    credentials.renew(lineage);
+    changeOver(folder, lineage.cluster());
+  }
+
+  private static void changeOver(DataFolder folder, long cluster) throws IOException {
+    FirstLog log = new FirstLog(folder.consensus(), cluster);
+    log.install();
+    folder.moveTo(cluster);
+    log.finish();
+  }
+
+  private static long drawId() {
+    return new SecureRandom().nextLong() | 1;
+  }
+}
