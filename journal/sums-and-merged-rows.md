@@ -31,10 +31,14 @@ Only the last of these options was built. The others were rejected on paper.
 The count is exact for one stored atom with no condition, where it is the table's size, and for one that a stage scanned directly with no rewind (`ScanCounts`).
 Otherwise `FunctionalDependencies` asks whether the columns shown fix all the others, and the note says "may have" if that cannot be shown.
 
+On 4 million rows and two nodes of a busy machine, `?- halo(mass: m), m > 5.` took 0.22, 0.30, 0.23 and 0.20 s with its note. The same as a rule, which gets
+no note, took 0.23, 0.24, 0.20 and 0.21 s in turns with it.
+
 **A wrong guess.** We took a small table's sample to hold every row, which would have proved its keys. A part samples one row in 16, so only rows that come
 with the query are checked that way. A stored relation's key is estimated from its sketches.
 
-**What it misses.** In a join or a lookup, a column is taken for a key although up to about a fifth of its values may repeat.
+**What it misses.** In a join or a lookup, a column is taken for a key although up to about a fifth of its values may repeat. A question that reads an index
+says "may have" even where nothing was merged.
 
 ## Other silent changes
 
