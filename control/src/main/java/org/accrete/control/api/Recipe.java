@@ -8,7 +8,8 @@ import org.accrete.core.wire.Tag;
  *
  * @param version that of the save, which each of its relations has as {@code created}
  * @param request with the program and its facts
- * @param inputs the stored relations on which the outputs depend. Each is older than the save.
+ * @param inputs the stored relations on which the outputs depend: those that were read, and some
+ *     that those were made from. Each is older than the save.
  * @param outputs the relations that were saved
  * @param superseded what the query read, but the save itself replaced or made stale. Their own
  *     inputs stand for them in {@code inputs}. If there are any, the query cannot simply be run

@@ -55,6 +55,28 @@ record RecipeInputs(List<Recipe.Input> kept, List<Recipe.Input> superseded) {
     return new RecipeInputs(List.copyOf(kept), read.stream().filter(isSuperseded).toList());
   }
 
+  /**
+   * What a query reads, and then the relations of the data set that it saves into which it reads by
+   * way of other data sets. The save follows those even when the steps between have been dropped or
+   * renewed, or are not in a backup.
+   */
+  static List<Recipe.Input> withAncestors(Staleness now, List<Recipe.Input> read, String dataset) {
+    Set<Recipe.Input> all = new LinkedHashSet<>(read);
+    Set<Long> expanded = new HashSet<>();
+    Deque<Recipe.Input> open = new ArrayDeque<>(read);
+    while (!open.isEmpty()) {
+      Recipe.Input step = open.remove();
+      if (step.dataset().equals(dataset)) {
+        all.add(step);
+      } else {
+        recipeOf(now, step)
+            .filter(made -> made.version() <= step.version() && expanded.add(made.version()))
+            .ifPresent(made -> open.addAll(made.inputs()));
+      }
+    }
+    return List.copyOf(all);
+  }
+
   private static Optional<Recipe> recipeOf(Staleness now, Recipe.Input input) {
     return now.recipeOf(input.dataset(), input.relation());
   }

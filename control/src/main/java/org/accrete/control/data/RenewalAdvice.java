@@ -45,7 +45,9 @@ final class RenewalAdvice {
     Recipe recipe = staleness.recipeOf(relation.dataset(), relation.relation()).orElseThrow();
     if (!visited.add(recipe.version())) {
       return;
-    } else if (visited.size() > MOST_COMMANDS) {
+    }
+    warnOfAppendedRows(relation.dataset(), recipe);
+    if (visited.size() > MOST_COMMANDS) {
       remarks.add("First renew " + name + ". A query that reads it says how.");
     } else if (recipe.request().program().isEmpty() || !recipe.superseded().isEmpty()) {
       remarks.add(
@@ -55,6 +57,17 @@ final class RenewalAdvice {
       recipe.inputs().forEach(this::renew);
       commands.add(command(relation, recipe));
     }
+  }
+
+  private void warnOfAppendedRows(String dataset, Recipe recipe) {
+    recipe.outputs().stream()
+        .flatMap(output -> staleness.find(dataset, output).stream())
+        .filter(now -> now.created() == recipe.version() && now.version() > now.created())
+        .forEach(now ->
+            remarks.add(
+                ("Rows were appended to %s in data set %s after it was saved. Renewing it deletes"
+                        + " them, so back the data set up first unless you can append them again.")
+                    .formatted(now.name(), dataset)));
   }
 
   private String command(Recipe.Input relation, Recipe recipe) {

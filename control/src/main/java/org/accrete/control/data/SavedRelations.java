@@ -70,7 +70,7 @@ public final class SavedRelations {
     }
     dataset.ifPresent(found ->
         outputs.forEach(output -> check(found, output.relation(), request.replace(), ifMatch)));
-    return target(name, outputs, inputs);
+    return target(name, outputs, RecipeInputs.withAncestors(datasets.staleness(), inputs, name));
   }
 
   /** Saves a query's answers in one step and returns its notes, or refuses and changes nothing. */

@@ -75,6 +75,44 @@ class StaleRelationsTest extends QueryScenario {
   }
 
   @Test
+  void droppingAStepElsewhereHidesNoChange() {
+    save("scratch", REACH);
+    save("sky", copy("scratch.reach", "trees"));
+    drop("scratch", Optional.empty());
+    assertTrue(notesOnReading("sky.trees").getFirst().contains("has been dropped"));
+
+    append(10);
+    assertTrue(refusalOfReading("sky.trees").contains("edge in data set sky has gained rows"));
+  }
+
+  @Test
+  void renewingTheStepsElsewhereHidesNoChange() {
+    save("first", REACH);
+    save("second", copy("first.reach", "step"));
+    save("sky", copy("second.step", "trees"));
+    append(10);
+    save("first", REACH);
+    save("second", copy("first.reach", "step"));
+
+    assertTrue(refusalOfReading("sky.trees").contains("edge in data set sky has gained rows"));
+  }
+
+  @Test
+  void theAdviceSaysThatRenewingDeletesAppendedRows() {
+    String one = ".decl one(x: number) .output one one(1).";
+    save("sky", one);
+    save(
+        "sky",
+        ".decl one(x: number) .input one .decl edge(x: number, y: number) .output edge"
+            + " edge(x, x) :- one(x).");
+    append(10);
+    save("sky", one);
+
+    String refusal = cluster.refusal(new LeaderRequest.Submit(ADA, request(REACH))).message();
+    assertTrue(refusal.contains("Rows were appended to edge in data set sky"), refusal);
+  }
+
+  @Test
   void anAppendWhileTheQueryRunsCounts() {
     long slow = submit(ADA, saving("slow", "sky", REACH));
     append(10);
