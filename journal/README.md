@@ -55,6 +55,8 @@ started from. They are not in this repository, and figures from them are marked 
 
 | for users | |
 | --- | --- |
+| [versions](versions.md) | Why a change that destroys something names a version, and what that replaced |
+| [recipes](recipes.md) | How saved relations are found to be stale |
 | [client](client.md) | Riding out a silent node, and starting quickly |
 | [release](release.md) | An archive that needs nothing installed, and backups as Parquet |
 | [formats](formats.md) | Fast text, and distrust of HDF5 and Parquet libraries |
@@ -190,11 +192,11 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [`revoke --analyst` missed tokens that were made at a node whose clock was ahead](bug-revocation-by-the-clock.md) | fixed, except for tokens that a restore of the coordinators took from the log |
 | [late copies of `limits`, `revoke` and `drain` acted again](bug-late-limits-and-drains.md) | fixed |
 | [a drop acted again after a pause of half an hour](bug-request-outlives-its-receipt.md) | fixed |
-| [a drop that was sent again after half an hour deleted a later load](bug-drop-repeated-much-later.md) | fixed for the command, Python and any client that asks for its ids; no fix is possible for an undated id that has been forgotten |
+| [a drop that was sent again after half an hour deleted a later load](bug-drop-repeated-much-later.md) | fixed |
 | [a refused drop deleted a later load](bug-refused-drop-acts-later.md) | fixed |
 | [an impostor kept a connection, and relayed it to the restarted node](bug-connection-kept-across-a-restart.md) | fixed |
 | [a console's link outlived its five minutes](bug-sign-in-clock.md) | fixed |
-| [a request with no id, held by a proxy, acts late](bug-request-without-an-id.md) | fixed for drops and replacements, which now need an id |
+| [a request with no id, held by a proxy, acts late](bug-request-without-an-id.md) | fixed for every change that destroys something |
 | [a revoked token could still list queries, and read metrics](bug-revoked-token-on-exempt-routes.md) | fixed |
 | **The replicated state and fair shares** | |
 | [The newest snapshot could be read after its two minutes](bug-newest-snapshot-outlives-its-time.md) | fixed |

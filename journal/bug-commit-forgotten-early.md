@@ -12,3 +12,5 @@ The command and Python also drew their own ids, so the cluster could not tell th
 can still get, says that the load may have been committed. Each load costs one more request and entry in the log.
 
 **Tests.** `LateCopiesTest.aCommitThatSucceededSaysSoForAsLongAsItsIdIsGood`, `LoaderTest.aCommitHasAnIdThatTheClusterDated`, and Python's `test_what_destroys_data_has_an_id_that_the_cluster_dated`.
+
+**Since then.** Dated ids have gone. A commit of a load that the cluster has forgotten now [gets a 503](versions.md), whatever its id.

@@ -27,3 +27,5 @@ a new request, and the coordinators' memory is bounded. Refusing such ids would 
 
 **Test.** In `LateCopiesTest`: `aDropThatIsSentAgainHoursLaterDoesNothing`, `norDoOthersDropsPushItsIdOut`, and `aDropWithADatedIdActsOnceThoughItsReceiptHasGone`, `soDoesAReplacementWhoseQueryHasBeenDeleted` and `anIdsDateIsCommittedBeforeItIsGivenOut`.
 `norDoItsAnalystsOwn` and `andOneWhoseClientDrewItsId` are expected to fail. For the clients: `HedgedCallTest.dropsUnderIdsThatTheClusterIssued`, `QueryOptionsTest`, and Python's `test_what_destroys_data_has_an_id_that_the_cluster_dated`.
+
+**Since then.** Dated ids and the old receipts have been replaced by [versions](versions.md), which mend this for every client. `LateCopiesTest.noChangeActsAgainAfterADayAndThousandsOfDropsAndANewLeader` has taken the place of the tests named above.

@@ -17,3 +17,5 @@ change costs one more round trip to the leader, and each refusal a commit. A cha
 and so may two changes of one thing at once.
 
 **Test.** `LateCopiesTest`, `HeldUpRequestsTest` and `BlockingRequestReaderTest`.
+
+**Since then.** Tickets have been replaced by [versions](versions.md). Receipts of refusals remain.

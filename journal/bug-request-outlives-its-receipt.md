@@ -12,3 +12,5 @@ thus refuses even new changes for two seconds.
 
 **Test.** `LateCopiesTest.aCopyThatOutlivesItsReceiptDoesNothing` and `aSubmissionIsKnownForAsLongAsItsQuery`, and
 `PauseDetectorTest`.
+
+**Since then.** Tickets and `PauseDetector` have been replaced by [versions](versions.md).

@@ -24,3 +24,5 @@ An id protects against a proxy for [as long as it is remembered](bug-drop-repeat
 **Test.** `HeldUpRequestsTest` has the cases that a node can tell apart. `aDropWithNoIdThatAProxyHeldLeavesALaterLoadAlone` and the one after it have the rest.
 `LateCopiesTest.aCopyWithNoIdDoesNothingOnceItsTextHasBeenAnswered` used to end with a drop that acted without an id. The test after it now checks that with a drop of views.
 `HeldUpRequestsTest.anEmptyIdIsRefused` has the empty id. `LateCopiesTest.norDoesOneWithNoIdThatAProxyHeld` is expected to fail.
+
+**Since then.** A drop, a replacement, a limit and a drain now need [a version](versions.md) and no id, so none of them acts late. `LateCopiesTest.aCopyDoesNotPutBackALimitOrADrain` has the case that was expected to fail.

@@ -322,6 +322,7 @@ public final class LoadManager {
         return Optional.empty();
       }
       datasets.add(load.caller(), request, tables);
+      UnrecordedSaves.outdate(workingState, datasets.named(request.dataset()), request);
       recipes.adopt(load);
       workingState.put(load.committed(usage.of(load)));
       usage.forget(load);

@@ -5,36 +5,22 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
-import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ManualClock;
 import org.accrete.control.leadership.WorkingState;
-import org.accrete.control.message.ControlSender;
-import org.accrete.control.planning.PlanningPool;
-import org.accrete.control.port.Consensus;
-import org.accrete.control.port.FolderIdentity;
-import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.CommittedState;
-import org.accrete.control.state.Members;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.SaveTarget;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
-import org.accrete.core.env.NodeId;
 import org.accrete.core.query.QueryState;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +29,7 @@ class CatalogueGcTest {
   private static final Duration DEAR = Duration.ofSeconds(10);
 
   private final ManualClock clock = new ManualClock();
-  private final WorkingState workingState = new WorkingState(context(), 1, _ -> {});
+  private final WorkingState workingState = UncommittedState.of(clock);
   private final Catalogue state = workingState.state();
   private final CatalogueGc catalogueGc = new CatalogueGc(workingState);
 
@@ -144,55 +130,5 @@ class CatalogueGcTest {
 
   private List<Long> results() {
     return state.all(QueryOutcome.class).stream().map(QueryOutcome::query).toList();
-  }
-
-  /** The collector only edits the working state, so the log need never answer. */
-  private LeaderContext context() {
-    Consensus silent =
-        new Consensus() {
-          @Override
-          public OptionalLong leadingTerm() {
-            return OptionalLong.of(1);
-          }
-
-          @Override
-          public CompletableFuture<Void> propose(byte[] entry) {
-            return new CompletableFuture<>();
-          }
-
-          @Override
-          public CompletableFuture<Void> confirm() {
-            return new CompletableFuture<>();
-          }
-
-          @Override
-          public Voters voters() {
-            return Voters.NONE;
-          }
-
-          @Override
-          public boolean replace(NodeId lost, NodeId successor) {
-            return false;
-          }
-
-          @Override
-          public void standBy() {}
-        };
-    return new LeaderContext(
-        Members.of(1, 1, 1).getFirst().identity(),
-        "",
-        4,
-        HeartbeatSettings.DEFAULT,
-        PlannerThresholds.DEFAULT,
-        clock,
-        () -> Instant.EPOCH,
-        new ControlSender((_, _, _) -> {}),
-        silent,
-        new CommittedState(clock::nanos),
-        FolderIdentity.inMemory(),
-        Runnable::run,
-        new PlanningPool(clock, Runnable::run),
-        _ -> Optional.empty(),
-        _ -> {});
   }
 }

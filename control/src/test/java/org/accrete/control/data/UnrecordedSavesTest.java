@@ -1,0 +1,66 @@
+package org.accrete.control.data;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.control.api.LoadRequest;
+import org.accrete.control.leadership.ManualClock;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Table;
+import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationLoad;
+import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.table.Statistics;
+import org.junit.jupiter.api.Test;
+
+/** A data set of format 3, whose relations all have version 0, is appended to. */
+class UnrecordedSavesTest {
+  private static final SimulationLoad RUN =
+      new SimulationLoad(
+          new SimulationRecord("GADGET-4", 1, List.of(), true, Map.of(), List.of()), List.of());
+
+  private final WorkingState workingState = UncommittedState.of(new ManualClock());
+  private final List<DatasetEntry.StoredRelation> relations = new ArrayList<>();
+
+  @Test
+  void newSnapshotsMakeWhatWasSavedStale() {
+    assertEquals(List.of("trees", "gathered"), staleAfter(Optional.of(RUN)));
+  }
+
+  @Test
+  void otherAppendsMakeNothingStale() {
+    assertEquals(List.of(), staleAfter(Optional.empty()));
+  }
+
+  private List<String> staleAfter(Optional<SimulationLoad> origin) {
+    long version = workingState.issueVersion();
+    store("member", new Route.Hashed(List.of(0)), List.of(0), version);
+    store("loaded", new Route.Anywhere(), List.of(), 0);
+    store("trees", new Route.Hashed(List.of(0)), List.of(0), 0);
+    store("gathered", new Route.Anywhere(), List.of(0), 0);
+    DatasetEntry box = DatasetEntry.empty("box", "ada", 0).with(relations, version);
+    workingState.put(box);
+    List<RelationSchema> appended = List.of(relations.getFirst().schema());
+
+    UnrecordedSaves.outdate(
+        workingState, box, new LoadRequest("id", "box", appended, true, List.of(), false, origin));
+    Staleness staleness = new Staleness(workingState.state());
+    return relations.stream()
+        .map(DatasetEntry.StoredRelation::name)
+        .filter(name -> staleness.reason("box", name).isPresent())
+        .toList();
+  }
+
+  private void store(String name, Route route, List<Integer> key, long version) {
+    RelationSchema schema = RelationSchema.ofNumbers(name, "x");
+    long table = workingState.issueTables(1);
+    workingState.putTable(
+        new Table(table, schema.types(), route, key, Statistics.counted(5)), List.of());
+    relations.add(new DatasetEntry.StoredRelation(schema, List.of(table), 0, version));
+  }
+}
