@@ -172,6 +172,13 @@ paths:
         default: *problem
   /api/v1/loads/{load}:
     parameters: [&load {name: load, in: path, required: true, schema: *string}]
+    get:
+      summary: What a load has cost, for 30 minutes after its commit
+      responses:
+        "200":
+          description: The counts so far. They are `complete` once its last copy exists, or a later load is committed.
+          content: {application/json: {schema: {type: object, properties: {complete: *boolean, network_bytes: *integer, disk_bytes: *integer, cpu_seconds: *number}}}}
+        default: *problem
     delete:
       summary: Abandon a load
       parameters: *change
@@ -569,7 +576,8 @@ components:
         indexes: *integer
         index_bytes: *integer
         simulation: *simulation
-        network_bytes: {type: integer, description: "With the next two, what a load cost; only in the answer to its commit"}
+        load: {type: string, description: "With the next three, a load's id and its cost so far; only in the answer to its commit"}
+        network_bytes: *integer
         disk_bytes: *integer
         cpu_seconds: *number
     ClusterStatus:

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -104,7 +105,11 @@ final class AccreteTrial {
             + " s";
     report.add(
         TimedRun.load(
-            instance.workload(), TimedRun.ACCRETE, seconds, RowCost.of(loaded, rows), size));
+            instance.workload(),
+            TimedRun.ACCRETE,
+            seconds,
+            RowCost.of(testbed.awaitCost(Objects.requireNonNull(loaded.load())), rows),
+            size));
   }
 
   private TimedRun faultFree(Phase phase) throws IOException, InterruptedException {

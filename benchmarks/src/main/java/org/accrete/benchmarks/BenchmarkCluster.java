@@ -17,6 +17,7 @@ import org.accrete.cli.terminal.Units;
 import org.accrete.client.Client;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.ClusterStatus.Member;
+import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.QueryStatus;
 
 /** The cluster being timed. */
@@ -131,6 +132,16 @@ public final class BenchmarkCluster {
       terminal.progress("Waiting for the cluster to return to health");
       Thread.sleep(BETWEEN_LOOKS);
     }
+  }
+
+  /** What a load cost, with all its copies. */
+  LoadApi.Status awaitCost(String load) throws InterruptedException {
+    LoadApi.Status status = client.loadStatus(load);
+    for (; !status.complete(); status = client.loadStatus(load)) {
+      Thread.sleep(BETWEEN_LOOKS);
+      awaitHealth();
+    }
+    return status;
   }
 
   /** Real machines differ in speed, so there it is enough that each has some partitions. */

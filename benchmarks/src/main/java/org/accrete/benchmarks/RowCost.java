@@ -1,8 +1,6 @@
 package org.accrete.benchmarks;
 
-import static java.util.Objects.requireNonNull;
-
-import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.QueryStatus;
 
 /**
@@ -11,12 +9,9 @@ import org.accrete.client.api.QueryStatus;
  * @param hops of all the query's stages, and not for each row
  */
 record RowCost(double cpuNanos, double networkBytes, double diskBytes, int hops) {
-  static RowCost of(DatasetInfo loaded, double rows) {
+  static RowCost of(LoadApi.Status load, double rows) {
     return new RowCost(
-        1e9 * requireNonNull(loaded.cpuSeconds()) / rows,
-        requireNonNull(loaded.networkBytes()) / rows,
-        requireNonNull(loaded.diskBytes()) / rows,
-        0);
+        1e9 * load.cpuSeconds() / rows, load.networkBytes() / rows, load.diskBytes() / rows, 0);
   }
 
   static RowCost of(QueryStatus query, double rows) {

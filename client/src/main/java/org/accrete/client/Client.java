@@ -12,6 +12,7 @@ import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
+import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.QueryLimits;
 import org.accrete.client.api.QueryProfile;
@@ -93,6 +94,11 @@ public final class Client {
   /** A load into the data set, which with {@code append} adds to the relations that it has. */
   public Loader load(String dataset, boolean append, ProgressListener progress) {
     return new Loader(connection, dataset, append, List.of(), progress);
+  }
+
+  /** What a load has cost, by the id in the answer to its commit. */
+  public LoadApi.Status loadStatus(String load) {
+    return connection.call(ApiRequest.get("loads/" + escape(load)), LoadApi.Status.class);
   }
 
   /** Has the nodes write a data set to a new folder that they share. */

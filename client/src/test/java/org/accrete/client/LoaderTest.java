@@ -119,7 +119,8 @@ class LoaderTest {
                         List.of(), tasks.stream().map(LoadApi.Task::new).toList(), List.of()));
               } else if (request.target().endsWith("/commit")) {
                 return HttpReply.json(
-                    new DatasetInfo("sky", "ada", "1", List.of(), 0, 0, null, null, null, null));
+                    new DatasetInfo(
+                        "sky", "ada", "1", List.of(), 0, 0, null, null, null, null, null));
               } else if (!request.target().endsWith("/tasks")) {
                 return HttpReply.json(new LoadApi("1"));
               } else if (body.contains("doubtful")) {

@@ -14,11 +14,14 @@ import org.accrete.core.usage.UsageMeter;
  * cost. What stages have cost travels in their waves.
  */
 final class UsageReporter {
+  /** An idle node takes minutes to send this much. */
+  private static final long BYTES_WORTH_A_REPORT = 256 << 10;
+
   private final UsageMeter meter;
   private final Scheduler clock;
   private final HeartbeatSettings timings;
   private long lookAtNanos = Long.MIN_VALUE;
-  private long reportedDiskBytes;
+  private long reportedBytes;
 
   UsageReporter(UsageMeter meter, Scheduler clock, HeartbeatSettings timings) {
     this.meter = meter;
@@ -30,28 +33,28 @@ final class UsageReporter {
     meter.track(
         state.all(RunningStage.class).stream().map(RunningStage::id).toList(),
         state.all(LoadEntry.class).stream()
-            .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED)
+            .filter(LoadEntry::isCounted)
             .map(LoadEntry::id)
             .toList());
   }
 
-  /** True once a heartbeat at most, and only while loads are writing here. */
+  /** True once a heartbeat at most, and only while loads are moving rows here. */
   boolean hasNews() {
     if (clock.nanos() < lookAtNanos) {
       return false;
     }
     lookAtNanos = clock.nanos() + timings.heartbeatNanos();
-    return diskBytes(meter.usageOfLoads()) != reportedDiskBytes;
+    return Math.abs(bytes(meter.usageOfLoads()) - reportedBytes) >= BYTES_WORTH_A_REPORT;
   }
 
   /** For a report that is about to be sent. */
   Map<Long, ResourceUsage> takeUsageOfLoads() {
     Map<Long, ResourceUsage> usage = meter.usageOfLoads();
-    reportedDiskBytes = diskBytes(usage);
+    reportedBytes = bytes(usage);
     return usage;
   }
 
-  private static long diskBytes(Map<Long, ResourceUsage> usage) {
-    return usage.values().stream().mapToLong(ResourceUsage::diskBytes).sum();
+  private static long bytes(Map<Long, ResourceUsage> usage) {
+    return usage.values().stream().mapToLong(each -> each.networkBytes() + each.diskBytes()).sum();
   }
 }

@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param version what a drop or a replacement must name. It is never used again.
  * @param indexes how many tables are kept for queries over it
  * @param simulation where its snapshots came from, if that is known
- * @param networkBytes with {@code diskBytes} and {@code cpuSeconds}, what a load cost until it was
- *     acknowledged; only in the answer to its commit
+ * @param load only in the answer to a load's commit, as are the counts of what it has cost so far
  */
 public record DatasetInfo(
     String name,
@@ -24,6 +23,7 @@ public record DatasetInfo(
     int indexes,
     long indexBytes,
     @Nullable SimulationRecord simulation,
+    @JsonInclude(NON_NULL) @Nullable String load,
     @JsonInclude(NON_NULL) @Nullable Long networkBytes,
     @JsonInclude(NON_NULL) @Nullable Long diskBytes,
     @JsonInclude(NON_NULL) @Nullable Double cpuSeconds) {

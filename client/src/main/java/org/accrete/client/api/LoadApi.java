@@ -53,6 +53,14 @@ public record LoadApi(String id) {
    */
   public record Clustering(boolean ended, List<String> lostSplits) {}
 
+  /**
+   * {@code GET /api/v1/loads/ID}: what the load has cost.
+   *
+   * @param complete whether the counts are final: its last copy exists, or a later load is
+   *     committed
+   */
+  public record Status(boolean complete, long networkBytes, long diskBytes, double cpuSeconds) {}
+
   /** {@code POST /api/v1/loads/ID/commit}, with the sum of the receipts' blocks. */
   public record Commit(long blocks) {}
 

@@ -68,6 +68,8 @@ public interface ClusterService {
    */
   CompletableFuture<ClusteringStatus> closeLoad(Caller caller, long load, long blocks);
 
+  CompletableFuture<LoadStatus> loadStatus(Caller caller, long load);
+
   CompletableFuture<Void> abortLoad(Caller caller, long load);
 
   /** {@code reserve} hears, on any thread, how large the listing is growing, and may refuse. */

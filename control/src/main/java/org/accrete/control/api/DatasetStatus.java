@@ -5,13 +5,12 @@ import java.util.Optional;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.table.Part;
-import org.accrete.core.usage.ResourceUsage;
 
 /**
  * A data set.
  *
  * @param views the tables that are cached for queries over it
- * @param loadUsage in the answer to a load's commit, what that load cost
+ * @param load in the answer to a load's commit, what that load cost
  */
 public record DatasetStatus(
     String name,
@@ -20,7 +19,7 @@ public record DatasetStatus(
     List<Relation> relations,
     List<View> views,
     Optional<SimulationRecord> simulation,
-    Optional<ResourceUsage> loadUsage) {
+    Optional<LoadStatus> load) {
   /** A materialised view or an index, by its table's id. */
   public record View(long id, String description, List<String> relations, long rows, long bytes) {}
 
@@ -62,10 +61,10 @@ public record DatasetStatus(
   public record Provenance(long created, long version, boolean saved, Optional<String> staleness) {}
 
   public DatasetStatus with(List<Relation> others) {
-    return new DatasetStatus(name, owner, version, others, views, simulation, loadUsage);
+    return new DatasetStatus(name, owner, version, others, views, simulation, load);
   }
 
-  public DatasetStatus afterLoad(ResourceUsage cost) {
+  public DatasetStatus afterLoad(LoadStatus cost) {
     return new DatasetStatus(name, owner, version, relations, views, simulation, Optional.of(cost));
   }
 }

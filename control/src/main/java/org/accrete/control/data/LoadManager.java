@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.LoadStatus;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.RestoredRecipe;
 import org.accrete.control.leadership.DeferredReply;
@@ -70,7 +71,7 @@ public final class LoadManager {
     this.replicaTracker = replicaTracker;
     this.rebalancer = rebalancer;
     this.datasets = datasets;
-    usage = new LoadUsage(state);
+    usage = new LoadUsage(workingState, replicaTracker);
     recipes = new RestoredRecipes(workingState, datasets);
     clustering = new LoadClustering(state, replicaTracker, queries, catalogueGc);
     state
@@ -108,7 +109,7 @@ public final class LoadManager {
     }
     long id = workingState.issueTables(request.relations().size());
     workingState.put(
-        new LoadEntry(id, caller, request, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE));
+        new LoadEntry(id, caller, request, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE, false));
     workingState.put(new RequestReceipt(name, id, workingState.millis()));
     touchedAtMillis.put(id, workingState.millis());
     return new LeaderReply.Begun(id);
@@ -211,6 +212,10 @@ public final class LoadManager {
     return ended.within(workingState, POLL_MILLIS, () -> clustering.status(find(id)));
   }
 
+  public LoadStatus status(Caller caller, long id) {
+    return usage.status(owned(caller, id));
+  }
+
   public void report(FileReport report) {
     usage.record(report);
   }
@@ -230,6 +235,7 @@ public final class LoadManager {
       listedForReportVersion = state.epoch().reportVersion();
       listBlocks();
     }
+    usage.step();
     forgetAbandoned();
   }
 
@@ -324,15 +330,14 @@ public final class LoadManager {
       datasets.add(load.caller(), request, tables);
       UnrecordedSaves.outdate(workingState, datasets.named(request.dataset()), request);
       recipes.adopt(load);
-      workingState.put(load.committed(usage.of(load)));
-      usage.forget(load);
+      usage.commit(load);
       clustering.end(load);
     }
     DatasetEntry dataset =
         state
             .find(DatasetEntry.class, request.dataset())
             .orElse(DatasetEntry.empty(request.dataset(), load.caller().analyst(), 0));
-    ResourceUsage cost = find(load.id()).resources();
+    LoadStatus cost = usage.status(find(load.id()));
     return Optional.of(new LeaderReply.Datasets(List.of(datasets.status(dataset).afterLoad(cost))));
   }
 

@@ -19,6 +19,7 @@ import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.KeptSnapshot;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.LoadStatus;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.Profile;
@@ -168,6 +169,12 @@ public final class Gateway implements ClusterService {
   public CompletableFuture<DatasetStatus> commitLoad(Caller caller, long load, long blocks) {
     LeaderRequest request = new LeaderRequest.CommitLoad(caller, load, blocks);
     return ask(request, LeaderReply.Datasets.class, reply -> reply.statuses().getFirst());
+  }
+
+  @Override
+  public CompletableFuture<LoadStatus> loadStatus(Caller caller, long load) {
+    return ask(
+        new LeaderRequest.FindLoad(caller, load), LeaderReply.Load.class, LeaderReply.Load::status);
   }
 
   @Override

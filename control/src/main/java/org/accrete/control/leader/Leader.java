@@ -220,6 +220,8 @@ public final class Leader {
       }
       case LeaderRequest.PlaceBlock r -> DeferredReply.of(loads.place(from, r));
       case LeaderRequest.RecordBlock r -> loads.record(r);
+      case LeaderRequest.FindLoad r ->
+          DeferredReply.of(new LeaderReply.Load(loads.status(r.caller(), r.load())));
       case LeaderRequest.CloseLoad r -> loads.awaitClustering(r.caller(), r.load(), r.blocks());
       case LeaderRequest.CommitLoad r -> loads.commit(r.caller(), r.load(), r.blocks());
       case LeaderRequest.AbortLoad r -> done(() -> loads.abort(r.caller(), r.load()));

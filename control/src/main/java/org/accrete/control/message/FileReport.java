@@ -16,7 +16,7 @@ import org.accrete.core.usage.ResourceUsage;
  * @param unavailable those of the tables of which no live node has that part
  * @param uncheckpointed by partition that it follows, the oldest running stage that it could not
  *     yet take over
- * @param usageOfLoads what each load that is not yet committed has cost this node
+ * @param usageOfLoads what each load that is being counted has cost this node
  */
 public record FileReport(
     NodeId node,

@@ -6,6 +6,7 @@ import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.LoadStatus;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
@@ -48,6 +49,8 @@ public sealed interface LeaderReply {
    */
   record BlockPlacement(long table, int partition, long highestTicket, long holdersVersion)
       implements LeaderReply {}
+
+  record Load(LoadStatus status) implements LeaderReply {}
 
   record Clustering(ClusteringStatus status) implements LeaderReply {}
 

@@ -42,6 +42,8 @@ public sealed interface LeaderRequest {
   record RecordBlock(long load, LoadedBlock block, List<NodeId> holders, long holdersVersion)
       implements LeaderRequest {}
 
+  record FindLoad(Caller caller, long load) implements LeaderRequest {}
+
   record CloseLoad(Caller caller, long load, long blocks) implements LeaderRequest {}
 
   record CommitLoad(Caller caller, long load, long blocks) implements LeaderRequest {}

@@ -12,7 +12,8 @@ import org.accrete.core.wire.Tag;
  * A load. The blocks of its relation i become table {@code id + i}.
  *
  * @param query the one that clusters its relations, or 0 until there is one
- * @param resources what it had cost when it was committed
+ * @param resources what it had cost when it was committed, and then in the end
+ * @param copying whether it is committed, and its last copies are still being counted
  */
 @Tag(7)
 public record LoadEntry(
@@ -21,7 +22,8 @@ public record LoadEntry(
     @Tag(3) LoadRequest request,
     @Tag(4) Phase phase,
     @Tag(5) long query,
-    @Tag(10) ResourceUsage resources)
+    @Tag(10) ResourceUsage resources,
+    @Tag(11) boolean copying)
     implements CatalogueEntry {
   /** A load only goes forward through these. */
   public enum Phase {
@@ -37,15 +39,20 @@ public record LoadEntry(
   }
 
   public LoadEntry in(Phase next) {
-    return new LoadEntry(id, caller, request, next, query, resources);
+    return new LoadEntry(id, caller, request, next, query, resources, copying);
   }
 
-  public LoadEntry committed(ResourceUsage cost) {
-    return new LoadEntry(id, caller, request, Phase.COMMITTED, query, cost);
+  public LoadEntry committed(ResourceUsage cost, boolean stillCopying) {
+    return new LoadEntry(id, caller, request, Phase.COMMITTED, query, cost, stillCopying);
+  }
+
+  /** Whether the nodes charge it for what they use. */
+  public boolean isCounted() {
+    return phase != Phase.COMMITTED || copying;
   }
 
   public LoadEntry clusteredBy(long newQuery) {
-    return new LoadEntry(id, caller, request, phase, newQuery, resources);
+    return new LoadEntry(id, caller, request, phase, newQuery, resources, copying);
   }
 
   public String relationOf(long table) {

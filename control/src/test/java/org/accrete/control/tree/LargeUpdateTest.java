@@ -52,7 +52,8 @@ class LargeUpdateTest {
     LoadRequest load = new LoadRequest("", "sky", List.of(schema), false);
     for (int id = 0; id < 70; id++) {
       entries.add(
-          new LoadEntry(id, Caller.OPERATOR, load, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE));
+          new LoadEntry(
+              id, Caller.OPERATOR, load, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE, false));
     }
     at(Members.id(0))
         .update(

@@ -26,6 +26,11 @@ public record ResourceUsage(
         Math.max(0, cpuNanos - other.cpuNanos));
   }
 
+  /** The larger of each count. */
+  public ResourceUsage max(ResourceUsage other) {
+    return plus(other.less(this));
+  }
+
   public ResourceUsage times(double share) {
     return new ResourceUsage(
         Math.round(share * networkBytes),

@@ -1,6 +1,7 @@
 package org.accrete.server.routes;
 
 import java.util.List;
+import java.util.Optional;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
@@ -10,6 +11,7 @@ import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.program.SourcePosition;
 import org.accrete.control.api.ClusterReport.NodeStatus;
 import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.LoadStatus;
 import org.accrete.core.usage.ResourceUsage;
 
 /** The control plane's records as the API shows them. */
@@ -44,6 +46,7 @@ final class ClusterResponses {
   }
 
   static DatasetInfo dataset(DatasetStatus status) {
+    Optional<ResourceUsage> cost = status.load().map(LoadStatus::resources);
     return new DatasetInfo(
         status.name(),
         status.owner(),
@@ -52,9 +55,10 @@ final class ClusterResponses {
         status.indexes(),
         status.indexBytes(),
         status.simulation().orElse(null),
-        status.loadUsage().map(ResourceUsage::networkBytes).orElse(null),
-        status.loadUsage().map(ResourceUsage::diskBytes).orElse(null),
-        status.loadUsage().map(ResourceUsage::cpuSeconds).orElse(null));
+        status.load().map(load -> Long.toString(load.id())).orElse(null),
+        cost.map(ResourceUsage::networkBytes).orElse(null),
+        cost.map(ResourceUsage::diskBytes).orElse(null),
+        cost.map(ResourceUsage::cpuSeconds).orElse(null));
   }
 
   static ErrorResponse problem(ProgramError error) {

@@ -16,11 +16,13 @@ import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.LoadStatus;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.usage.ResourceUsage;
 import org.accrete.server.http.RequestHeap;
 import org.accrete.workloads.GeneratorSpec;
 
@@ -56,6 +58,7 @@ final class LoadRoutes {
     routeTable.add("POST", "/api/v1/loads/{load}/tasks", this::runTask);
     routeTable.add("POST", "/api/v1/loads/{load}/close", this::close);
     routeTable.add("POST", "/api/v1/loads/{load}/commit", this::commit);
+    routeTable.add("GET", "/api/v1/loads/{load}", this::status);
     routeTable.add("DELETE", "/api/v1/loads/{load}", this::abort);
     addSource(routeTable, "generated", this::planGenerator);
     addSource(routeTable, "files", request -> tasks.plan(request.json(LoadApi.ServerFiles.class)));
@@ -180,6 +183,13 @@ final class LoadRoutes {
             service
                 .from(request.origin())
                 .commitLoad(request.caller(), request.id("load"), blocks)));
+  }
+
+  private LoadApi.Status status(RouteRequest request) {
+    LoadStatus load = await(service.loadStatus(request.caller(), request.id("load")));
+    ResourceUsage cost = load.resources();
+    return new LoadApi.Status(
+        load.complete(), cost.networkBytes(), cost.diskBytes(), cost.cpuSeconds());
   }
 
   private Object abort(RouteRequest request) {

@@ -67,7 +67,7 @@ final class RecordShorthand {
                     false,
                     null))
             .toList();
-    return new DatasetInfo(name, "vera", "1", stored, 0, 0, null, null, null, null);
+    return new DatasetInfo(name, "vera", "1", stored, 0, 0, null, null, null, null, null);
   }
 
   private static Object cluster(Map<String, String> fields) {
