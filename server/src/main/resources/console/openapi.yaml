@@ -590,6 +590,8 @@ components:
         under_replicated: *integer
         moving: *integer
         redundant: *boolean
+        copies: {type: integer, description: On how many hosts loaded and saved data should be}
+        copies_possible: {type: integer, description: Less than copies while too few hosts are up and have room}
         cluster_id: *string
         degraded: *boolean
         coordinators: *integer

@@ -54,7 +54,7 @@ final class FakeNodes implements ClientTransport {
     HttpReply status =
         HttpReply.json(
             new ClusterStatus(
-                "", 0, true, 0, 0, 0, true, List.of(), "", false, 1, 1, List.of(), null));
+                "", 0, true, 0, 0, 0, true, 1, 1, List.of(), "", false, 1, 1, List.of(), null));
     HttpReply datasets = HttpReply.json(new DatasetInfo.Listing(List.of()));
     return request ->
         switch (request.target()) {

@@ -67,7 +67,22 @@ class LoaderTest {
     HttpReply status =
         HttpReply.json(
             new ClusterStatus(
-                "", 0, true, 0, 0, 0, true, List.of(worker), "", false, 1, 1, List.of(), null));
+                "",
+                0,
+                true,
+                0,
+                0,
+                0,
+                true,
+                1,
+                1,
+                List.of(worker),
+                "",
+                false,
+                1,
+                1,
+                List.of(),
+                null));
     FakeNodes nodes =
         new FakeNodes()
             .with("one", each -> each.target().endsWith("/cluster") ? status : node.answer(each));

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Epoch;
+import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.RunningStage;
@@ -26,6 +27,7 @@ final class OrdersBuilder {
   private final ClusterView view;
   private final List<Replicas> placement;
   private final Map<NodeId, String> hosts = new LinkedHashMap<>();
+  private final Map<NodeId, String> domains = new LinkedHashMap<>();
 
   /** Good for as long as the state has this view. */
   OrdersBuilder(ClusterView view) {
@@ -38,10 +40,12 @@ final class OrdersBuilder {
                 new Replicas(
                     each.owner(),
                     each.backups(),
+                    each.cold(),
                     each.successor(),
                     each.holders().stream().anyMatch(draining::contains)))
             .toList();
     view.live().forEach(member -> hosts.put(member.id(), member.host()));
+    view.live().forEach(member -> domains.put(member.id(), member.failureDomain()));
   }
 
   ClusterView view() {
@@ -69,10 +73,14 @@ final class OrdersBuilder {
         version,
         placement,
         hosts,
+        domains,
         view.copies(),
         committed,
         open,
         staged,
+        state.all(IrreplaceableTable.class).stream()
+            .map(IrreplaceableTable::table)
+            .collect(Collectors.toCollection(TreeSet::new)),
         state.counters().nextTable());
   }
 

@@ -139,7 +139,8 @@ final class StateDispatcher {
           state.members().stream().sorted(Comparator.comparing(Member::host)).toList();
       int hosts = (int) all.stream().map(Member::host).distinct().count();
       router.update(all.stream().map(Member::id).toList(), next.liveIds(), hosts);
-      replicaSet = next.placement().stream().filter(s -> s.holders().contains(self.id())).toList();
+      replicaSet =
+          next.placement().stream().filter(s -> s.allHolders().contains(self.id())).toList();
     }
     policy = Optional.of(state.policy());
     running = state.all(RunningStage.class).stream().map(RunningStage::query).toList();

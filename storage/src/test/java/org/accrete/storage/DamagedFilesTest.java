@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.accrete.core.table.Part;
-import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.storage.files.PartFiles;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,16 +97,18 @@ class DamagedFilesTest {
 
   @Test
   void rotBeyondItsParityAndThenTheLossOfTheOtherMachine() throws IOException {
-    Part large = cluster.commit(cluster.inventTable(20_000, 0));
+    Part large = cluster.inventTable(20_000, 0);
+    cluster.irreplaceable.add(large.table());
+    cluster.placeWithCold(0, 1, 3);
+    cluster.commit(large);
+    cluster.runUntil(() -> cluster.holders(large).size() == 3);
     disk(0).flip(large, 700, WHOLE_BYTE);
     disk(0).flip(large, 700 + 2 * FlakyDisk.PAGE_BYTES, WHOLE_BYTE);
     cluster.node(1).kill();
-    cluster.place(0, 2);
+    cluster.placeWithCold(0, 2, 3);
     cluster.runFor(100);
-    ExpectedFailure.of(
-        "bug-unread-rot.md",
-        "the part is lost",
-        () -> assertTrue(cluster.holders(large).contains(2), "the part is lost"));
+
+    assertTrue(cluster.holders(large).containsAll(List.of(0, 2, 3)), "the part is lost");
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,6 +24,9 @@ final class FlakyDisk implements Disk {
   final Set<String> unsynced = new TreeSet<>();
   final Path root;
   boolean full;
+
+  /** What it claims to have free, if not the truth. */
+  Optional<Long> free = Optional.empty();
 
   /** Whether opening a file fails, as when the process has too many open. */
   boolean unreadable;
@@ -101,7 +105,7 @@ final class FlakyDisk implements Disk {
 
   @Override
   public long freeBytes() throws IOException {
-    return full ? 0 : real.freeBytes();
+    return full ? 0 : free.orElse(real.freeBytes());
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
@@ -50,6 +51,8 @@ final class StorageCluster {
   final Map<Long, List<Part>> committed = new LinkedHashMap<>();
   final Set<Long> open = new TreeSet<>();
   final Set<Long> staged = new TreeSet<>();
+  final Set<Long> irreplaceable = new TreeSet<>();
+  final Map<NodeId, String> racks = new HashMap<>();
   final Set<NodeId> addressed = new TreeSet<>();
   double loss;
 
@@ -81,6 +84,14 @@ final class StorageCluster {
     place(List.of(replicas(owner, backups)));
   }
 
+  void placeWithCold(int owner, int backup, int cold) {
+    List<NodeId> backups = List.of(node(backup).id);
+    place(
+        List.of(
+            new Replicas(
+                node(owner).id, backups, List.of(node(cold).id), Optional.empty(), false)));
+  }
+
   void place(List<Replicas> partitions) {
     placement = partitions;
     announce();
@@ -96,15 +107,19 @@ final class StorageCluster {
     members.stream()
         .filter(member -> member.up)
         .forEach(member -> hosts.put(member.id, member.host));
+    Map<NodeId, String> domains = new LinkedHashMap<>(hosts);
+    domains.replaceAll(racks::getOrDefault);
     Manifest manifest =
         new Manifest(
             ++version,
             placement,
             hosts,
+            domains,
             2,
             new LinkedHashMap<>(committed),
             Set.copyOf(open),
             Set.copyOf(staged),
+            Set.copyOf(irreplaceable),
             nextTable);
     members.forEach(member -> member.storage.update(manifest));
     return manifest;

@@ -56,15 +56,23 @@ public final class TextReports {
         .formatted(
             cluster.coordinatorsVoting(),
             cluster.coordinators(),
-            cluster.underReplicated() == 0 ? "" : " " + copies(cluster));
+            hasEveryCopy(cluster) ? "" : " " + copies(cluster));
+  }
+
+  private static boolean hasEveryCopy(ClusterStatus cluster) {
+    return cluster.underReplicated() == 0 && cluster.copiesPossible() == cluster.copies();
   }
 
   private static String copies(ClusterStatus cluster) {
-    return cluster.underReplicated() == 0
+    if (cluster.underReplicated() > 0) {
+      return "Waiting for a copy: " + Units.plural(cluster.underReplicated(), "partition") + ".";
+    } else if (!hasEveryCopy(cluster)) {
+      return "Loaded and saved data is on only %d of %d hosts, until another is up and has room."
+          .formatted(cluster.copiesPossible(), cluster.copies());
+    }
+    return cluster.copies() <= 2
         ? "Everything is on two hosts."
-        : "Waiting for a second copy: "
-            + Units.plural(cluster.underReplicated(), "partition")
-            + ".";
+        : "Everything is on two hosts. Loaded and saved data is on " + cluster.copies() + ".";
   }
 
   /** Repeats are not counted in a large relation, but the same rows appended again are noticed. */

@@ -8,12 +8,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param url the console, on the node that answered
  * @param ready whether the cluster has formed and takes loads and queries
- * @param underReplicated how many partitions lack a copy
+ * @param underReplicated how many partitions lack a copy that the hosts which are up could hold
  * @param moving how many partitions are being handed to another node
  * @param redundant false on a one-host cluster, where no second copy can exist
- * @param degraded whether a partition or the log lacks a copy on a second host, or a coordinator
- *     cannot vote
- * @param warnings for the operator: coordinators that cannot vote, and nodes that are kept out
+ * @param copies on how many hosts loaded and saved data should be
+ * @param copiesPossible less than {@code copies} while too few hosts are up and have room
+ * @param degraded whether some data lacks a copy, the log is on one host, or a coordinator cannot
+ *     vote
+ * @param warnings for the operator: full disks, coordinators that cannot vote, and nodes that are
+ *     kept out
  * @param redundancyWarning why the loss of some one host would be too much, if it would
  */
 public record ClusterStatus(
@@ -24,6 +27,8 @@ public record ClusterStatus(
     int underReplicated,
     int moving,
     boolean redundant,
+    int copies,
+    int copiesPossible,
     List<Member> nodes,
     String clusterId,
     boolean degraded,

@@ -3,14 +3,14 @@ package org.accrete.control.api;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 
 /**
  * The cluster as its leader sees it.
  *
  * @param partitions 0 until the first table is made
- * @param underReplicated partitions whose parts are not all verified on two live hosts (on one, if
- *     the cluster is not redundant)
+ * @param underReplicated partitions that lack a verified copy which the live hosts could hold
  * @param redundant false if the cluster has only ever had one host
  * @param moving partitions that are being handed to another node, to even out the load
  */
@@ -20,12 +20,14 @@ public record ClusterReport(
     int underReplicated,
     int moving,
     boolean redundant,
+    Copies copies,
     List<NodeStatus> nodes,
     Coordination coordination) {
 
   /** Whether a copy or a vote is missing, or one of several hosts has every copy of the log. */
   public boolean degraded() {
     return underReplicated > 0
+        || copies.possible() < copies.wanted()
         || coordination.voting() < coordination.coordinators()
         || (redundant && coordinatorsHosts().stream().distinct().count() == 1);
   }
@@ -47,9 +49,23 @@ public record ClusterReport(
                     + " With coordinators on three hosts they go on.");
   }
 
+  /** For the operator: copies that cannot be made, and then the coordinators' warnings. */
+  public List<String> warnings() {
+    return Stream.concat(copies.warnings().stream(), coordination.warnings().stream()).toList();
+  }
+
   private List<String> coordinatorsHosts() {
     return nodes.stream().filter(NodeStatus::coordinator).map(NodeStatus::host).toList();
   }
+
+  /**
+   * The copies of loaded and saved data.
+   *
+   * @param wanted what the operator asked for, or the number of hosts if that is less
+   * @param possible less than that while too few hosts are up and have room
+   * @param warnings why some copy will not be made until the operator acts
+   */
+  public record Copies(int wanted, int possible, List<String> warnings) {}
 
   /**
    * The state of the coordinators.

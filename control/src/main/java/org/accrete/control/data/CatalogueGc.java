@@ -16,6 +16,7 @@ import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CatalogueEntry;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryHistoryEntry;
@@ -94,6 +95,7 @@ public final class CatalogueGc {
         .map(TableParts::table)
         .filter(table -> !wanted.contains(table))
         .forEach(workingState::removeTable);
+    removeIf(IrreplaceableTable.class, mark -> !wanted.contains(mark.table()));
   }
 
   /** Deletes a query that has ended. */

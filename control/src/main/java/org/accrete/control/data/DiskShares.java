@@ -55,7 +55,7 @@ public final class DiskShares {
   }
 
   void chargeBlock(String analyst, Part part) {
-    datasetBytes.merge(analyst, part.bytes() * state.view().copies(), Long::sum);
+    datasetBytes.merge(analyst, part.bytes() * state.copiesOf(part.table()), Long::sum);
   }
 
   /** Counts again before it refuses, since something may just have been dropped. */
@@ -118,9 +118,9 @@ public final class DiskShares {
     long bytes = 0;
     for (long table : tables) {
       if (state.hasTable(table) && counted.add(table)) {
-        bytes += state.parts(table).stream().mapToLong(Part::bytes).sum();
+        bytes += state.parts(table).stream().mapToLong(Part::bytes).sum() * state.copiesOf(table);
       }
     }
-    return bytes * state.view().copies();
+    return bytes;
   }
 }

@@ -19,6 +19,7 @@ import org.accrete.control.api.Versioned;
 import org.accrete.control.data.CatalogueGc;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.data.LoadManager;
+import org.accrete.control.data.ReplicationPolicy;
 import org.accrete.control.data.SavedRelations;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.LeaderContext;
@@ -57,6 +58,7 @@ public final class Leader {
   private final LoadManager loads;
   private final QueryManager queries;
   private final CatalogueGc catalogueGc;
+  private final ReplicationPolicy replication;
   private final StageDecisions decisions;
   private final PendingRequests requests;
   private final RequestLedger ledger;
@@ -83,6 +85,7 @@ public final class Leader {
 
     queries = new QueryManager(context, workingState, replicaTracker, rebalancer, datasets);
     saves = new SavedRelations(workingState, datasets);
+    replication = new ReplicationPolicy(workingState, replicaTracker);
     catalogueGc = new CatalogueGc(workingState);
     loads =
         new LoadManager(workingState, replicaTracker, rebalancer, datasets, queries, catalogueGc);
@@ -142,6 +145,7 @@ public final class Leader {
     queries.step();
     requests.step();
     loads.step();
+    replication.step();
     catalogueGc.step();
     queries.enforceBudget(catalogueGc);
     long now = context.scheduler().nanos();
@@ -306,7 +310,7 @@ public final class Leader {
     Map<NodeId, Integer> held = new HashMap<>();
     for (ReplicaSet replicaSet : view.placement()) {
       owned.computeIfAbsent(replicaSet.owner(), _ -> new ArrayList<>()).add(replicaSet.partition());
-      replicaSet.holders().forEach(holder -> held.merge(holder, 1, Integer::sum));
+      replicaSet.allHolders().forEach(holder -> held.merge(holder, 1, Integer::sum));
     }
     List<ClusterReport.NodeStatus> nodes = new ArrayList<>();
     for (Member member : workingState.state().members()) {
@@ -332,8 +336,9 @@ public final class Leader {
         view.epoch().number(),
         view.placement().size(),
         replicaTracker.underReplicated(),
-        rebalancer.moving(),
+        rebalancer.unsettled(),
         view.epoch().redundant(),
+        replication.report(),
         nodes,
         membership.coordination());
   }

@@ -7,8 +7,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DiskUsage;
@@ -78,14 +80,22 @@ public final class ReplicaTracker {
             report -> report.uncheckpointed().getOrDefault(partition, Long.MAX_VALUE) > lastStage);
   }
 
-  /** Whether every part of the table would survive the loss of a host. */
+  /** Whether the node has every part of the partition that it should. */
+  public boolean isWhole(NodeId node, int partition) {
+    return hasReported(node, report -> !report.partial().contains(partition));
+  }
+
+  /** Whether every part of the table would survive the loss of a host, or of a rack. */
   public boolean isSafe(long table) {
-    return isOnHosts(table, state.view().copies());
+    ClusterView view = state.view();
+    return replicaSetsOf(table)
+        .allMatch(
+            each -> view.areSpreadEnough(holding(each, table), each.holders(), view.copies()));
   }
 
   /** Whether every part of the table is with one of its partition's holders. */
   public boolean isAvailable(long table) {
-    return isOnHosts(table, 1);
+    return replicaSetsOf(table).noneMatch(each -> holding(each, table).isEmpty());
   }
 
   /** If some part of the table is on no live node, those parts that their owners may lack. */
@@ -103,13 +113,9 @@ public final class ReplicaTracker {
         .toList();
   }
 
+  /** How many partitions lack a copy that the live nodes could hold. */
   public int underReplicated() {
-    return (int)
-        state.view().placement().stream()
-            .filter(replicaSet ->
-                hostsReporting(replicaSet, r -> !r.partial().contains(replicaSet.partition()))
-                    < state.view().copies())
-            .count();
+    return (int) state.view().placement().stream().filter(each -> !hasEveryCopy(each)).count();
   }
 
   /** The tables of which some part is on no live node. */
@@ -123,7 +129,7 @@ public final class ReplicaTracker {
   /** Why some node cannot store the copies that it should have, if that is so. */
   public Optional<String> diskFault() {
     return reports.values().stream()
-        .filter(report -> isCurrent(report) && !report.partial().isEmpty())
+        .filter(report -> isCurrent(report) && !report.lacking().isEmpty())
         .flatMap(report ->
             report
                 .disk()
@@ -131,6 +137,16 @@ public final class ReplicaTracker {
                 .map(fault -> "node " + report.node() + " cannot store its copies: " + fault)
                 .stream())
         .findFirst();
+  }
+
+  /** Whether the node lacks copies, and is too full to take those that nobody waits for. */
+  public boolean lacksRoom(NodeId node) {
+    FileReport report = reports.get(node);
+    return report != null && !report.partial().isEmpty() && !report.disk().hasRoomToSpare();
+  }
+
+  public Optional<NodeId> nodeWithoutRoom() {
+    return reports.keySet().stream().filter(this::lacksRoom).findFirst();
   }
 
   /** What is missing, for a user who is waiting for a table to be safe or available. */
@@ -144,23 +160,30 @@ public final class ReplicaTracker {
     return down.isEmpty() ? "no node is down" : "down: " + named + (down.size() > 8 ? ", ..." : "");
   }
 
-  private boolean isOnHosts(long table, int hosts) {
-    List<ReplicaSet> placement = state.view().placement();
-    return state.parts(table).stream()
-        .map(state.view()::partitionOf)
-        .distinct()
-        .allMatch(partition ->
-            hostsReporting(
-                    placement.get(partition),
-                    report ->
-                        !report.lacking().contains(table) || !report.partial().contains(partition))
-                >= hosts);
+  private boolean hasEveryCopy(ReplicaSet replicaSet) {
+    ClusterView view = state.view();
+    return areWhole(replicaSet.holders(), replicaSet.partition(), view.copies())
+        && areWhole(replicaSet.allHolders(), replicaSet.partition(), view.irreplaceableCopies());
   }
 
-  private long hostsReporting(ReplicaSet replicaSet, Predicate<FileReport> claim) {
-    return state
-        .view()
-        .hosts(replicaSet.holders().stream().filter(node -> hasReported(node, claim)));
+  private boolean areWhole(List<NodeId> holders, int partition, int copies) {
+    List<NodeId> whole = holders.stream().filter(node -> isWhole(node, partition)).toList();
+    return state.view().areSpreadEnough(whole, holders, copies);
+  }
+
+  private Stream<ReplicaSet> replicaSetsOf(long table) {
+    ClusterView view = state.view();
+    return state.parts(table).stream().map(view::partitionOf).distinct().map(view.placement()::get);
+  }
+
+  /** Those of the partition's owner and backups that have its parts of the table. */
+  private List<NodeId> holding(ReplicaSet replicaSet, long table) {
+    Predicate<FileReport> hasParts =
+        report ->
+            !report.lacking().contains(table) || !report.partial().contains(replicaSet.partition());
+    return replicaSet.holders().stream()
+        .filter(node -> state.view().isLive(node) && hasReported(node, hasParts))
+        .toList();
   }
 
   private boolean hasReported(NodeId node, Predicate<FileReport> claim) {

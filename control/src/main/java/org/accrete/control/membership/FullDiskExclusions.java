@@ -78,8 +78,13 @@ final class FullDiskExclusions {
   Optional<String> excludeAnother() {
     for (NodeId node : state.view().liveIds()) {
       DiskUsage disk = replicaTracker.disk(node).orElse(DiskUsage.UNLIMITED);
-      if (disk.refusal().isPresent() && isSmall(node, disk) && exclude(node, true)) {
-        return Optional.of("node " + node + " gave up its partitions: " + disk.refusal().get());
+      boolean full = disk.refusal().isPresent() || replicaTracker.lacksRoom(node);
+      if (full && isSmall(node, disk) && exclude(node, true)) {
+        return Optional.of(
+            "node "
+                + node
+                + " gave up its partitions: "
+                + disk.refusal().orElse("its disk is too small for its copies"));
       }
     }
     return Optional.empty();

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.leadership.LeaderContext;
@@ -24,6 +25,9 @@ import org.accrete.runtime.port.StageProgress;
  * Moves partitions to an even placement, which is never urgent. The nodes that should hold a
  * partition first become its backups. Once they have its parts and checkpoints, the handovers are
  * made together, as soon as the {@link HandoverPolicy} finds that they gain more than they cost.
+ *
+ * <p>A node that gives a partition up stays its cold replica until all its new holders are whole.
+ * So no move lowers the number of copies, and no handover waits for a cold replica.
  */
 final class HandoverScheduler {
   private static final long NO_STAGE = -1;
@@ -41,6 +45,10 @@ final class HandoverScheduler {
   private final HandoverPolicy policy = new HandoverPolicy();
   private List<ReplicaSet> target = List.of();
   private List<ReplicaSet> moving = List.of();
+
+  /** The partitions that have their target's holders, and cold replicas that they will not need. */
+  private final Set<Integer> overReplicated = new TreeSet<>();
+
   private boolean targetsAreBackups;
   private double speedUp = 1;
   private boolean awaitsSeal;
@@ -67,6 +75,10 @@ final class HandoverScheduler {
     return moving.size();
   }
 
+  int unsettled() {
+    return moving.size() + overReplicated.size();
+  }
+
   double wastedFraction() {
     return moving.isEmpty() ? 0 : 1 - 1 / speedUp;
   }
@@ -82,21 +94,23 @@ final class HandoverScheduler {
   /** Commits a placement at once, in a new epoch, and moves nothing afterwards. */
   void jumpTo(List<ReplicaSet> placement) {
     moving = List.of();
+    overReplicated.clear();
     usual.remember(placement, fullDisks.eligible());
-    commitPlacement(placement, true);
+    placement.forEach(workingState::put);
+    workingState.put(state.epoch().next());
   }
 
   /** Commits the repaired placement, and aims at an even one among the live members. */
   void evenOut(List<ReplicaSet> repaired, List<Member> live, boolean atOnce) {
     target = usual.evenFor(repaired, live);
+    overReplicated.clear();
     policy.membersChanged();
     if (moving.isEmpty()) {
       policy.beginWaiting(workingState.millis());
     }
     moving =
         target.stream()
-            .filter(replicaSet ->
-                !replicaSet.holders().equals(repaired.get(replicaSet.partition()).holders()))
+            .filter(replicaSet -> !hasSameHolders(replicaSet, repaired.get(replicaSet.partition())))
             .toList();
     estimateGain(repaired, live);
     targetChosenAtMillis = workingState.millis();
@@ -106,6 +120,10 @@ final class HandoverScheduler {
     } else {
       commitPlacement(repaired, false);
     }
+  }
+
+  private static boolean hasSameHolders(ReplicaSet one, ReplicaSet other) {
+    return one.holders().equals(other.holders()) && one.cold().equals(other.cold());
   }
 
   private void estimateGain(List<ReplicaSet> now, List<Member> live) {
@@ -118,6 +136,7 @@ final class HandoverScheduler {
   void step() {
     policy.advanceTo(
         workingState.millis(), state.all(RunningStage.class).stream().anyMatch(this::isRecovering));
+    dropSurplusColdReplicas();
     if (moving.isEmpty()) {
       return;
     }
@@ -137,6 +156,21 @@ final class HandoverScheduler {
     }
     awaitsSeal = sealing;
     handOverIfWorthwhile();
+  }
+
+  /** What the other holders have reported stays true, so this needs no new report version. */
+  private void dropSurplusColdReplicas() {
+    List<ReplicaSet> whole =
+        overReplicated.stream()
+            .map(target::get)
+            .filter(aim ->
+                aim.allHolders().stream()
+                    .allMatch(node -> replicaTracker.isWhole(node, aim.partition())))
+            .toList();
+    for (ReplicaSet aim : whole) {
+      overReplicated.remove(aim.partition());
+      workingState.put(state.get(ReplicaSet.class, aim.partition()).withCold(aim.cold()));
+    }
   }
 
   /**
@@ -208,6 +242,10 @@ final class HandoverScheduler {
     Set<ReplicaSet> moved = Set.copyOf(next);
     moving = moving.stream().filter(replicaSet -> !moved.contains(replicaSet)).toList();
     commitPlacement(moving.isEmpty() ? target : next, ownersChange);
+    next.stream()
+        .filter(aim -> aim.equals(target.get(aim.partition())))
+        .filter(aim -> !hasSameHolders(aim, state.get(ReplicaSet.class, aim.partition())))
+        .forEach(aim -> overReplicated.add(aim.partition()));
     if (ownersChange) {
       policy.handedOver();
       if (!owners(state.view().placement()).containsAll(owners(moving))) {
@@ -236,7 +274,7 @@ final class HandoverScheduler {
                 && replicaTracker.couldTakeOver(node, aim.partition(), lastStage))
         .findFirst()
         .ifPresent(backup -> holders.add(1, backup));
-    return ReplicaSet.of(aim.partition(), holders, aim.formerHolders());
+    return ReplicaSet.of(aim.partition(), holders, aim.formerHolders()).withCold(aim.cold());
   }
 
   /** Makes the nodes that partitions are moving to their backups. */
@@ -245,7 +283,11 @@ final class HandoverScheduler {
     for (ReplicaSet now : placement) {
       Stream<NodeId> both =
           Stream.concat(now.holders().stream(), target.get(now.partition()).holders().stream());
-      widened.add(ReplicaSet.of(now.partition(), both.distinct().toList(), now.formerHolders()));
+      widened.add(
+          ReplicaSet.of(now.partition(), both.distinct().toList(), now.formerHolders())
+              .withCold(
+                  Stream.concat(target.get(now.partition()).cold().stream(), now.cold().stream())
+                      .toList()));
     }
     targetsAreBackups = true;
     commitPlacement(widened, false);
@@ -343,7 +385,14 @@ final class HandoverScheduler {
 
   private void commitPlacement(List<ReplicaSet> placement, boolean newEpoch) {
     boolean warmsUp = targetsAreBackups && !moving.isEmpty();
-    for (ReplicaSet each : placement) {
+    Set<NodeId> eligible =
+        fullDisks.eligible().stream().map(Member::id).collect(Collectors.toSet());
+    for (ReplicaSet next : placement) {
+      List<NodeId> cold = new ArrayList<>(next.cold());
+      state.get(ReplicaSet.class, next.partition()).allHolders().stream()
+          .filter(eligible::contains)
+          .forEach(cold::add);
+      ReplicaSet each = next.withCold(cold);
       ReplicaSet replicaSet = warmsUp ? each.movingTo(intendedOwner(each.partition())) : each;
       if (!state.find(ReplicaSet.class, replicaSet.partition()).equals(Optional.of(replicaSet))) {
         workingState.put(replicaSet);

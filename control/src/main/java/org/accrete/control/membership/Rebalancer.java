@@ -86,7 +86,7 @@ public final class Rebalancer {
     handovers.jumpTo(Placement.fresh(partitions, placedFor));
   }
 
-  /** Does nothing unless the cluster is idle and has two copies of everything. */
+  /** Does nothing unless the cluster is idle and has every copy. */
   private void repartition() {
     if (context.partitions() == 0
         && fixed().isEmpty()
@@ -140,6 +140,11 @@ public final class Rebalancer {
 
   public int moving() {
     return handovers.moving();
+  }
+
+  /** How many partitions have yet to move, or keep old cold replicas until new ones are whole. */
+  public int unsettled() {
+    return handovers.unsettled();
   }
 
   /** The fraction of a stage's time that an even placement on the live nodes would save. */
@@ -215,7 +220,7 @@ public final class Rebalancer {
       // The main backup must be on another host.
       holders.sort(Comparator.comparingLong(node -> -view.hosts(Stream.of(owner, node))));
       holders.addFirst(owner);
-      workingState.put(ReplicaSet.of(partition, holders, now.formerHolders()));
+      workingState.put(ReplicaSet.of(partition, holders, now.formerHolders()).withCold(now.cold()));
     });
     workingState.put(state.epoch().next());
     workingState.logAfterCommit(owners.size() + " partitions moved, to look for their checkpoints");

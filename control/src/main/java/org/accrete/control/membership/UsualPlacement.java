@@ -15,13 +15,22 @@ import org.accrete.core.env.NodeId;
 final class UsualPlacement {
   /** All that an even placement depends on. */
   private record Share(
-      NodeId node, String host, int workers, int speed, boolean draining, boolean coordinator) {
+      NodeId node,
+      String host,
+      String rack,
+      int copies,
+      int workers,
+      int speed,
+      boolean draining,
+      boolean coordinator) {
     static List<Share> of(List<Member> members) {
       return members.stream()
           .map(each ->
               new Share(
                   each.id(),
                   each.host(),
+                  each.identity().rack(),
+                  each.identity().copies(),
                   each.identity().workers(),
                   each.speed(),
                   each.draining(),
@@ -49,7 +58,8 @@ final class UsualPlacement {
       return now.stream()
           .map(each ->
               ReplicaSet.of(
-                  each.partition(), usual.get(each.partition()).holders(), each.formerHolders()))
+                      each.partition(), usual.get(each.partition()).holders(), each.formerHolders())
+                  .withCold(usual.get(each.partition()).cold()))
           .toList();
     }
     List<ReplicaSet> even = Placement.balanced(now, eligible);

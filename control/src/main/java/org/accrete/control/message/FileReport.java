@@ -11,8 +11,8 @@ import org.accrete.core.usage.ResourceUsage;
  * after a new report version and while copies are being made.
  *
  * @param serial orders one node's reports
- * @param partial partitions placed on it of which it lacks some part
- * @param lacking the tables that those parts belong to
+ * @param partial partitions placed on it, in any role, of which it lacks some part
+ * @param lacking the tables of which it lacks a part as an owner or a backup
  * @param unavailable those of the tables of which no live node has that part
  * @param uncheckpointed by partition that it follows, the oldest running stage that it could not
  *     yet take over

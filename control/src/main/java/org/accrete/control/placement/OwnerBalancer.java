@@ -51,6 +51,7 @@ final class OwnerBalancer {
   List<NodeId> owners() {
     handOver(replicaSet -> replicaSet.backups().stream());
     handOver(replicaSet -> replicaSet.formerHolders().stream());
+    handOver(replicaSet -> replicaSet.cold().stream());
     handOver(_ -> surplus.keySet().stream());
     return owners;
   }

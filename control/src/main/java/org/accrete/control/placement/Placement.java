@@ -14,10 +14,11 @@ import org.accrete.core.env.NodeId;
 /**
  * Places partitions.
  *
- * <p>A partition's owner and backup are on different hosts whenever there are two. Nodes own
- * partitions in proportion to their {@link NodeWeights} and their speed. One owner's backups are
- * scattered evenly over the other hosts' nodes, and so are one host's, so that when either dies its
- * work is too.
+ * <p>A partition's owner and backup are in different racks whenever there are two, and otherwise on
+ * different hosts. Nodes own partitions in proportion to their {@link NodeWeights} and their speed.
+ * One owner's backups are scattered evenly, and so are one host's, so that when either dies its
+ * work is too. Among many hosts they are scattered over only a few, to keep {@link Copysets} few.
+ * {@link ColdReplicas} hold the further copies.
  */
 public final class Placement {
   private static final int PARTITIONS_PER_WORKER = 3;
@@ -57,17 +58,18 @@ public final class Placement {
 
   /** A placement for a cluster that holds nothing. */
   public static List<ReplicaSet> fresh(int partitions, List<Member> live) {
-    ReplicaCounts counts = new ReplicaCounts(live);
+    ReplicaCounts counts = ReplicaCounts.exact(live, partitions);
     List<ReplicaSet> placement = new ArrayList<>();
     for (int partition = 0; partition < partitions; partition++) {
       placement.add(ReplicaSet.of(partition, List.of(counts.takeOwner()), List.of()));
     }
-    return counts.withBackups(placement);
+    return counts.completed(placement, placement);
   }
 
   /**
    * Reassigns the replicas of nodes that are no longer live, moving nothing else. A backup takes
-   * over from an owner that was lost or has restarted, since the backup has its checkpoints.
+   * over from an owner that was lost or has restarted, since the backup has its checkpoints. If
+   * both were lost, a cold replica does.
    *
    * @param whole whether a node is known to have all of a partition's parts
    */
@@ -76,7 +78,7 @@ public final class Placement {
       List<Member> live,
       Set<NodeId> restarted,
       BiPredicate<NodeId, Integer> whole) {
-    ReplicaCounts counts = new ReplicaCounts(live);
+    ReplicaCounts counts = ReplicaCounts.withSlack(live, placement.size());
     List<List<NodeId>> survivors = new ArrayList<>();
     for (ReplicaSet replicaSet : placement) {
       List<NodeId> holders = replicaSet.holders();
@@ -86,6 +88,12 @@ public final class Placement {
             Comparator.comparing((NodeId node) -> node.equals(replicaSet.owner()))
                 .thenComparing(node -> !whole.test(node, replicaSet.partition())));
       }
+      if (holders.isEmpty()) {
+        replicaSet.cold().stream()
+            .filter(counts::isLive)
+            .min(Comparator.comparing(node -> !whole.test(node, replicaSet.partition())))
+            .ifPresent(holders::add);
+      }
       holders.stream().limit(1).forEach(counts::countOwner);
       survivors.add(holders);
     }
@@ -94,35 +102,37 @@ public final class Placement {
       List<NodeId> holders = survivors.get(replicaSet.partition());
       repaired.add(
           ReplicaSet.of(
-              replicaSet.partition(),
-              holders.isEmpty() ? List.of(counts.takeOwner()) : holders,
-              Stream.concat(replicaSet.holders().stream(), replicaSet.formerHolders().stream())
-                  .toList()));
+                  replicaSet.partition(),
+                  holders.isEmpty() ? List.of(counts.takeOwner()) : holders,
+                  Stream.concat(replicaSet.holders().stream(), replicaSet.formerHolders().stream())
+                      .toList())
+              .withCold(replicaSet.cold().stream().filter(counts::isLive).toList()));
     }
-    return counts.withBackups(repaired);
+    return counts.completed(repaired, placement);
   }
 
   /** An even placement, one backup each, that keeps as much of the given one as it can. */
   public static List<ReplicaSet> balanced(List<ReplicaSet> placement, List<Member> live) {
     List<NodeId> owners = new OwnerBalancer(placement, ReplicaCounts.notDraining(live)).owners();
-    ReplicaCounts counts = new ReplicaCounts(live);
+    ReplicaCounts counts = ReplicaCounts.withSlack(live, placement.size());
     owners.forEach(counts::countOwner);
     List<ReplicaSet> balanced = new ArrayList<>();
     for (ReplicaSet replicaSet : placement) {
       NodeId owner = owners.get(replicaSet.partition());
       List<NodeId> holders = new ArrayList<>(List.of(owner));
-      Stream.concat(replicaSet.formerHolders().stream(), replicaSet.holders().stream())
+      Stream.concat(replicaSet.formerHolders().stream(), replicaSet.allHolders().stream())
           .filter(node -> counts.hasRoom(owner, node))
           .findFirst()
           .ifPresent(backup -> {
             counts.countBackup(owner, backup);
             holders.add(backup);
           });
-      balanced.add(ReplicaSet.of(replicaSet.partition(), holders, replicaSet.formerHolders()));
+      ReplicaSet aim = ReplicaSet.of(replicaSet.partition(), holders, replicaSet.formerHolders());
+      balanced.add(aim.backups().isEmpty() ? aim : counts.keepCold(aim, replicaSet));
     }
-    ReplicaCounts fresh = new ReplicaCounts(live);
+    ReplicaCounts fresh = ReplicaCounts.withSlack(live, placement.size());
     owners.forEach(fresh::countOwner);
-    return fresh.withBackups(balanced);
+    return fresh.completed(balanced, placement);
   }
 
   /**
@@ -137,7 +147,7 @@ public final class Placement {
 
   /** The most partitions that any worker has for its speed, which is what a stage waits for. */
   public static double busiestWorker(List<ReplicaSet> placement, List<Member> live) {
-    ReplicaCounts counts = new ReplicaCounts(live);
+    ReplicaCounts counts = ReplicaCounts.exact(live, placement.size());
     placement.forEach(replicaSet -> counts.countOwner(replicaSet.owner()));
     return counts.busiestWorker();
   }

@@ -1,41 +1,59 @@
 package org.accrete.control.placement;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
 
 /** Counts the replicas that each live node has, and gives new ones to those that have fewest. */
 final class ReplicaCounts {
-  private static final double ROUNDING_ERROR = 1e-6;
+  static final double ROUNDING_ERROR = 1e-6;
+
+  /** Over how many other hosts one host's backups are scattered. See journal/three-copies.md. */
+  private static final int SCATTER_WIDTH = 12;
+
+  /**
+   * How far above its share a node may go after members have changed. With none, each node would
+   * take one of the replicas that must move, and each of those would make a new copyset.
+   */
+  private static final double SLACK = 1.1;
 
   private static final class Holder {
     final Member member;
     final int weight;
+
+    /** Its rack if there are two to choose from, and otherwise its host. */
+    final String domain;
+
     final Map<NodeId, Integer> backedBy = new HashMap<>();
     final Map<String, Integer> backsByHost = new HashMap<>();
     int owned;
     int backed;
     int share = -1;
 
-    Holder(Member member, int weight) {
+    Holder(Member member, int weight, String domain) {
       this.member = member;
       this.weight = weight;
+      this.domain = domain;
     }
 
     int backedBy(Holder backup) {
       return backedBy.getOrDefault(backup.member.id(), 0);
+    }
+
+    int backsForHostOf(Holder owner) {
+      return backsByHost.getOrDefault(owner.member.host(), 0);
     }
   }
 
@@ -43,19 +61,43 @@ final class ReplicaCounts {
   private final List<Holder> notDraining;
 
   /** A backup takes over, so a node that is spared backs nothing. */
-  private final Set<Holder> backers = new LinkedHashSet<>();
+  private final List<Holder> backers;
 
-  private final Map<String, Integer> weightByHost = new HashMap<>();
-  private final Map<String, Integer> ownedByHost = new LinkedHashMap<>();
+  private final Map<String, Integer> weightByDomain = new HashMap<>();
+  private final Map<String, Integer> ownedByDomain = new LinkedHashMap<>();
+  private final Map<String, Integer> ownedByHost = new HashMap<>();
+  private final NodeWeights weights;
+  private final ColdReplicas cold;
   private final int weight;
+  private final long hosts;
+  private final double slack;
 
-  ReplicaCounts(List<Member> members) {
-    NodeWeights weights = new NodeWeights(notDraining(members));
-    members.forEach(member -> live.put(member.id(), new Holder(member, weights.of(member))));
+  private ReplicaCounts(List<Member> members, int partitions, double slack) {
+    weights = new NodeWeights(notDraining(members));
+    List<Member> willing =
+        notDraining(members).stream().filter(node -> !weights.isSpared(node)).toList();
+    boolean racks = willing.stream().map(Member::failureDomain).distinct().count() > 1;
+    for (Member member : members) {
+      String domain = racks ? member.failureDomain() : member.host();
+      live.put(member.id(), new Holder(member, weights.of(member), domain));
+    }
     notDraining = notDraining(members).stream().map(member -> holder(member.id())).toList();
-    notDraining.stream().filter(node -> !weights.isSpared(node.member)).forEach(backers::add);
-    backers.forEach(node -> weightByHost.merge(node.member.host(), node.weight, Integer::sum));
+    backers = willing.stream().map(member -> holder(member.id())).toList();
+    backers.forEach(node -> weightByDomain.merge(node.domain, node.weight, Integer::sum));
     weight = backers.stream().mapToInt(node -> node.weight).sum();
+    hosts = willing.stream().map(Member::host).distinct().count();
+    this.slack = limitsScatter() ? slack : 1;
+    cold = new ColdReplicas(members, willing, weights, partitions, this.slack);
+  }
+
+  /** For a placement of so many partitions that starts from nothing. */
+  static ReplicaCounts exact(List<Member> members, int partitions) {
+    return new ReplicaCounts(members, partitions, 1);
+  }
+
+  /** For a placement that starts from an earlier one. */
+  static ReplicaCounts withSlack(List<Member> members, int partitions) {
+    return new ReplicaCounts(members, partitions, SLACK);
   }
 
   /** Those that are not draining, unless all are. */
@@ -70,6 +112,7 @@ final class ReplicaCounts {
 
   void countOwner(NodeId owner) {
     holder(owner).owned++;
+    ownedByDomain.merge(holder(owner).domain, 1, Integer::sum);
     ownedByHost.merge(holder(owner).member.host(), 1, Integer::sum);
   }
 
@@ -95,22 +138,43 @@ final class ReplicaCounts {
     Holder backup = live.get(backupId);
     if (backup == null
         || backup.member.draining()
-        || !backers.contains(backup)
+        || weights.isSpared(backup.member)
         || ownerId.equals(backupId)) {
       return false;
     }
-    int here = weightByHost.getOrDefault(owner.member.host(), 0);
+    int here = weightByDomain.getOrDefault(owner.domain, 0);
     int others = weight - (here < weight ? here : owner.weight);
+    int scatter = limitsScatter() ? (int) Math.min(others, weight * SCATTER_WIDTH / hosts) : others;
     return (here == weight || apart(owner, backup))
         && backup.backed < share(backup)
-        && owner.backedBy(backup) < Math.ceilDiv(owner.owned * backup.weight, others);
+        && owner.backedBy(backup) < Math.ceilDiv(owner.owned * backup.weight, scatter)
+        && (!limitsScatter()
+            || backup.backsForHostOf(owner)
+                < Math.ceilDiv(
+                    ownedByHost.getOrDefault(owner.member.host(), 0) * backup.weight, scatter));
   }
 
-  /** Adds a backup to each partition that needs one. The owners must have been counted. */
-  List<ReplicaSet> withBackups(List<ReplicaSet> placement) {
-    placement.forEach(replicaSet ->
-        replicaSet.backups().stream().limit(1).forEach(b -> countBackup(replicaSet.owner(), b)));
-    return placement.stream().map(this::withBackup).toList();
+  /** Gives a partition those of its earlier holders that make good cold replicas. */
+  ReplicaSet keepCold(ReplicaSet replicaSet, ReplicaSet earlier) {
+    return cold.keep(
+        replicaSet, Stream.concat(earlier.cold().stream(), earlier.holders().stream()).toList());
+  }
+
+  /**
+   * Adds a backup and cold replicas to each partition that needs them. The owners must have been
+   * counted. The holders of the earlier placement have the files already.
+   */
+  List<ReplicaSet> completed(List<ReplicaSet> placement, List<ReplicaSet> earlier) {
+    for (ReplicaSet replicaSet : placement) {
+      replicaSet.backups().stream().limit(1).forEach(b -> countBackup(replicaSet.owner(), b));
+      cold.count(replicaSet);
+    }
+    List<ReplicaSet> completed = new ArrayList<>();
+    for (ReplicaSet replicaSet : placement) {
+      completed.add(
+          cold.fill(withBackup(replicaSet), earlier.get(replicaSet.partition()).allHolders()));
+    }
+    return completed;
   }
 
   double busiestWorker() {
@@ -128,18 +192,42 @@ final class ReplicaCounts {
     Holder owner = holder(replicaSet.owner());
     List<NodeId> holders = replicaSet.holders();
     Optional<NodeId> backup =
-        replicaSet.backups().stream()
-            .filter(node -> apart(owner, holder(node)))
-            .findFirst()
+        firstBackup(replicaSet, node -> apart(owner, node))
+            .or(() -> takeBackupWithRoom(owner, replicaSet.cold().stream().map(this::holder)))
+            .or(() -> takeBackupWithRoom(owner, partners(owner)))
             .or(() -> takeBackup(owner, backers, node -> apart(owner, node)))
             .or(() -> takeBackup(owner, live.values(), node -> apart(owner, node)))
-            .or(() -> replicaSet.backups().stream().findFirst())
+            .or(() -> firstBackup(replicaSet, _ -> true))
             .or(() -> takeBackup(owner, backers, node -> node != owner));
     backup.ifPresent(node -> {
       holders.remove(node);
       holders.add(1, node);
     });
-    return ReplicaSet.of(replicaSet.partition(), holders, replicaSet.formerHolders());
+    backup.filter(replicaSet.cold()::contains).ifPresent(cold::promoted);
+    return ReplicaSet.of(replicaSet.partition(), holders, replicaSet.formerHolders())
+        .withCold(replicaSet.cold());
+  }
+
+  private Optional<NodeId> firstBackup(ReplicaSet replicaSet, Predicate<Holder> allowed) {
+    return replicaSet.backups().stream().filter(node -> allowed.test(holder(node))).findFirst();
+  }
+
+  /** Among many hosts, the nodes that share a copyset with this one's host. */
+  private Stream<Holder> partners(Holder owner) {
+    return limitsScatter()
+        ? cold.partners(owner.member.host()).stream().map(this::holder)
+        : Stream.empty();
+  }
+
+  private boolean limitsScatter() {
+    return hosts > SCATTER_WIDTH + 1;
+  }
+
+  private Optional<NodeId> takeBackupWithRoom(Holder owner, Stream<Holder> candidates) {
+    return takeBackup(
+        owner,
+        candidates.toList(),
+        node -> apart(owner, node) && hasRoom(owner.member.id(), node.member.id()));
   }
 
   private Optional<NodeId> takeBackup(
@@ -150,34 +238,32 @@ final class ReplicaCounts {
             .min(
                 Comparator.comparingDouble(
                         (Holder node) -> (double) owner.backedBy(node) / node.weight)
-                    .thenComparingDouble(node ->
-                        (double) node.backsByHost.getOrDefault(owner.member.host(), 0)
-                            / node.weight)
+                    .thenComparingDouble(node -> (double) node.backsForHostOf(owner) / node.weight)
                     .thenComparingDouble(node -> (node.backed + 0.5) / node.weight))
             .map(node -> node.member.id());
     least.ifPresent(backup -> countBackup(owner.member.id(), backup));
     return least;
   }
 
-  /** How many partitions the node would back if every host scattered its own perfectly. */
+  /** How many partitions the node would back if every domain scattered its own perfectly. */
   private int share(Holder backup) {
     if (backup.share < 0) {
       double share = 0;
-      for (Map.Entry<String, Integer> host : ownedByHost.entrySet()) {
-        int others = weight - weightByHost.getOrDefault(host.getKey(), 0);
+      for (Map.Entry<String, Integer> domain : ownedByDomain.entrySet()) {
+        int others = weight - weightByDomain.getOrDefault(domain.getKey(), 0);
         if (others == 0) {
           return Integer.MAX_VALUE;
-        } else if (!host.getKey().equals(backup.member.host())) {
-          share += (double) host.getValue() * backup.weight / others;
+        } else if (!domain.getKey().equals(backup.domain)) {
+          share += (double) domain.getValue() * backup.weight / others;
         }
       }
-      backup.share = (int) Math.ceil(share - ROUNDING_ERROR);
+      backup.share = (int) Math.ceil(slack * share - ROUNDING_ERROR);
     }
     return backup.share;
   }
 
   private static boolean apart(Holder one, Holder other) {
-    return !one.member.host().equals(other.member.host());
+    return !one.domain.equals(other.domain) && !one.member.host().equals(other.member.host());
   }
 
   private Holder holder(NodeId node) {

@@ -14,6 +14,7 @@ import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Member;
+import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
@@ -77,12 +78,11 @@ record ClusterSpace(
 
   /** What the tables take on all disks. */
   static long bytesOf(Catalogue state, Collection<Long> tables) {
-    return state.view().copies()
-        * tables.stream()
-            .filter(state::hasTable)
-            .flatMap(table -> state.parts(table).stream())
-            .mapToLong(Part::bytes)
-            .sum();
+    return tables.stream()
+        .filter(state::hasTable)
+        .mapToLong(table ->
+            state.copiesOf(table) * state.parts(table).stream().mapToLong(Part::bytes).sum())
+        .sum();
   }
 
   boolean lacksNodes() {
@@ -103,13 +103,17 @@ record ClusterSpace(
     state.all(CachedIndex.class).forEach(index -> passing.add(index.table()));
     state.all(SealedWork.class).forEach(work -> passing.addAll(work.heldTables()));
     BitSet held = new BitSet();
-    state.view().placement().stream()
-        .filter(replicas -> replicas.holders().contains(node))
-        .forEach(replicas -> held.set(replicas.partition()));
+    BitSet heldAtAll = new BitSet();
+    for (ReplicaSet replicas : state.view().placement()) {
+      held.set(replicas.partition(), replicas.holders().contains(node));
+      heldAtAll.set(replicas.partition(), replicas.allHolders().contains(node));
+    }
     return state.all(TableParts.class).stream()
         .filter(table -> !passing.contains(table.table()))
-        .flatMap(table -> table.parts().stream())
-        .filter(part -> held.get(state.view().partitionOf(part)))
+        .flatMap(table -> {
+          BitSet kept = state.isIrreplaceable(table.table()) ? heldAtAll : held;
+          return table.parts().stream().filter(part -> kept.get(state.view().partitionOf(part)));
+        })
         .mapToLong(PartFiles::bytesOnDisk)
         .sum();
   }

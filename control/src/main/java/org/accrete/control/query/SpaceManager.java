@@ -162,7 +162,9 @@ final class SpaceManager {
     long free = isReleasing() ? Math.max(space.freeBytes(), expectedFreeBytes) : space.freeBytes();
     boolean refused = refusal.isPresent() && !isReleasing();
     boolean isShort = refused || free < space.workingBytes() / SHORT_DIVISOR;
-    long wanted = refused ? Long.MAX_VALUE : space.workingBytes() / HEADROOM_DIVISOR - free;
+    boolean copiesWait = replicaTracker.nodeWithoutRoom().isPresent() && !isReleasing();
+    long wanted =
+        refused || copiesWait ? Long.MAX_VALUE : space.workingBytes() / HEADROOM_DIVISOR - free;
     long freed = wanted > 0 ? cache.evict(wanted, isShort, runs) : 0;
     if (state.all(Member.class).stream().allMatch(Member::live)) {
       allLiveAtMillis = now;
@@ -328,8 +330,9 @@ final class SpaceManager {
   }
 
   private long loadingBytes() {
-    return state.view().copies()
-        * state.all(LoadedBlock.class).stream().mapToLong(block -> block.part().bytes()).sum();
+    return state.all(LoadedBlock.class).stream()
+        .mapToLong(block -> block.part().bytes() * state.copiesOf(block.part().table()))
+        .sum();
   }
 
   private Verdict verdict(ActiveQuery run, ClusterSpace space, String refusal) {

@@ -127,7 +127,7 @@ public final class Catalogue {
 
   /** What a table's entries take on a coordinator's heap. */
   public long tableBytes(long table) {
-    return bytesOf(table, EntryKind.TABLE_PARTS, EntryKind.DESCRIPTION);
+    return bytesOf(table, EntryKind.TABLE_PARTS, EntryKind.DESCRIPTION, EntryKind.IRREPLACEABLE);
   }
 
   private long bytesOf(long number, EntryKind... kinds) {
@@ -154,6 +154,15 @@ public final class Catalogue {
 
   public boolean hasTable(long table) {
     return find(TableParts.class, table).isPresent();
+  }
+
+  public boolean isIrreplaceable(long table) {
+    return find(IrreplaceableTable.class, table).isPresent();
+  }
+
+  /** On how many hosts the table is to be. */
+  public int copiesOf(long table) {
+    return isIrreplaceable(table) ? view().irreplaceableCopies() : view().copies();
   }
 
   public List<Part> parts(long table) {

@@ -15,6 +15,7 @@ public sealed interface CatalogueEntry
         Member,
         ReplicaSet,
         TableParts,
+        IrreplaceableTable,
         RunningStage,
         LoadEntry,
         LoadedBlock,

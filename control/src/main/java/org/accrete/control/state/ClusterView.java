@@ -16,6 +16,7 @@ public final class ClusterView {
   private final List<NodeId> coordinators;
   private final Map<NodeId, Member> byId = new HashMap<>();
   private final List<ReplicaSet> placement;
+  private final int irreplaceableCopies;
 
   public ClusterView(Epoch epoch, List<Member> members, List<ReplicaSet> placement) {
     this.epoch = epoch;
@@ -24,6 +25,9 @@ public final class ClusterView {
     this.placement = placement;
     this.coordinators = members.stream().filter(Member::coordinator).map(Member::id).toList();
     live.forEach(member -> byId.put(member.id(), member));
+    long hosts =
+        members.stream().filter(each -> !each.draining()).map(Member::host).distinct().count();
+    irreplaceableCopies = Math.clamp(hosts, copies(), wantedCopies(live));
   }
 
   public Epoch epoch() {
@@ -62,7 +66,7 @@ public final class ClusterView {
   }
 
   public boolean holdsAnyPartition(NodeId node) {
-    return placement().stream().anyMatch(replicaSet -> replicaSet.holders().contains(node));
+    return placement().stream().anyMatch(replicaSet -> replicaSet.allHolders().contains(node));
   }
 
   /** Whether that very process is a live member, and not one before or after it. */
@@ -79,7 +83,25 @@ public final class ClusterView {
   /** Whether enough of the nodes that stored the part are still its partition's holders. */
   public boolean isWherePlaced(Part part, List<NodeId> storedAt) {
     List<NodeId> holders = placement.get(partitionOf(part)).holders();
-    return hosts(storedAt.stream().filter(holders::contains)) >= copies();
+    return areSpreadEnough(storedAt.stream().filter(holders::contains).toList(), holders, copies());
+  }
+
+  /**
+   * Whether some of a partition's holders are on as many hosts and racks as so many copies should
+   * be. That is never more than all of its holders are on, and never fewer hosts than {@link
+   * #copies}.
+   */
+  public boolean areSpreadEnough(List<NodeId> some, List<NodeId> all, int wanted) {
+    return hosts(some.stream()) >= Math.max(copies(), Math.min(wanted, hosts(all.stream())))
+        && domains(some) >= Math.min(wanted, domains(all));
+  }
+
+  private long domains(List<NodeId> nodes) {
+    return nodes.stream()
+        .flatMap(node -> findLive(node).stream())
+        .map(Member::failureDomain)
+        .distinct()
+        .count();
   }
 
   /** A number that changes when one of the partition's holders restarts, or is replaced. */
@@ -104,7 +126,17 @@ public final class ClusterView {
     return Math.clamp(memoryBytes / 20, 16L << 20, 512L << 20);
   }
 
-  /** On how many hosts a part must be. */
+  /** The most copies that any of these nodes asks for, so that no node can lower the number. */
+  public static int wantedCopies(List<Member> members) {
+    return members.stream().mapToInt(member -> member.identity().copies()).reduce(2, Math::max);
+  }
+
+  /** On how many hosts an irreplaceable part should be, if every member were up. */
+  public int irreplaceableCopies() {
+    return irreplaceableCopies;
+  }
+
+  /** On how many hosts any part must be before it is acknowledged. */
   public int copies() {
     return epoch.redundant() ? 2 : 1;
   }

@@ -21,6 +21,8 @@ public enum EntryKind {
   REPLICA_SET(ReplicaSet.class, true),
   @Tag(5)
   TABLE_PARTS(TableParts.class, true),
+  @Tag(50)
+  IRREPLACEABLE(IrreplaceableTable.class, true),
   @Tag(6)
   STAGE(RunningStage.class, true),
   @Tag(7)

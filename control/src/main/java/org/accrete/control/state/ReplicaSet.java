@@ -13,6 +13,7 @@ import org.accrete.core.wire.Tag;
  * @param formerHolders holders that were lost, latest first; they are preferred when they return,
  *     since they may still have the files
  * @param successor the backup that is to become the owner, and keeps a warm standby until then
+ * @param cold nodes that keep only its {@link IrreplaceableTable}s, and no checkpoints
  */
 @Tag(4)
 public record ReplicaSet(
@@ -20,7 +21,8 @@ public record ReplicaSet(
     @Tag(2) NodeId owner,
     @Tag(3) List<NodeId> backups,
     @Tag(4) List<NodeId> formerHolders,
-    @Tag(5) Optional<NodeId> successor)
+    @Tag(5) Optional<NodeId> successor,
+    @Tag(6) List<NodeId> cold)
     implements CatalogueEntry {
 
   /** The first of the holders is the owner. */
@@ -34,13 +36,36 @@ public record ReplicaSet(
             .distinct()
             .limit(2)
             .toList(),
-        Optional.empty());
+        Optional.empty(),
+        List.of());
   }
 
   /** With that node as the successor, if it is a backup. */
   public ReplicaSet movingTo(NodeId node) {
     return new ReplicaSet(
-        partition, owner, backups, formerHolders, Optional.of(node).filter(backups::contains));
+        partition,
+        owner,
+        backups,
+        formerHolders,
+        Optional.of(node).filter(backups::contains),
+        cold);
+  }
+
+  /** With these cold replicas, except for any that is its owner or a backup. */
+  public ReplicaSet withCold(List<NodeId> nodes) {
+    List<NodeId> others =
+        nodes.stream()
+            .filter(node -> !node.equals(owner) && !backups.contains(node))
+            .distinct()
+            .toList();
+    return new ReplicaSet(partition, owner, backups, formerHolders, successor, others);
+  }
+
+  /** The owner, the backups, and then the cold replicas. */
+  public List<NodeId> allHolders() {
+    List<NodeId> all = holders();
+    all.addAll(cold);
+    return all;
   }
 
   /** The owner, then the backups. */

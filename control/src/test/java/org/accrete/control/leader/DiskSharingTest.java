@@ -81,7 +81,7 @@ class DiskSharingTest extends QueryScenario {
 
   @Test
   void oneAnalystsDataSetsGetTwoThirdsOfTheDisks() {
-    cluster.disk = new DiskUsage(0, 3 * GIBIBYTE, Optional.empty());
+    cluster.disk = new DiskUsage(0, 9 * GIBIBYTE / 2, Optional.empty());
     cluster.partBytes = GIBIBYTE;
     cluster.pass(2000);
     IntStream.range(0, 4).forEach(i -> cluster.load("large" + i, 1));

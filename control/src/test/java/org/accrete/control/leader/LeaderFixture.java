@@ -94,6 +94,9 @@ final class LeaderFixture implements Consensus {
 
   final Set<Long> unavailable = new TreeSet<>();
 
+  /** Whether the nodes report that they lack parts of the partitions that they keep cold. */
+  boolean coldReplicasLag;
+
   /** What every node says of its disk. */
   DiskUsage disk = DiskUsage.UNLIMITED;
 
@@ -466,6 +469,13 @@ final class LeaderFixture implements Consensus {
     }
   }
 
+  private Set<Integer> coldPartitionsOf(NodeId node) {
+    return state().view().placement().stream()
+        .filter(each -> each.cold().contains(node))
+        .map(ReplicaSet::partition)
+        .collect(Collectors.toSet());
+  }
+
   private void report() {
     long reportVersion = state().epoch().reportVersion();
     Set<Integer> partial =
@@ -478,7 +488,7 @@ final class LeaderFixture implements Consensus {
               node,
               reportVersion,
               ++serial,
-              partial,
+              coldReplicasLag ? coldPartitionsOf(node) : partial,
               all,
               Set.copyOf(unavailable),
               uncheckpointed.stream()

@@ -14,11 +14,25 @@ public final class Members {
 
   public static List<Member> of(int nodes, int nodesPerHost, int workers) {
     return IntStream.range(0, nodes)
-        .mapToObj(n ->
-            new NodeIdentity(
-                id(n), "host" + n / nodesPerHost, workers, 1 << 30, n, n, "data", "", 3, ""))
+        .mapToObj(n -> identity(n, "host" + n / nodesPerHost, workers, "", 3))
         .map(identity -> Member.admitted(identity).withCoordinator(identity.pid() < 3))
         .toList();
+  }
+
+  /** The same members, so many to a rack, and asking for so many copies. */
+  public static List<Member> inRacks(List<Member> members, int nodesPerRack, int copies) {
+    return IntStream.range(0, members.size())
+        .mapToObj(n -> {
+          NodeIdentity was = members.get(n).identity();
+          return Member.admitted(
+                  identity(n, was.host(), was.workers(), "rack" + n / nodesPerRack, copies))
+              .withCoordinator(members.get(n).coordinator());
+        })
+        .toList();
+  }
+
+  private static NodeIdentity identity(int n, String host, int workers, String rack, int copies) {
+    return new NodeIdentity(id(n), host, workers, 1 << 30, n, n, "data", rack, copies, "");
   }
 
   public static List<NodeId> ids(int... nodes) {

@@ -17,10 +17,18 @@ public record DiskUsage(long usedBytes, long freeBytes, Optional<String> refusal
   public static final DiskUsage UNLIMITED = new DiskUsage(0, UNLIMITED_BYTES, Optional.empty());
 
   private static final double SMALL = 0.75;
+  private static final int RESERVE_DIVISOR = 10;
 
   /** The most that the node could hold. Queries do not change it, but other programs do. */
   public long capacityBytes() {
     return usedBytes + freeBytes;
+  }
+
+  /**
+   * Whether it takes copies that nobody waits for. Its last tenth is kept for loads and queries.
+   */
+  public boolean hasRoomToSpare() {
+    return refusal.isEmpty() && freeBytes > capacityBytes() / RESERVE_DIVISOR;
   }
 
   /** Whether it has well under the usual capacity of those disks. */

@@ -9,12 +9,17 @@ import org.accrete.core.env.NodeId;
  *
  * @param backups the backup, and any node that is about to become one;
  * @param successor the backup that is about to become the owner
+ * @param cold nodes that keep only the tables that cannot be computed again, and no checkpoints
  * @param draining whether one of the holders is being drained
  */
 public record Replicas(
-    NodeId owner, List<NodeId> backups, Optional<NodeId> successor, boolean draining) {
+    NodeId owner,
+    List<NodeId> backups,
+    List<NodeId> cold,
+    Optional<NodeId> successor,
+    boolean draining) {
   public Replicas(NodeId owner, List<NodeId> backups) {
-    this(owner, backups, Optional.empty(), false);
+    this(owner, backups, List.of(), Optional.empty(), false);
   }
 
   /** Whether a move is under way that should not wait for the running stages to end. */

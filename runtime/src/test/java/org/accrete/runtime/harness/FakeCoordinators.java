@@ -217,6 +217,7 @@ final class FakeCoordinators implements StageDecisions {
     return new Replicas(
         owner,
         backups,
+        List.of(),
         backups.stream().filter(_ -> moving.contains(partition)).findFirst(),
         false);
   }

@@ -29,12 +29,14 @@ final class ClusterResponses {
         status.underReplicated(),
         status.moving(),
         status.redundant(),
+        status.copies().wanted(),
+        status.copies().possible(),
         nodes,
         status.coordination().clusterId(),
         status.degraded(),
         status.coordination().coordinators(),
         status.coordination().voting(),
-        status.coordination().warnings(),
+        status.warnings(),
         status.redundancyWarning().orElse(null));
   }
 

@@ -14,12 +14,14 @@ import org.accrete.storage.message.Chunking;
 import org.accrete.storage.message.StorageIo;
 
 /**
- * Shares one bounded window among all downloads, the most urgent first. Repair gets little of it,
- * at a limited rate, and almost none while a reader is waiting.
+ * Shares one bounded window among all downloads, the most urgent first. Repair runs at a limited
+ * rate, and has a small window of its own. Disks and links serve chunks in the order of asking, so
+ * that window guarantees it a ninth of what the downloads get, however busy the node is.
  */
 public final class DownloadScheduler {
   private static final int WINDOW_CHUNKS = 64;
   private static final int REPAIR_WINDOW_CHUNKS = 24;
+  private static final int RESERVED_REPAIR_CHUNKS = 8;
   private static final long NANOS_PER_REPAIR_CHUNK =
       SECOND * Chunking.DEFAULT.chunkBytes() / (128 << 20);
 
@@ -61,28 +63,33 @@ public final class DownloadScheduler {
   public void advance() {
     List<Download> all = all();
     all.sort(Comparator.comparing(Download::priority));
+    int repairs =
+        all.stream()
+            .filter(each -> each.priority() == Priority.REPAIR)
+            .mapToInt(Download::window)
+            .sum();
     window = all.stream().mapToInt(Download::window).sum();
     long now = io.nanos();
     repairPaidNanos =
         now - Math.min(now - repairPaidNanos, REPAIR_WINDOW_CHUNKS * NANOS_PER_REPAIR_CHUNK);
-    int repairWindow = REPAIR_WINDOW_CHUNKS;
+    boolean readerWaits = false;
     for (Download download : all) {
       if (view.isDead(download.part())) {
         download.cancel("table " + download.part().table() + " has been dropped");
       }
+      int free = WINDOW_CHUNKS + Math.min(repairs, RESERVED_REPAIR_CHUNKS) - window;
       if (download.priority() == Priority.REPAIR) {
         int affordable = (int) ((now - repairPaidNanos) / NANOS_PER_REPAIR_CHUNK);
-        repairWindow -= download.window();
+        int shared = readerWaits ? 0 : Math.min(REPAIR_WINDOW_CHUNKS - repairs, free);
         int asked =
-            download.advance(Math.min(affordable, Math.min(repairWindow, WINDOW_CHUNKS - window)));
+            download.advance(
+                Math.min(affordable, Math.max(RESERVED_REPAIR_CHUNKS - repairs, shared)));
         repairPaidNanos += asked * NANOS_PER_REPAIR_CHUNK;
-        repairWindow -= asked;
+        repairs += asked;
         window += asked;
       } else {
-        window += download.advance(WINDOW_CHUNKS - window);
-        if (download.priority() == Priority.DEMANDED && download.window() > 0) {
-          repairWindow = 1;
-        }
+        window += download.advance(free);
+        readerWaits |= download.priority() == Priority.DEMANDED && download.window() > 0;
       }
     }
     byPart.values().forEach(downloads -> downloads.removeIf(Download::hasEnded));

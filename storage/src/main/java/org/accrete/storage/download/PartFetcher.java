@@ -121,6 +121,10 @@ public final class PartFetcher {
   private final class FetchRequest implements DownloadSink {
     final Part part;
     final boolean needsFsync;
+
+    /** Whether it is for a cold replica's new copy, and for no reader. Read by disk calls. */
+    volatile boolean canWait;
+
     final Set<NodeId> offerers = new LinkedHashSet<>();
     Priority priority = Priority.REPAIR;
 
@@ -161,6 +165,7 @@ public final class PartFetcher {
     }
 
     void startOrContinue() {
+      canWait = priority == Priority.REPAIR && view.keepsCold(part);
       if (download != null) {
         download.raisePriority(priority);
       }
@@ -189,6 +194,9 @@ public final class PartFetcher {
 
     @Override
     public void write(long position, MemorySegment bytes) throws IOException {
+      if (canWait) {
+        files.requireRoomToSpare(part, position);
+      }
       files.write(part, position, bytes);
     }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Part;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.manifest.ManifestView;
@@ -16,14 +17,10 @@ import org.accrete.storage.manifest.ManifestView;
  * a time. The newest tables go first, since a query may be waiting for its answer to be durable.
  */
 public final class ReplicaRepair {
-  private static final int MAX_UNDER_WAY = 6;
-
-  /** Parts that nobody supplies must not hide the ones behind them, but searches cost messages. */
-  private static final int MAX_STUCK = 1024;
-
   private final ManifestView view;
   private final LocalParts local;
   private final PartFetcher fetcher;
+  private final ColdRepair cold;
 
   private final Map<Integer, Integer> missingByPartition = new TreeMap<>();
   private final Map<Long, Set<Part>> missingByTable = new TreeMap<>(Comparator.reverseOrder());
@@ -32,10 +29,12 @@ public final class ReplicaRepair {
     this.view = view;
     this.local = local;
     this.fetcher = fetcher;
+    cold = new ColdRepair(view, local, fetcher);
   }
 
   /** Looks afresh at these tables, committed or not any more. */
   public void recheck(Set<Long> tables) {
+    cold.recheck(tables);
     tables.forEach(missingByTable::remove);
     // The number of partitions may have changed, and with it the partition of each part.
     missingByPartition.clear();
@@ -47,37 +46,39 @@ public final class ReplicaRepair {
     }
   }
 
-  public void advance() {
+  public void advance(DiskUsage disk) {
     for (Part part : local.takeChanges()) {
       if (view.keeps(part) && view.isCommitted(part)) {
         reconsider(part);
+      } else if (view.keepsCold(part) && view.isCommitted(part)) {
+        cold.reconsider(part);
       }
     }
     // A spare file may be the last copy, and only the node that has it can mend it.
     local.unusable().stream()
-        .filter(part -> !view.keeps(part) && view.isCommitted(part))
-        .limit(MAX_STUCK)
+        .filter(part -> !view.keeps(part) && !view.keepsCold(part) && view.isCommitted(part))
+        .limit(RepairSlots.MAX_STUCK)
         .forEach(fetcher::repair);
-    int underWay = 0;
-    int stuck = 0;
+    cold.advance(disk);
+    RepairSlots slots = new RepairSlots(fetcher);
     for (Set<Part> missing : missingByTable.values()) {
       for (Part part : missing) {
-        if (underWay == MAX_UNDER_WAY || stuck == MAX_STUCK) {
+        if (!slots.request(part)) {
           return;
-        }
-        fetcher.repair(part);
-        if (fetcher.isStuck(part)) {
-          stuck++;
-        } else {
-          underWay++;
         }
       }
     }
   }
 
+  /** A peer has just stored the part, and takes this node for one of its cold replicas. */
+  public void announced(Part part) {
+    cold.announced(part);
+  }
+
   public Set<Integer> whole() {
     Set<Integer> whole = new TreeSet<>(view.placed());
     whole.removeIf(missingByPartition::containsKey);
+    whole.addAll(cold.whole());
     return Collections.unmodifiableSet(whole);
   }
 

@@ -51,8 +51,7 @@ final class ReplicaSearch {
             && (askedAll || awaited.isEmpty() || rounds >= mostRounds)
             && view.isCommitted(part);
     awaited.clear();
-    awaited.addAll(
-        askedAll ? view.manifest().hosts().keySet() : view.replicas(view.partitionOf(part)));
+    awaited.addAll(askedAll ? view.manifest().hosts().keySet() : view.allReplicas(part));
     awaited.remove(io.self());
     awaited.forEach(node -> io.send(node, new StorageMessage.Ask(part)));
     nextRoundNanos =

@@ -94,6 +94,17 @@ public final class PartFiles {
   }
 
   /**
+   * Refuses to go on with a copy that nobody waits for, if its rest would leave under a twentieth
+   * of the disk. The disk itself must not refuse, since the leader would then fail queries.
+   */
+  public void requireRoomToSpare(Part part, long writtenBytes) throws IOException {
+    long freeBytes = disk.freeBytes();
+    if (freeBytes - (bytesOnDisk(part) - writtenBytes) < freeBytes / 20 + disk.usedBytes() / 20) {
+      throw new IOException("the disk has no room to spare");
+    }
+  }
+
+  /**
    * Makes the draft the part's file. If nobody is to wait for its fsync, that comes later. Nobody
    * waits for that of its parity, which is made again after a power cut.
    */

@@ -66,8 +66,7 @@ public final class ReplicaGc {
     if (view.manifest().version() >= request.version()) {
       List<Part> kept =
           request.parts().stream()
-              .filter(
-                  part -> view.placed().contains(view.partitionOf(part)) && local.isVerified(part))
+              .filter(part -> view.isPlacedHere(part) && local.isVerified(part))
               .toList();
       io.send(from, new StorageMessage.Confirmed(request.round(), kept));
     }
@@ -78,7 +77,7 @@ public final class ReplicaGc {
       Set<NodeId> confirmers = confirmations.get(part);
       if (confirmers != null && reply.round() == round) {
         confirmers.add(from);
-        List<NodeId> replicas = view.requiredReplicas(view.partitionOf(part));
+        List<NodeId> replicas = guarantors(part);
         if (confirmers.containsAll(replicas) && view.spanEnoughHosts(replicas)) {
           local.remove(part);
         }
@@ -86,15 +85,22 @@ public final class ReplicaGc {
     }
   }
 
+  /** The nodes that must have the part before a spare copy may go. */
+  private List<NodeId> guarantors(Part part) {
+    return view.isIrreplaceable(part.table())
+        ? view.allReplicas(part)
+        : view.requiredReplicas(view.partitionOf(part));
+  }
+
   private void askAboutSpares() {
     round = io.nanos();
     confirmations.clear();
     Map<NodeId, List<Part>> questions = new LinkedHashMap<>();
     for (Part part : local.olderThan(GRACE_SECONDS)) {
-      boolean spare = !view.placed().contains(view.partitionOf(part)) && view.isCommitted(part);
+      boolean spare = !view.isPlacedHere(part) && view.isCommitted(part);
       if (spare && confirmations.size() < MAX_PER_SWEEP) {
         confirmations.put(part, new HashSet<>());
-        for (NodeId replica : view.requiredReplicas(view.partitionOf(part))) {
+        for (NodeId replica : guarantors(part)) {
           questions.computeIfAbsent(replica, _ -> new ArrayList<>()).add(part);
         }
       }

@@ -17,25 +17,29 @@ import org.accrete.core.table.Part;
  *
  * @param version rises with every change, and means the same on every node
  * @param hosts the host of each node that can be talked to now, in the same order everywhere
- * @param copies on how many hosts a part must be: 2, or 1 if the cluster only ever had one
+ * @param domains the rack of each of those nodes, or a name for its host if it has no rack
+ * @param copies on how many hosts a new part must be: 2, or 1 if the cluster only ever had one
  * @param committed every part to keep and repair, by {@link Part#table}; an open load lists some
  * @param open tables that are being written: by a load, a stage or a snapshot
  * @param staged tables that a client can make again, and that only a partition's owner keeps
+ * @param irreplaceable tables that a partition's cold replicas keep too
  * @param nextTable the lowest id that has not been issued
  */
 public record Manifest(
     long version,
     List<Replicas> placement,
     Map<NodeId, String> hosts,
+    Map<NodeId, String> domains,
     int copies,
     Map<Long, List<Part>> committed,
     Set<Long> open,
     Set<Long> staged,
+    Set<Long> irreplaceable,
     long nextTable) {
 
   /** What a node assumes until it is told: nothing is wanted, and nothing is dead. */
   public static final Manifest UNKNOWN =
-      new Manifest(-1, List.of(), Map.of(), 2, Map.of(), Set.of(), Set.of(), 0);
+      new Manifest(-1, List.of(), Map.of(), Map.of(), 2, Map.of(), Set.of(), Set.of(), Set.of(), 0);
 
   /** Once true, true by every later manifest too. */
   public boolean isDead(long table) {

@@ -22,6 +22,7 @@ public final class ManifestView {
 
   private Manifest manifest = Manifest.UNKNOWN;
   private Set<Integer> placed = Set.of();
+  private Set<Integer> placedCold = Set.of();
 
   public ManifestView(NodeId self) {
     this.self = self;
@@ -43,14 +44,20 @@ public final class ManifestView {
       changed.addAll(previous.staged());
       changed.addAll(next.staged());
     }
+    next.irreplaceable().stream()
+        .filter(table -> !previous.irreplaceable().contains(table))
+        .forEach(changed::add);
     if (next.placement().size() != previous.placement().size()) {
       listings.clear();
     }
     if (!next.placement().equals(previous.placement())) {
       placed = new TreeSet<>();
+      placedCold = new TreeSet<>();
       for (int partition = 0; partition < next.placement().size(); partition++) {
         if (owns(partition) || next.placement().get(partition).backups().contains(self)) {
           placed.add(partition);
+        } else if (next.placement().get(partition).cold().contains(self)) {
+          placedCold.add(partition);
         }
       }
       changed.addAll(next.committed().keySet());
@@ -58,9 +65,18 @@ public final class ManifestView {
     return changed;
   }
 
-  /** The partitions that this node should hold. */
+  /** The partitions of which this node is the owner or a backup. */
   public Set<Integer> placed() {
     return placed;
+  }
+
+  /** The partitions of which this node is a cold replica. */
+  public Set<Integer> placedCold() {
+    return placedCold;
+  }
+
+  public boolean isIrreplaceable(long table) {
+    return manifest.irreplaceable().contains(table);
   }
 
   public int partitionOf(Part part) {
@@ -95,9 +111,19 @@ public final class ManifestView {
     return !isStaged(part);
   }
 
-  /** Whether this node is one of those that keep the part. */
+  /** Whether this node keeps the part, as its partition's owner or backup. */
   public boolean keeps(Part part) {
     return isStaged(part) ? owns(partitionOf(part)) : placed.contains(partitionOf(part));
+  }
+
+  /** Whether this node keeps the part, as a cold replica. */
+  public boolean keepsCold(Part part) {
+    return isIrreplaceable(part.table()) && placedCold.contains(partitionOf(part));
+  }
+
+  /** Whether a copy on this node is wanted, and not left over from another placement. */
+  public boolean isPlacedHere(Part part) {
+    return placed.contains(partitionOf(part)) || keepsCold(part);
   }
 
   /** Whether the part's one copy is with its partition's owner. */
@@ -128,11 +154,30 @@ public final class ManifestView {
         .toList();
   }
 
-  /** The replicas that a new part must reach. Further backups catch up by repair. */
+  /** The cold replicas that should keep the part, and are up. */
+  public List<NodeId> coldReplicas(Part part) {
+    int partition = partitionOf(part);
+    return isIrreplaceable(part.table()) && exists(partition)
+        ? manifest.placement().get(partition).cold().stream().filter(this::isUp).toList()
+        : List.of();
+  }
+
+  /** Every node that should keep the part, and is up. */
+  public List<NodeId> allReplicas(Part part) {
+    return Stream.concat(replicas(partitionOf(part)).stream(), coldReplicas(part).stream())
+        .toList();
+  }
+
+  /**
+   * The replicas that a new part must reach: on two hosts, and in two racks if the partition is.
+   * Further backups catch up by repair.
+   */
   public List<NodeId> requiredReplicas(int partition) {
     List<NodeId> replicas = replicas(partition);
     int count = Math.min(2, replicas.size());
-    while (count < replicas.size() && !spanEnoughHosts(replicas.subList(0, count))) {
+    while (count < replicas.size()
+        && (!spanEnoughHosts(replicas.subList(0, count))
+            || domains(replicas.subList(0, count)) < Math.min(2, domains(replicas)))) {
       count++;
     }
     return replicas.subList(0, count);
@@ -141,6 +186,10 @@ public final class ManifestView {
   public boolean spanEnoughHosts(Collection<NodeId> nodes) {
     return nodes.stream().filter(this::isUp).map(manifest.hosts()::get).distinct().count()
         >= manifest.copies();
+  }
+
+  private long domains(List<NodeId> nodes) {
+    return nodes.stream().map(manifest.domains()::get).distinct().count();
   }
 
   private boolean exists(int partition) {

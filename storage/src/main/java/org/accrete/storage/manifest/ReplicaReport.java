@@ -8,9 +8,9 @@ import org.accrete.core.table.Part;
  * What a node has, measured against a {@link Manifest}.
  *
  * @param version the manifest's
- * @param completePartitions the partitions placed on this node, as owner or backup, of which it
- *     holds every committed part, verified and fsynced
- * @param incompleteTables the committed tables that keep the other partitions from being complete
+ * @param completePartitions the partitions placed on this node, in any role, of which it holds
+ *     every committed part that it should, verified and fsynced
+ * @param incompleteTables the committed tables of which it lacks a part as an owner or a backup
  * @param unavailable parts that this node needs and that every node in the manifest says it lacks;
  *     it keeps asking, so they leave this set when a holder returns
  */

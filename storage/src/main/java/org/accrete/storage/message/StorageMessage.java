@@ -14,6 +14,9 @@ public sealed interface StorageMessage {
   /** The offered part cannot be kept here. */
   record Refused(Part part, String reason) implements StorageMessage {}
 
+  /** This part is durable, and you are one of its cold replicas. Fetch it when you can. */
+  record Announce(Part part) implements StorageMessage {}
+
   /** Can you supply this part? */
   record Ask(Part part) implements StorageMessage {}
 

@@ -142,6 +142,9 @@ public final class PartUpload {
         }
       }
     } else if (readers == 0) {
+      if (failure.isEmpty()) {
+        view.coldReplicas(part).forEach(cold -> io.send(cold, new StorageMessage.Announce(part)));
+      }
       DurablePart stored = new DurablePart(part, replicas);
       failure.ifPresentOrElse(outcome::completeExceptionally, () -> outcome.complete(stored));
       return true;

@@ -164,7 +164,7 @@ public final class DrillCluster {
     return cluster.committedState();
   }
 
-  /** Waits until everything has two copies, and every node its partitions. */
+  /** Waits until every copy exists, and every node its partitions. */
   public void settle() {
     await(new SimulatedOperator(cluster, client, monitor).settle(PATIENCE / 2));
   }
@@ -245,7 +245,7 @@ public final class DrillCluster {
   }
 
   /** Drops what is cached for the query's data set. */
-  void dropViewsUnder(long query) {
+  public void dropViewsUnder(long query) {
     String dataset = Objects.requireNonNull(submissions.get(query)).dataset().orElseThrow();
     String requestId = "drill" + ++requests;
     ask(service -> service.dropViews(Caller.OPERATOR, requestId, dataset, Optional.empty()));
@@ -337,6 +337,28 @@ public final class DrillCluster {
     monitor.count("faults: " + faultType, 1);
     monitor.observe(new Observation.FaultInjected(faultType.severity, nanos));
     timeline.after(nanos, injector.inject(faultType, cluster.machine(victim)));
+  }
+
+  /** The hosts go silent for good, all at once, with whatever checkpoints they alone had. */
+  public void destroy(List<NodeId> victims) {
+    monitor.observe(new Observation.FaultInjected(Observation.FaultSeverity.LOST_CHECKPOINTS, 0));
+    victims.forEach(victim -> inject(FaultType.DESTRUCTION, victim, SECOND));
+  }
+
+  /** The nodes that are in this one's rack. */
+  public List<NodeId> rackOf(NodeId node) {
+    String rack = cluster.machine(node).rack;
+    return nodes().stream().filter(other -> cluster.machine(other).rack.equals(rack)).toList();
+  }
+
+  public PartCopies copies() {
+    return new PartCopies(cluster);
+  }
+
+  /** Restarts every node, with another number of copies. */
+  public void restartWithCopies(int copies) {
+    cluster.copies = copies;
+    inject(FaultType.BLACKOUT, nodes().getFirst(), SECOND);
   }
 
   /** Gives every disk the same capacity. */

@@ -212,8 +212,7 @@ final class FaultScheduler {
             "the cluster's status",
             operator
                 .poll("repair", ClusterService::cluster, status -> isOver(host, status))
-                .thenRun(
-                    () -> cluster.timeline.log("the cluster says that it has two of everything"))
+                .thenRun(() -> cluster.timeline.log("the cluster says that it has every copy"))
                 .thenRun(() -> awaitingRepair = false));
   }
 

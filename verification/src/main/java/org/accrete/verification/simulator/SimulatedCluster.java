@@ -36,6 +36,9 @@ final class SimulatedCluster implements AutoCloseable {
   /** What a node started from now on may hold before its memory is short. */
   long budgetBytes = Long.MAX_VALUE;
 
+  /** What a node started from now on asks for. */
+  int copies;
+
   /** Otherwise each process has a wall clock that is wrong by up to an hour. */
   boolean clocksAreRight;
 
@@ -49,6 +52,7 @@ final class SimulatedCluster implements AutoCloseable {
       SeededRandom random) {
     this.timeline = timeline;
     this.shape = shape;
+    copies = shape.copies();
     this.latencies = latencies;
     this.tuning = tuning;
     network = new SimulatedNetwork(timeline, latencies, random.fork());
@@ -66,7 +70,10 @@ final class SimulatedCluster implements AutoCloseable {
   /** A machine that has yet to be started. */
   SimulatedMachine add(String host, SeededRandom random) {
     NodeId id = new NodeId(host + ":" + (1 + onHost(host).size()));
-    machines.add(new SimulatedMachine(this, id, host, new SimulatedDisk(mappings), random.fork()));
+    List<String> earlier = machines.stream().map(machine -> machine.host).distinct().toList();
+    String rack = shape.rackOf(earlier.contains(host) ? earlier.indexOf(host) : earlier.size());
+    machines.add(
+        new SimulatedMachine(this, id, host, rack, new SimulatedDisk(mappings), random.fork()));
     return machines.getLast();
   }
 

@@ -29,6 +29,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
 
   final NodeId id;
   final String host;
+  final String rack;
   final SimulatedDisk disk;
   private final SimulatedCluster cluster;
   private final Network network;
@@ -41,10 +42,16 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
   private boolean powered = true;
 
   SimulatedMachine(
-      SimulatedCluster cluster, NodeId id, String host, SimulatedDisk disk, SeededRandom random) {
+      SimulatedCluster cluster,
+      NodeId id,
+      String host,
+      String rack,
+      SimulatedDisk disk,
+      SeededRandom random) {
     this.cluster = cluster;
     this.id = id;
     this.host = host;
+    this.rack = rack;
     this.disk = disk;
     this.random = random;
     Network attached = cluster.network.attach(id, this);
@@ -100,7 +107,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
             id,
             "simulated",
             host,
-            "",
+            rack,
             cluster.shape.workers(),
             random.bits(),
             cluster.coordinators,
@@ -108,7 +115,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
             "data",
             "",
             cluster.shape.partitions(),
-            3,
+            cluster.copies,
             1 << 30,
             cluster.tuning);
     long wallClockError = random.between(-3600, 3600) * Timeline.SECOND;

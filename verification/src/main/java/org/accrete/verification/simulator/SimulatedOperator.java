@@ -10,6 +10,7 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Origin;
+import org.accrete.core.table.Part;
 import org.accrete.verification.simulator.promises.Observation;
 
 /** Looks after the cluster between the analysts' spells of work, and knows what is really alive. */
@@ -33,6 +34,20 @@ record SimulatedOperator(SimulatedCluster cluster, SimulatedClient client, Promi
         .thenAccept(
             status -> monitor.observe(new Observation.Settled(status, cluster.alive().size())))
         .thenRun(() -> cluster.timeline.log("the cluster has settled"));
+  }
+
+  /** Compares the status with the disks. No load or save may be under way. */
+  CompletableFuture<Void> countCopies() {
+    PartCopies copies = new PartCopies(cluster);
+    return client
+        .poll("every copy", ClusterService::cluster, status -> status.underReplicated() == 0)
+        .thenAccept(status -> {
+          for (Part part : copies.stored()) {
+            monitor.observe(
+                new Observation.CopiesCounted(
+                    part, copies.hosts(part), status.copies().possible()));
+          }
+        });
   }
 
   CompletableFuture<Void> listQueries() {

@@ -70,6 +70,7 @@ final class Simulation {
     boolean whole = !faults.causedDisaster();
     if (whole) {
       await(operator.settle(OPERATORS_PATIENCE).thenCompose(_ -> operator.listQueries()));
+      await(operator.countCopies());
     }
     if (!scenario.calm()) {
       if (whole && cluster.shape.hosts() > 1 && random.chance(0.5)) {

@@ -142,7 +142,8 @@ final class DiskDrills {
     List<List<Value>> edges = Objects.requireNonNull(job.inputs().get("edge"));
     long first = cluster.submit(DrillPrograms.over(edges, ".decl none(x: number) .output none"));
     cluster.finish(first);
-    cluster.limitDisks(cluster.mostBytesUsed() * 11 / 10);
+    // That leaves a tenth of what two of the input's three copies take.
+    cluster.limitDisks(cluster.mostBytesUsed() * 16 / 15);
     cluster.expectShortage();
     cluster.advance(2 * SECOND);
     QueryReport ended = cluster.finish(cluster.submitOver(first, job));

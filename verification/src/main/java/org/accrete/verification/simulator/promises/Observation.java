@@ -6,6 +6,7 @@ import java.util.Set;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryResult;
+import org.accrete.core.table.Part;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.reference.Value;
 
@@ -67,6 +68,9 @@ public sealed interface Observation {
 
   /** The cluster has had time to repair itself. */
   record Settled(ClusterReport cluster, int liveNodes) implements Observation {}
+
+  /** The files of a data set's part were counted, while the status was whole. */
+  record CopiesCounted(Part part, long hosts, int claimed) implements Observation {}
 
   /** What live nodes hold long after every query ended and every data set was dropped. */
   record Emptied(long memoryBytes, List<String> strayFiles) implements Observation {}

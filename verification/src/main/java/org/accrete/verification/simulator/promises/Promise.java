@@ -32,6 +32,7 @@ public interface Promise {
         new RequestsTakeEffectOnce(),
         new FinishesOnceFaultsStop(),
         new RedundancyReturns(),
+        new EveryCopyExists(),
         new NothingLeaks());
   }
 

@@ -15,6 +15,19 @@ final class MembershipFlaws {
               drill("INSTANT_RESTART"),
               edit("HandoverScheduler", "} else if (!sealing) {", "} else if (false) {")),
           new Flaw(
+              "BACKUPS_IGNORE_RACKS",
+              drill("RACK_DESTROYED_BEFORE_THE_THIRD_COPY"),
+              edit("Member", "identity.rack().isEmpty()", "true")),
+          new Flaw(
+              "THE_STATUS_IGNORES_THE_THIRD_COPY",
+              drill("THIRD_COPY_IS_ADDED_LATER"),
+              edit("ColdRepair", "whole.removeIf(missingByPartition::containsKey);", "")),
+          new Flaw(
+              "CLUSTERED_LOADS_HAVE_TWO_COPIES",
+              drill("ONE_COPY_OVERWRITTEN_AND_ANOTHER_DESTROYED"),
+              edit(
+                  "ReplicationPolicy", "markedVersion != state.counters().lastVersion()", "false")),
+          new Flaw(
               "LOST_BLOCKS_ARE_NOT_ASKED_FOR",
               drill("FAULT_IN_A_CLUSTERED_LOAD"),
               edit("ReplicaTracker", "!unavailable().contains(table)", "true")),

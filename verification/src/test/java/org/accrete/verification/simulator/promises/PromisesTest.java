@@ -29,6 +29,7 @@ import org.accrete.core.plan.Route;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.usage.ResourceUsage;
 import org.accrete.runtime.port.Rewind;
@@ -302,14 +303,13 @@ final class PromisesTest {
         new Observation.Overdue(List.of("a load")));
     breaksAtTheEnd(
         new RedundancyReturns(),
-        new Observation.Settled(
-            new ClusterReport(
-                1, 4, 0, 0, true, List.of(), new ClusterReport.Coordination("", 3, 3, List.of())),
-            0),
-        new Observation.Settled(
-            new ClusterReport(
-                1, 4, 1, 0, true, List.of(), new ClusterReport.Coordination("", 3, 3, List.of())),
-            0));
+        new Observation.Settled(clusterLacking(0), 0),
+        new Observation.Settled(clusterLacking(1), 0));
+    Part part = new Part(1, 0, 0, 1, 1, 0);
+    breaksAtTheEnd(
+        new EveryCopyExists(),
+        new Observation.CopiesCounted(part, 3, 3),
+        new Observation.CopiesCounted(part, 2, 3));
     breaksAtTheEnd(
         new NothingLeaks(),
         new Observation.Emptied(0, List.of()),
@@ -358,5 +358,17 @@ final class PromisesTest {
         stages,
         Optional.empty(),
         List.of());
+  }
+
+  private static ClusterReport clusterLacking(int copies) {
+    return new ClusterReport(
+        1,
+        4,
+        copies,
+        0,
+        true,
+        new ClusterReport.Copies(3, 3, List.of()),
+        List.of(),
+        new ClusterReport.Coordination("", 3, 3, List.of()));
   }
 }

@@ -1,0 +1,105 @@
+package org.accrete.control.data;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.accrete.control.api.ClusterReport;
+import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.IrreplaceableTable;
+import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.QueryOutcome;
+
+/**
+ * Decides which tables need more than two copies: those that a data set names, and those that a
+ * load is about to add to one. Any other table can be computed again.
+ */
+public final class ReplicationPolicy {
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final ReplicaTracker replicaTracker;
+  private long markedVersion = -1;
+
+  public ReplicationPolicy(WorkingState workingState, ReplicaTracker replicaTracker) {
+    this.replicaTracker = replicaTracker;
+    this.workingState = workingState;
+    this.state = workingState.state();
+  }
+
+  /** Must be called after whatever may change a data set, and before that is committed. */
+  public void step() {
+    for (LoadEntry load : state.all(LoadEntry.class)) {
+      if (load.phase() != LoadEntry.Phase.COMMITTED) {
+        mark(unclusteredTables(load));
+      }
+    }
+    if (markedVersion != state.counters().lastVersion()) {
+      markedVersion = state.counters().lastVersion();
+      state.all(DatasetEntry.class).forEach(dataset -> mark(dataset.tables()));
+    }
+  }
+
+  public ClusterReport.Copies report() {
+    ClusterView view = state.view();
+    long placed =
+        view.placement().stream()
+            .mapToLong(each -> view.hosts(each.allHolders().stream()))
+            .min()
+            .orElseGet(() -> view.hosts(view.liveIds().stream()));
+    int wanted = view.irreplaceableCopies();
+    return new ClusterReport.Copies(
+        wanted,
+        (int) Math.min(wanted, placed),
+        Stream.concat(fullDisk().stream(), lostAnswers().stream()).toList());
+  }
+
+  private Optional<String> fullDisk() {
+    return replicaTracker
+        .nodeWithoutRoom()
+        .map(node ->
+            "node "
+                + node
+                + " lacks copies, and its disk is nearly full; drop data sets or add nodes");
+  }
+
+  /** An answer has only two copies, and is kept in case one of them returns. */
+  private Optional<String> lostAnswers() {
+    Set<Long> lost = replicaTracker.unavailable();
+    List<String> queries =
+        state.all(QueryOutcome.class).stream()
+            .filter(outcome -> outcome.answers().values().stream().anyMatch(lost::contains))
+            .map(outcome -> Long.toString(outcome.query()))
+            .toList();
+    return queries.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            ("part of the answer is on no live node for these queries: %s. If no holder will"
+                    + " return, delete each with `accrete drop --query ID`")
+                .formatted(String.join(", ", queries)));
+  }
+
+  /** The blocks of a relation that is to be clustered are deleted before the load ends. */
+  private static List<Long> unclusteredTables(LoadEntry load) {
+    return load.request().clusterBy().isEmpty()
+        ? load.tables()
+        : load.tables().stream()
+            .filter(table -> !load.request().clusterKeys().containsKey(load.relationOf(table)))
+            .toList();
+  }
+
+  private void mark(List<Long> tables) {
+    for (long table : tables) {
+      if (!state.isIrreplaceable(table)) {
+        workingState.put(new IrreplaceableTable(table));
+        if (state.hasTable(table)) {
+          // Cold replicas that have reported that they lack nothing now lack this table.
+          workingState.put(state.epoch().nextReportVersion());
+        }
+      }
+    }
+  }
+}

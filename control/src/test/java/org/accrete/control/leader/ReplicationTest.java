@@ -1,0 +1,123 @@
+package org.accrete.control.leader;
+
+import static org.accrete.control.leader.LeaderFixture.ADA;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterReport;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.IrreplaceableTable;
+import org.accrete.control.state.Members;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.core.query.QueryState;
+import org.accrete.core.storage.DiskUsage;
+import org.junit.jupiter.api.Test;
+
+/** Which tables get a third copy, and what the status says until they have it. */
+class ReplicationTest extends QueryScenario {
+  @Test
+  void loadedAndSavedTablesAreIrreplaceableAndNoOthers() {
+    finish(submit(ADA, request(REACH)));
+    long reportVersion = cluster.state().epoch().reportVersion();
+    finish(submit(ADA, saving()));
+
+    assertEquals(2, cluster.state().count(DatasetEntry.class));
+    assertEquals(storedTables(), irreplaceableTables());
+    assertTrue(cluster.state().epoch().reportVersion() > reportVersion, "old reports still count");
+  }
+
+  @Test
+  void anOpenLoadIsIrreplaceableUntilItIsAborted() {
+    long load = cluster.beginLoad("more", false);
+    assertTrue(cluster.state().isIrreplaceable(load));
+
+    cluster.ask(new LeaderRequest.AbortLoad(ADA, load), LeaderReply.Done.class);
+    cluster.pass(1_000);
+    assertEquals(storedTables(), irreplaceableTables());
+  }
+
+  @Test
+  void loadsAndSavesAreAcknowledgedAtTwoCopiesButTheStatusWaitsForThree() {
+    cluster.coldReplicasLag = true;
+    cluster.load("more", 1_000);
+    assertEquals(QueryState.COMPLETE, finish(submit(ADA, saving())).state());
+    assertEquals(4, status().underReplicated());
+    assertTrue(status().degraded());
+
+    cluster.coldReplicasLag = false;
+    assertEquals(0, status().underReplicated());
+    assertFalse(status().degraded());
+  }
+
+  @Test
+  void tooFewHostsForEveryCopyLeaveTheClusterDegraded() {
+    cluster.kill(2);
+    cluster.kill(3);
+
+    assertEquals(new ClusterReport.Copies(3, 2, List.of()), status().copies());
+    assertTrue(status().degraded());
+  }
+
+  @Test
+  void aDrainedNodeKeepsItsCopiesUntilTheNewColdReplicasHaveTheirs() {
+    cluster.coldReplicasLag = true;
+    cluster.ask(
+        new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true), LeaderReply.Done.class);
+    cluster.pass(30_000);
+    assertEquals(List.of(), status().nodes().getLast().owned());
+    assertTrue(status().nodes().getLast().held() > 0);
+
+    cluster.coldReplicasLag = false;
+    cluster.pass(1_000);
+    assertEquals(0, status().nodes().getLast().held());
+    assertEquals(0, status().moving());
+  }
+
+  @Test
+  void aDiskThatIsTooFullForTheThirdCopyIsNamed() {
+    cluster.coldReplicasLag = true;
+    cluster.disk = new DiskUsage(95 << 20, 5 << 20, Optional.empty());
+
+    assertTrue(status().warnings().getFirst().contains("nearly full"));
+  }
+
+  @Test
+  void anAnswerThatHasLostBothCopiesIsNamed() {
+    long query = submit(ADA, request(REACH));
+    finish(query);
+    cluster.unavailable.addAll(cluster.state().get(QueryOutcome.class, query).answers().values());
+
+    assertTrue(status().warnings().getFirst().contains("these queries: " + query + "."));
+  }
+
+  private static QueryRequest saving() {
+    return new QueryRequest(
+        "s", "p.dl", REACH, Optional.of("sky"), Map.of(), Optional.of("trees"), 0, 0);
+  }
+
+  private ClusterReport status() {
+    cluster.pass(50);
+    return cluster.ask(new LeaderRequest.DescribeCluster(), LeaderReply.Cluster.class).status();
+  }
+
+  private List<Long> storedTables() {
+    return cluster.state().all(DatasetEntry.class).stream()
+        .flatMap(dataset -> dataset.tables().stream())
+        .sorted()
+        .toList();
+  }
+
+  private List<Long> irreplaceableTables() {
+    return cluster.state().all(IrreplaceableTable.class).stream()
+        .map(IrreplaceableTable::table)
+        .toList();
+  }
+}

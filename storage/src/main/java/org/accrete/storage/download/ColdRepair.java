@@ -1,0 +1,103 @@
+package org.accrete.storage.download;
+
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.accrete.core.storage.DiskUsage;
+import org.accrete.core.table.Part;
+import org.accrete.storage.files.LocalParts;
+import org.accrete.storage.manifest.ManifestView;
+
+/**
+ * Fetches the parts that this node should keep as a cold replica, oldest first. It has downloads of
+ * its own, so no stream of new tables can hold it up. Nobody waits for these copies, so it leaves
+ * the last of the disk to loads and queries.
+ */
+final class ColdRepair {
+  /** Further parts are fetched once their load lists them. */
+  private static final int MAX_ANNOUNCED = 4096;
+
+  private final ManifestView view;
+  private final LocalParts local;
+  private final PartFetcher fetcher;
+  private final Set<Part> missing = new LinkedHashSet<>();
+  private final Map<Integer, Integer> missingByPartition = new TreeMap<>();
+
+  /** Blocks of open loads. Fetched at once, they are still in their holders' page caches. */
+  private final Set<Part> announced = new LinkedHashSet<>();
+
+  ColdRepair(ManifestView view, LocalParts local, PartFetcher fetcher) {
+    this.view = view;
+    this.local = local;
+    this.fetcher = fetcher;
+  }
+
+  void recheck(Set<Long> tables) {
+    if (tables.isEmpty()) {
+      return;
+    }
+    missing.removeIf(part -> tables.contains(part.table()));
+    missingByPartition.clear();
+    missing.forEach(part -> count(part, 1));
+    for (long table : tables) {
+      if (view.isIrreplaceable(table)) {
+        view.placedCold()
+            .forEach(partition -> view.committed(table, partition).forEach(this::reconsider));
+      }
+    }
+  }
+
+  /** The part must be committed, and one that this node keeps as a cold replica. */
+  void reconsider(Part part) {
+    boolean verified = local.isVerified(part);
+    if (verified ? missing.remove(part) : missing.add(part)) {
+      count(part, verified ? -1 : 1);
+    }
+  }
+
+  void announced(Part part) {
+    if (announced.size() < MAX_ANNOUNCED) {
+      announced.add(part);
+    }
+  }
+
+  void advance(DiskUsage disk) {
+    RepairSlots slots = new RepairSlots(fetcher);
+    for (Part part : missing) {
+      // A file that is here already needs only a check.
+      if ((disk.hasRoomToSpare() || local.has(part)) && !slots.request(part)) {
+        return;
+      }
+    }
+    for (Iterator<Part> parts = announced.iterator(); parts.hasNext(); ) {
+      Part part = parts.next();
+      if (!disk.hasRoomToSpare() || !isStillWanted(part)) {
+        parts.remove();
+      } else if (!slots.request(part)) {
+        return;
+      }
+    }
+  }
+
+  /** The partitions of which it has every irreplaceable part. */
+  Set<Integer> whole() {
+    Set<Integer> whole = new TreeSet<>(view.placedCold());
+    whole.removeIf(missingByPartition::containsKey);
+    return whole;
+  }
+
+  private boolean isStillWanted(Part part) {
+    return view.keepsCold(part)
+        && view.manifest().open().contains(part.table())
+        && !local.isVerified(part)
+        && !fetcher.isStuck(part);
+  }
+
+  private void count(Part part, int change) {
+    missingByPartition.merge(view.partitionOf(part), change, Integer::sum);
+    missingByPartition.remove(view.partitionOf(part), 0);
+  }
+}

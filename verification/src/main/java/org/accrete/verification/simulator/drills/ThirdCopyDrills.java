@@ -1,0 +1,162 @@
+package org.accrete.verification.simulator.drills;
+
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.control.api.Caller;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.TableParts;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
+import org.accrete.verification.simulator.FaultType;
+
+/** Losses that take two copies of loaded data at once. */
+final class ThirdCopyDrills {
+  private static final int RACKS = 3;
+
+  static final List<Drill> ALL =
+      List.of(
+          new Drill(
+              "ONE_COPY_OVERWRITTEN_AND_ANOTHER_DESTROYED",
+              DrillSettings.of(5).withLateScrubbing(),
+              ThirdCopyDrills::oneCopyOverwrittenAndAnotherDestroyed),
+          new Drill(
+              "TWO_HOSTS_OF_FIVE_DESTROYED",
+              DrillSettings.slow(5).withCoordinators(5),
+              ThirdCopyDrills::twoHostsDestroyed),
+          new Drill(
+              "RACK_DESTROYED",
+              DrillSettings.slow(9).withRacks(RACKS),
+              ThirdCopyDrills::rackDestroyed),
+          new Drill(
+              "RACK_DESTROYED_BEFORE_THE_THIRD_COPY",
+              DrillSettings.of(9).withRacks(RACKS).withCopies(2),
+              ThirdCopyDrills::rackDestroyedAfterALoad),
+          new Drill(
+              "THIRD_COPY_IS_ADDED_LATER",
+              DrillSettings.of(5).withCopies(2),
+              ThirdCopyDrills::thirdCopyIsAddedLater),
+          new Drill(
+              "THREE_COPIES_THROUGH_A_DRAIN",
+              DrillSettings.of(6),
+              ThirdCopyDrills::threeCopiesThroughADrain));
+
+  private ThirdCopyDrills() {}
+
+  /** The two are the owner and the backup of some part, so only its cold replica is left. */
+  static void oneCopyOverwrittenAndAnotherDestroyed(DrillCluster cluster) {
+    long first = loadAndSettle(cluster, 1);
+    Catalogue state = cluster.state();
+    Part part = cluster.random().pick(cluster.copies().stored());
+    List<NodeId> holders = state.view().placement().get(state.view().partitionOf(part)).holders();
+    int destroyed = cluster.random().between(0, 1);
+    cluster.copies().overwrite(holders.get(1 - destroyed));
+    cluster.destroy(List.of(holders.get(destroyed)));
+    cluster.dropViewsUnder(first);
+    cluster.finish(cluster.submitAgain(first));
+    requireCopies(cluster, 3);
+  }
+
+  static void twoHostsDestroyed(DrillCluster cluster) {
+    List<NodeId> victims = new ArrayList<>(cluster.nodes());
+    while (victims.size() > 2) {
+      victims.remove(cluster.random().pick(victims));
+    }
+    destroyUnderAQuery(cluster, victims);
+    requireCopies(cluster, 3);
+  }
+
+  static void rackDestroyed(DrillCluster cluster) {
+    destroyUnderAQuery(cluster, someRack(cluster));
+    requireCopies(cluster, 3);
+    cluster.assertAtMost(
+        "parts in one rack",
+        cluster.copies().stored().stream().filter(part -> cluster.copies().racks(part) < 2).count(),
+        0);
+  }
+
+  /** The two copies at which a load is acknowledged are in different racks. */
+  static void rackDestroyedAfterALoad(DrillCluster cluster) {
+    long query = cluster.submit(paths(cluster, 1));
+    cluster.destroy(someRack(cluster));
+    cluster.finish(query);
+    cluster.dropViewsUnder(query);
+    cluster.finish(cluster.submitAgain(query));
+  }
+
+  /** As after an upgrade from a release that kept two copies. */
+  static void thirdCopyIsAddedLater(DrillCluster cluster) {
+    long first = loadAndSettle(cluster, 1);
+    requireCopies(cluster, 2);
+    cluster.restartWithCopies(3);
+    requireCopies(cluster, 3);
+    cluster.finish(cluster.submitAgain(first));
+  }
+
+  /** No part ever has fewer than three files, and in the end none has more. */
+  static void threeCopiesThroughADrain(DrillCluster cluster) {
+    loadAndSettle(cluster, 1);
+    List<Part> stored = cluster.copies().stored();
+    cluster.inject(FaultType.DRAIN, cluster.random().pick(cluster.workers()), 30 * SECOND);
+    long fewest = Long.MAX_VALUE;
+    for (int tenth = 0; tenth < 600; tenth++) {
+      cluster.advance(SECOND / 10);
+      fewest = stored.stream().mapToLong(cluster.copies()::hosts).reduce(fewest, Math::min);
+    }
+    cluster.assertAtMost("copies lacking at some moment", 3 - fewest, 0);
+    requireCopies(cluster, 3);
+  }
+
+  private static void destroyUnderAQuery(DrillCluster cluster, List<NodeId> victims) {
+    long first = loadAndSettle(cluster, 30);
+    double seconds = cluster.status(first).seconds();
+    cluster.dropViewsUnder(first);
+    long query = cluster.submitAgain(first);
+    cluster.advance((long) (seconds * SECOND * cluster.random().between(5, 80) / 100));
+    cluster.destroy(victims);
+    cluster.finish(query);
+    cluster.dropViewsUnder(first);
+    cluster.finish(cluster.submitAgain(first));
+    // That answer had only two copies, and the status would wait for them.
+    cluster.ask(service -> service.forget(Caller.OPERATOR, first));
+  }
+
+  /** Loads a graph, clustered or not, and returns a finished query over it. */
+  private static long loadAndSettle(DrillCluster cluster, int tries) {
+    Example job = paths(cluster, tries);
+    long query =
+        cluster.random().chance(0.5) ? cluster.submit(job) : cluster.submitClustered(job, "from");
+    cluster.finish(query);
+    cluster.settle();
+    return query;
+  }
+
+  private static Example paths(DrillCluster cluster, int tries) {
+    return DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), tries);
+  }
+
+  private static List<NodeId> someRack(DrillCluster cluster) {
+    return cluster.rackOf(cluster.random().pick(cluster.nodes()));
+  }
+
+  /** Once spare files have gone, loaded data has so many copies, and nothing else more than two. */
+  private static void requireCopies(DrillCluster cluster, int copies) {
+    cluster.settle();
+    List<Part> stored = cluster.copies().stored();
+    cluster.assertAtMost(
+        "parts that lack a copy",
+        stored.stream().filter(part -> cluster.copies().hosts(part) < copies).count(),
+        0);
+    cluster.advance(30 * SECOND);
+    long surplus =
+        cluster.state().all(TableParts.class).stream()
+            .flatMap(table -> table.parts().stream())
+            .filter(part -> cluster.copies().hosts(part) > (stored.contains(part) ? copies : 2))
+            .count();
+    cluster.assertAtMost("parts with a copy too many", surplus, 0);
+  }
+}
