@@ -381,6 +381,11 @@ public final class DrillCluster {
     monitor.observe(new Observation.DisksLimited());
   }
 
+  /** All that has been written to all disks. */
+  long writtenBytes() {
+    return cluster.machines.stream().mapToLong(each -> each.disk.writtenBytes()).sum();
+  }
+
   /** What the fullest disk holds. */
   public long mostBytesUsed() {
     return cluster.machines.stream().mapToLong(each -> each.disk.usedBytes()).max().orElseThrow();
