@@ -365,7 +365,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Printing to a full disk exited 0](bug-lost-standard-output.md) | fixed |
 | [A power cut emptied a fetched answer](bug-unsynced-output.md) | fixed |
 | [Text pages of the API changed symbols](bug-text-page-symbols.md) | fixed |
-| [Dropping a relation hid that trees were out of date](bug-drops-and-stale-relations.md) | fixed |
+| [Dropping a relation hid that trees were out of date, or locked them](bug-drops-and-stale-relations.md) | fixed |
 | [A download of a stored relation lost rows, or mixed two versions](bug-stored-pages.md) | fixed |
 | [The console's downloads changed symbols](bug-download-symbols.md) | fixed |
 | [`run` and `query` disagreed about a relation with both a file and a `--fact`](bug-fact-and-file.md) | fixed |

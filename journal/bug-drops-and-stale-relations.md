@@ -1,16 +1,26 @@
-# Dropping a relation hid that trees were out of date
+# Dropping a relation hid that trees were out of date, or locked them
 
-**How it showed.** `box.edge` was copied to `tmp.t`, and that to `box.tree`. After an append to `edge`, a query of `tree` was refused, as it should be. After
-`drop tmp` it ran, with a note, on trees that lacked the new rows. So did a query of a backup that was restored under another name.
+**How it showed.** Three cases, each on a cluster of three processes or in the test that described it.
 
-**Cause.** A recipe named only what its query read, so the path from the trees to the raw rows went with any step on it.
+- `box.edge` was copied to `tmp.t`, and that to `box.tree`. After an append to `edge`, a query of `tree` was refused, as it should be. After `drop tmp`
+  it ran, with a note, on trees that lacked the new rows. So did a query of a backup that was restored under another name.
+- Dropping the raw relation, to free the disks, made the trees unreadable until the raw rows were loaded again, although nothing contradicted them.
+- Rows had been appended to a saved relation. The command that renews it deletes them, and the refusal offered it without a word.
+
+**Cause.** A recipe named only what its query read. The path from the trees to the raw rows went with any step on it, and a missing input counted as a changed one.
+
+**Options.**
 
 | option | outcome |
 | --- | --- |
 | Record every ancestor | Not built. A chain of n saves would take n² entries. |
-| Keep a tombstone and the recipe of each dropped relation | Not built. It needs a collector of its own, and does nothing for backups. |
-| Record the relations of the save's own data set that it reads by way of others | Chosen. They are ordinary inputs, so backups renumber them with no new code. |
+| Keep a tombstone and the recipe of each dropped relation | Not built. It is exact, but needs a collector of its own, and does nothing for backups. |
+| Record the loaded ancestors in the save's own data set, and those that it reads by way of others | Chosen. They are ordinary inputs, so backups renumber them with no new code. |
 
-**Beside it.** The command that renews a saved relation deletes any rows that were appended to it, and the refusal offered it without a word. Now it says so.
+An input that is missing now gives a note. It gives a refusal if its data set has been appended to since the save, because it may have grown before it was dropped.
+The refusal also says when renewing would delete appended rows.
+
+**What is left.** A query gets a note, and no refusal, if the changed relation itself is dropped and nothing that remains in the data set was appended to,
+or if a saved step was replaced and the steps after it were dropped.
 
 **Test.** `StaleRelationsTest`.

@@ -14,7 +14,7 @@ These were weighed on paper. Only the chosen one of each was built.
 | question | not chosen | chosen |
 | --- | --- | --- |
 | Where is the recipe kept? | In the data set's entry, which is logged whole at each append. A program and its facts may take 8 MiB. | In an entry of its own, which all outputs of one save share. |
-| Which inputs does it list? | The transitive closure, which takes quadratic room for a chain. Or every declared input, so that including a schema would tie a result to everything. | The direct inputs on which an output depends. |
+| Which inputs does it list? | The transitive closure, which takes quadratic room for a chain. Or every declared input, so that including a schema would tie a result to everything. | The direct inputs on which an output depends, and [a few of their ancestors](bug-drops-and-stale-relations.md). |
 | How is "only gained rows" told from "replaced"? | By the list of tables, which compaction will change. | A relation has two versions: that of its creation, and that of its last change. |
 | What if a query replaces what it reads? | Its result would be stale at once. | Such an input gives way to its own inputs (`RecipeInputs`). |
 | How does a user renew a relation? | A command that runs the recipe. That is `refresh`, which comes later. | The refusal spells out the `query` commands, inputs first. A test runs them in a shell. |

@@ -56,9 +56,9 @@ record RecipeInputs(List<Recipe.Input> kept, List<Recipe.Input> superseded) {
   }
 
   /**
-   * What a query reads, and then the relations of the data set that it saves into which it reads by
-   * way of other data sets. The save follows those even when the steps between have been dropped or
-   * renewed, or are not in a backup.
+   * What a query reads, and then what that was made from in the data set that it saves into: the
+   * loaded relations, and those that it reads by way of other data sets. The save then follows them
+   * even when the steps between have been dropped, or are not in a backup.
    */
   static List<Recipe.Input> withAncestors(Staleness now, List<Recipe.Input> read, String dataset) {
     Set<Recipe.Input> all = new LinkedHashSet<>(read);
@@ -66,15 +66,27 @@ record RecipeInputs(List<Recipe.Input> kept, List<Recipe.Input> superseded) {
     Deque<Recipe.Input> open = new ArrayDeque<>(read);
     while (!open.isEmpty()) {
       Recipe.Input step = open.remove();
-      if (step.dataset().equals(dataset)) {
-        all.add(step);
-      } else {
-        recipeOf(now, step)
-            .filter(made -> made.version() <= step.version() && expanded.add(made.version()))
-            .ifPresent(made -> open.addAll(made.inputs()));
+      boolean isElsewhere = !step.dataset().equals(dataset);
+      List<Recipe.Input> sources =
+          recipeOf(now, step)
+              .filter(made -> made.version() <= step.version() && expanded.add(made.version()))
+              .map(Recipe::inputs)
+              .orElse(List.of());
+      for (Recipe.Input source : sources) {
+        if (source.dataset().equals(dataset) && (isElsewhere || isLoaded(now, source))) {
+          all.add(source);
+        }
+        if (isElsewhere) {
+          open.add(source);
+        }
       }
     }
     return List.copyOf(all);
+  }
+
+  private static boolean isLoaded(Staleness now, Recipe.Input input) {
+    return now.find(input.dataset(), input.relation()).isPresent()
+        && recipeOf(now, input).isEmpty();
   }
 
   private static Optional<Recipe> recipeOf(Staleness now, Recipe.Input input) {

@@ -49,7 +49,13 @@ final class RenewalAdvice {
     warnOfAppendedRows(relation.dataset(), recipe);
     if (visited.size() > MOST_COMMANDS) {
       remarks.add("First renew " + name + ". A query that reads it says how.");
-    } else if (recipe.request().program().isEmpty() || !recipe.superseded().isEmpty()) {
+    } else if (recipe.request().program().isEmpty()) {
+      remarks.add(
+          ("%s has no recipe, because an earlier release stored it. If a query saved it, run that"
+               + " again with --save-as %s --replace. If it was loaded, drop it and load it again,"
+               + " from its files or from the Parquet files of a backup.")
+              .formatted(name, relation.dataset()));
+    } else if (!recipe.superseded().isEmpty()) {
       remarks.add(
           "Repeat the queries that made %s, with --save-as %s --replace."
               .formatted(name, relation.dataset()));

@@ -19,15 +19,20 @@ import org.accrete.control.state.DatasetEntry;
  *
  * <p>If the change was in its own data set, it contradicts the relations beside it, as trees do
  * that lack the newest snapshot. No query may read it then. Otherwise it is an older result, and
- * can be read.
+ * can be read. So can one whose input was only dropped, as raw rows are to free the disks.
  *
  * <p>A recipe's inputs are older than the recipe, so one pass in order of version judges them all.
  */
 final class Staleness {
+  /** Stands in place of a data set's name for a change that contradicts nothing. */
+  private static final String NOWHERE = "";
+
   private final Catalogue state;
 
   /** Trees, because users choose the names, and so could make their hashes collide. */
   private final Map<String, Map<String, DatasetEntry.StoredRelation>> relations = new TreeMap<>();
+
+  private final Map<String, Long> lastAppends = new TreeMap<>();
 
   /** For each stale recipe, and each data set in which its inputs have changed, one such change. */
   private final Map<Long, NavigableMap<String, String>> changes = new HashMap<>();
@@ -41,7 +46,8 @@ final class Staleness {
         if (change.isEmpty()) {
           changesOf(input.dataset(), input.relation()).forEach(found::putIfAbsent);
         } else {
-          found.putIfAbsent(input.dataset(), change.get());
+          found.putIfAbsent(
+              wasOnlyDropped(input, recipe) ? NOWHERE : input.dataset(), change.get());
           // It may have been renewed because of a change in this recipe's own data set.
           recipeOf(input.dataset(), input.relation()).stream()
               .flatMap(renewed -> renewed.inputs().stream())
@@ -108,6 +114,20 @@ final class Staleness {
 
   static String nameOf(Recipe.Input input) {
     return input.relation() + " in data set " + input.dataset();
+  }
+
+  /** If its data set has grown since the save, the input may have grown before it was dropped. */
+  private boolean wasOnlyDropped(Recipe.Input input, Recipe recipe) {
+    return find(input.dataset(), input.relation()).isEmpty()
+        && lastAppends.computeIfAbsent(input.dataset(), this::lastAppend) < recipe.version();
+  }
+
+  private long lastAppend(String dataset) {
+    return relations.computeIfAbsent(dataset, this::byName).values().stream()
+        .filter(stored -> stored.version() > stored.created())
+        .mapToLong(DatasetEntry.StoredRelation::version)
+        .max()
+        .orElse(0);
   }
 
   private String explain(List<Recipe.Input> stale) {

@@ -14,6 +14,8 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.core.query.QueryState;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Saved relations whose inputs change. */
 class StaleRelationsTest extends QueryScenario {
@@ -67,21 +69,50 @@ class StaleRelationsTest extends QueryScenario {
   }
 
   @Test
-  void aDroppedInputMustBeLoadedFirst() {
+  void whatWasMadeFromADroppedInputCanBeReadUntilThatIsLoadedAgain() {
     save("sky", REACH);
     drop("sky", Optional.of("edge"));
 
-    assertTrue(refusalOfReading("sky.reach").contains("First load or save edge in data set sky"));
+    assertTrue(
+        notesOnReading("sky.reach").getFirst().contains("First load or save edge in data set sky"));
+    cluster.load("sky", 10);
+    assertTrue(refusalOfReading("sky.reach").contains("edge in data set sky has been replaced"));
   }
 
   @Test
-  void droppingAStepElsewhereHidesNoChange() {
+  void anInputThatIsDroppedAfterAnAppendMayHaveGrown() {
+    save("sky", ".decl one(x: number) .output one one(1).");
+    save("sky", copy("sky.one", "two"));
+    append(10);
+    drop("sky", Optional.of("one"));
+
+    assertTrue(refusalOfReading("sky.two").contains("one in data set sky has been dropped"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sky", "scratch"})
+  void droppingTheStepsBetweenHidesNoChange(String place) {
+    save("sky", REACH);
+    save(place, copy("sky.reach", "first"));
+    save(place, copy(place + ".first", "second"));
+    save("sky", copy(place + ".second", "trees"));
+    drop(place, Optional.of("first"));
+    drop(place, Optional.of("second"));
+    drop("sky", Optional.of("reach"));
+    assertTrue(notesOnReading("sky.trees").getFirst().contains("has been dropped"));
+
+    drop("sky", Optional.of("edge"));
+    cluster.load("sky", 10);
+    assertTrue(refusalOfReading("sky.trees").contains("edge in data set sky has been replaced"));
+  }
+
+  @Test
+  void droppingADataSetOfStepsHidesNoAppend() {
     save("scratch", REACH);
     save("sky", copy("scratch.reach", "trees"));
     drop("scratch", Optional.empty());
-    assertTrue(notesOnReading("sky.trees").getFirst().contains("has been dropped"));
-
     append(10);
+
     assertTrue(refusalOfReading("sky.trees").contains("edge in data set sky has gained rows"));
   }
 
