@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.ControlMessage;
@@ -103,10 +104,13 @@ final class RefusedNodes {
     return unwaived().anyMatch(HistoryConflict::isSilence);
   }
 
+  /** Going on from an old log would bring back revoked tokens, so that takes a new identity. */
   void waive(NodeId node, boolean waived) {
     conflictWith(node)
         .ifPresent(conflict -> {
-          if (waived && conflict.isSilence()) {
+          if (waived && isOfThisCluster(conflict)) {
+            throw Refusal.failed(describe(conflict));
+          } else if (waived && conflict.isSilence()) {
             workingState.remove(conflict);
           } else {
             workingState.put(
@@ -199,7 +203,12 @@ final class RefusedNodes {
     }
     return workingState.state().history().describeMismatch(conflict.node(), conflict.position())
         + ". No client is served until the wrong folders are replaced, or the operator gives up"
-        + " what that node has seen with `accrete cluster drain %s`".formatted(conflict.node());
+        + " what that node has seen with `accrete "
+        + (isOfThisCluster(conflict) ? "recover`" : "cluster drain " + conflict.node() + "`");
+  }
+
+  private boolean isOfThisCluster(HistoryConflict conflict) {
+    return conflict.position().cluster() == workingState.state().history().cluster();
   }
 
   private boolean isRecent(Refused node) {

@@ -66,6 +66,9 @@ class WrongFolderTest extends QueryScenario {
     cluster.pass(60_000);
     assertUnavailable(answerToAClient());
     assertTrue(warnings().contains("No client is served"), warnings());
+    var refusal = cluster.refusal(new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true));
+    assertTrue(refusal.message().contains("accrete recover"));
+    assertUnavailable(answerToAClient());
 
     assertTrue(joinsWith(LastSeen.only(now.cluster()).position()));
     assertInstanceOf(LeaderReply.Policy.class, answerToAClient());

@@ -92,8 +92,7 @@ class CoordinatorsTest {
     JsonNode answer = startWithData("3");
     JsonNode status = shell.json("cluster status");
     List<JsonNode> founders = coordinators(status);
-    String seeds =
-        founders.stream().map(node -> node.get("id").asText()).collect(Collectors.joining(","));
+    String seeds = seeds(founders);
     shell.json("cluster stop");
     Folders.delete(shell.path("cluster/credentials/founded"));
     for (JsonNode node : founders) {
@@ -134,9 +133,7 @@ class CoordinatorsTest {
     JsonNode first = shell.json("cluster start --dir cluster --nodes " + TWO_WORKERS + SMALL);
     shell.json("cluster stop");
     for (JsonNode node : coordinators(first)) {
-      for (Path file : Folders.tree(folder(node))) {
-        Files.copy(file, sibling(node, "old").resolve(folder(node).relativize(file)));
-      }
+      copy(folder(node), sibling(node, "old"));
     }
     JsonNode answer = startWithData(TWO_WORKERS);
     JsonNode status = shell.json("cluster status");
@@ -152,15 +149,35 @@ class CoordinatorsTest {
     wrong
         .get("warnings")
         .forEach(each -> assertTrue(each.asText().contains("No client is served"), each::asText));
-    for (JsonNode node : status.get("nodes")) {
-      if (!node.get("coordinator").asBoolean()) {
-        String said = shell.run("cluster drain " + node.get("id").asText()).expect(0).out();
-        assertTrue(said.contains("goes on without"), said);
-      }
+    List<JsonNode> workers =
+        status
+            .get("nodes")
+            .valueStream()
+            .filter(node -> !node.get("coordinator").asBoolean())
+            .toList();
+    String drain = "cluster drain " + workers.getFirst().get("id").asText();
+    shell.run(drain).expect(CommandFailure.FAILED, "accrete recover");
+
+    // With no worker to object, the operator can make them go on, and issue the ids of newer
+    // tables.
+    killStarted();
+    kill(workers.getLast());
+    Folders.delete(shell.path("cluster/credentials/founded"));
+    String seeds = seeds(coordinators(status));
+    for (JsonNode node : coordinators(status)) {
+      Folders.delete(folder(node));
+      copy(sibling(node, "old"), folder(node));
+      startNode(node.get("id").asText(), folder(node), seeds);
     }
+    shell.until("cluster status", now -> now.get("warnings").toString().contains(drain));
+    assertTrue(shell.run(drain).expect(0).out().contains("goes on without"));
     for (int query = 0; query < 12; query++) {
       shell.json("query small.dl");
     }
+    for (JsonNode node : workers) {
+      startNode(node.get("id").asText(), folder(node), seeds);
+    }
+    shell.until("cluster status", now -> now.get("warnings").size() == 2);
     assertSurvives(status, parts, answer);
   }
 
@@ -173,13 +190,12 @@ class CoordinatorsTest {
     for (JsonNode node : coordinators) {
       Files.move(folder(node), sibling(node, "right"));
       if (old) {
-        Files.move(sibling(node, "old"), folder(node));
+        copy(sibling(node, "old"), folder(node));
       }
     }
     // With these records, coordinators on old folders would not get as far as leading.
     Folders.delete(shell.path("cluster/credentials/founded"));
-    String founders =
-        coordinators.stream().map(node -> node.get("id").asText()).collect(Collectors.joining(","));
+    String founders = seeds(coordinators);
     for (JsonNode node : Stream.concat(coordinators.stream(), Stream.of(worker(status))).toList()) {
       startNode(node.get("id").asText(), folder(node), founders);
     }
@@ -259,6 +275,16 @@ class CoordinatorsTest {
             node -> !node.get("coordinator").asBoolean() && node.get("state").asText().equals("up"))
         .findFirst()
         .orElseThrow();
+  }
+
+  private static String seeds(List<JsonNode> nodes) {
+    return nodes.stream().map(node -> node.get("id").asText()).collect(Collectors.joining(","));
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    for (Path file : Folders.tree(from)) {
+      Files.copy(file, to.resolve(from.relativize(file)));
+    }
   }
 
   private static int up(JsonNode status) {

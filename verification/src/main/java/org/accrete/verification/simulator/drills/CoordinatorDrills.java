@@ -3,6 +3,7 @@ package org.accrete.verification.simulator.drills;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
@@ -60,19 +61,20 @@ final class CoordinatorDrills {
   }
 
   static void startOnEmptyDisks(DrillCluster cluster) {
-    wrongStart(cluster, cluster.emptyCoordinatorDisks());
+    wrongStart(cluster, cluster.emptyCoordinatorDisks(), CoordinatorDrills::waiveConflicts);
   }
 
   /** A worker must not pass on what another cluster says of its clients' queries. */
   static void askAWorkerAfterAWrongStart(DrillCluster cluster) {
-    askAWorker(cluster, cluster.emptyCoordinatorDisks());
+    askAWorker(cluster, cluster.emptyCoordinatorDisks(), CoordinatorDrills::waiveConflicts);
   }
 
   static void askAWorkerAfterAStartOnOldDisks(DrillCluster cluster) {
-    askAWorker(cluster, cluster.copyCoordinatorDisks());
+    askAWorker(cluster, cluster.copyCoordinatorDisks(), _ -> {});
   }
 
-  private static void askAWorker(DrillCluster cluster, CoordinatorDisks wrong) {
+  private static void askAWorker(
+      DrillCluster cluster, CoordinatorDisks wrong, Consumer<DrillCluster> insist) {
     long query =
         cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1));
     cluster.finish(query);
@@ -82,7 +84,7 @@ final class CoordinatorDrills {
     cluster.advance(SECOND + SECOND / 100);
     assertNotServedAt(cluster, cluster.coordinators().getFirst());
     cluster.advance(15 * SECOND);
-    waiveConflicts(cluster, cluster.coordinators().getFirst());
+    insist.accept(cluster);
     Refusal.Kind kind =
         cluster.await(
             cluster
@@ -102,7 +104,24 @@ final class CoordinatorDrills {
     cluster.assertAtMost("final answers while the workers object", served ? 1 : 0, 0);
   }
 
-  private static void waiveConflicts(DrillCluster cluster, NodeId coordinator) {
+  /**
+   * A worker's objection to old disks cannot be waived. So the coordinators start on those disks
+   * again while every worker is away, and the operator goes on without them until they return.
+   */
+  private static void serveWithoutWorkers(DrillCluster cluster, CoordinatorDisks old) {
+    List<NodeId> workers = cluster.workers();
+    workers.forEach(worker -> cluster.inject(FaultType.KILL, worker, 30 * SECOND));
+    cluster.restartCoordinatorsOn(old);
+    cluster.advance(15 * SECOND);
+    NodeId coordinator = cluster.coordinators().getFirst();
+    assertNotServedAt(cluster, coordinator);
+    cluster.await(
+        cluster.askAt(
+            coordinator, service -> service.drain(Caller.OPERATOR, workers.getFirst(), true)));
+  }
+
+  private static void waiveConflicts(DrillCluster cluster) {
+    NodeId coordinator = cluster.coordinators().getFirst();
     for (NodeId worker : cluster.workers()) {
       cluster.await(
           cluster.askAt(coordinator, service -> service.drain(Caller.OPERATOR, worker, true)));
@@ -110,14 +129,16 @@ final class CoordinatorDrills {
   }
 
   static void startOnOldDisks(DrillCluster cluster) {
-    wrongStart(cluster, cluster.copyCoordinatorDisks());
+    CoordinatorDisks old = cluster.copyCoordinatorDisks();
+    wrongStart(cluster, old, _ -> serveWithoutWorkers(cluster, old));
   }
 
   /**
    * The wrong coordinators serve nobody. When the operator insists, they issue table ids beyond
    * those of the workers' files.
    */
-  private static void wrongStart(DrillCluster cluster, CoordinatorDisks wrong) {
+  private static void wrongStart(
+      DrillCluster cluster, CoordinatorDisks wrong, Consumer<DrillCluster> insist) {
     long query =
         cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1));
     cluster.finish(query);
@@ -127,7 +148,7 @@ final class CoordinatorDrills {
     cluster.advance(15 * SECOND);
     NodeId coordinator = cluster.coordinators().getFirst();
     assertNotServedAt(cluster, coordinator);
-    waiveConflicts(cluster, coordinator);
+    insist.accept(cluster);
     for (int i = 0; i < 50; i++) {
       LoadRequest load =
           new LoadRequest("load" + i, "d" + i, List.of(RelationSchema.ofNumbers("e", "x")), false);
