@@ -112,8 +112,8 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
     return IntStream.range(0, count)
         .boxed()
         .sorted(
-            Comparator.comparing((Integer node) -> node % perHost)
-                .thenComparing(node -> node / perHost % perRack))
+            Comparator.comparingInt((Integer node) -> node % perHost)
+                .thenComparingInt(node -> node / perHost % perRack))
         .limit(wanted)
         .toList();
   }

@@ -40,7 +40,7 @@ record LocalIdentity(ClusterFolder folder, LocalClusterConfig config) {
     }
     return survivors.stream()
         .max(
-            Comparator.comparing((Survivor each) -> -lineage.replaced().indexOf(each.cluster()))
+            Comparator.comparingInt((Survivor each) -> -lineage.replaced().indexOf(each.cluster()))
                 .thenComparing(Survivor::log, SurvivingLog.BY_PROGRESS))
         .orElseThrow(this::noLog);
   }

@@ -32,21 +32,35 @@ public record ClusterReport(
         || (redundant && coordinatorsHosts().stream().distinct().count() == 1);
   }
 
-  /** Why the loss of some one host would be too much for this cluster, if it would. */
+  /** Why the loss of some one host or rack would be too much for this cluster, if it would. */
   public Optional<String> redundancyWarning() {
     if (!redundant) {
       return Optional.of(
           "This cluster has one host, so it has no redundancy: if that is lost, so is the data.");
     }
     List<String> hosts = coordinatorsHosts();
-    return hosts.stream()
-        .filter(host -> 2 * Collections.frequency(hosts, host) >= hosts.size())
-        .findFirst()
+    return withHalfOf(hosts)
         .map(host ->
             Collections.frequency(hosts, host) == hosts.size()
                 ? "Every coordinator is on " + host + ", so the data cannot survive its loss."
                 : "The data survives the loss of a host, but queries would wait for its return."
-                    + " With coordinators on three hosts they go on.");
+                    + " With coordinators on three hosts they go on.")
+        .or(this::rackWarning);
+  }
+
+  private Optional<String> rackWarning() {
+    return withHalfOf(nodes.stream().filter(NodeStatus::coordinator).map(NodeStatus::rack).toList())
+        .filter(
+            rack -> !rack.isEmpty() && !nodes.stream().map(NodeStatus::rack).allMatch(rack::equals))
+        .map(rack ->
+            "The rack %s has half or more of the coordinators, so queries would wait for its return. With three racks they go on."
+                .formatted(rack));
+  }
+
+  private static Optional<String> withHalfOf(List<String> places) {
+    return places.stream()
+        .filter(place -> 2 * Collections.frequency(places, place) >= places.size())
+        .findFirst();
   }
 
   /** For the operator: copies that cannot be made, and then the coordinators' warnings. */

@@ -115,6 +115,17 @@ class CoordinatorGrowthTest {
   }
 
   @Test
+  void twoRacksBringAWarningUntilThereIsAThird() {
+
+    cluster.restartOnly(
+        IntStream.range(0, 6).mapToObj(n -> node(n, "host" + n, "rack" + n % 2, "")).toList());
+    assertTrue(status().redundancyWarning().orElseThrow().contains("three racks"));
+    cluster.start(node(6, "host6", "rack2", ""));
+    cluster.pass(10_000);
+    assertEquals(Optional.empty(), status().redundancyWarning());
+  }
+
+  @Test
   void aSecondHolderOfAFolderStaysOutWhileTheFirstRuns() {
     cluster.start(node(4, "host0", "", "same"));
     NodeIdentity copy = node(5, "host1", "", "same");

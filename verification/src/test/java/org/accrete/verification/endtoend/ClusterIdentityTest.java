@@ -77,6 +77,7 @@ class ClusterIdentityTest {
     shell.json("cluster stop");
     Folders.delete(shell.path("cluster/credentials/founded"));
     startNode(first.get("id").asText(), "reinstalled", "cluster/credentials");
+    CoordinatorsTest.awaitListening(first, started);
     shell.run(LOAD).expect(CommandFailure.UNAVAILABLE, "accrete init");
   }
 
@@ -134,6 +135,21 @@ class ClusterIdentityTest {
     assertNotEquals(before.get("cluster_id"), recovered.get("cluster_id"));
     assertEquals(answer, shell.json(QUERY).get("outputs"));
     assertNotEquals(0, shell.with("ACCRETE_TOKEN", token).run("datasets").exitCode());
+  }
+
+  @Test
+  void oneOfTwoHostsIsRecoveredToGoOnAlone() throws Exception {
+    JsonNode answer = startWithData(2);
+    JsonNode survivor = coordinators(shell.json("cluster status")).getLast();
+    String address = survivor.get("id").asText();
+    shell.json("cluster stop");
+    shell.json(
+        "recover --credentials cluster/credentials --data %s --coordinators %s"
+            .formatted(folder(survivor), address));
+    startNode(address, folder(survivor).toString(), "cluster/credentials");
+    shell.until("cluster status", now -> now.get("ready").asBoolean());
+    assertEquals(answer, shell.json(QUERY).get("outputs"));
+    shell.run(LOAD).expect(0, "one host");
   }
 
   @Test

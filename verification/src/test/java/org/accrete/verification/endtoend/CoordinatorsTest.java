@@ -81,7 +81,7 @@ class CoordinatorsTest {
     JsonNode status = shell.json("cluster status");
     List<Path> parts = restartOnWrongFolders(status, false);
     for (JsonNode node : coordinators(status)) {
-      awaitListening(node);
+      awaitListening(node, started);
     }
     shell.run("generate graph --rows 1k --dataset lost").expect(CommandFailure.UNAVAILABLE);
     assertSurvives(status, parts, answer);
@@ -100,7 +100,7 @@ class CoordinatorsTest {
       startNode(node.get("id").asText(), folder(node), seeds);
     }
     for (JsonNode node : founders) {
-      awaitListening(node);
+      awaitListening(node, started);
     }
     shell
         .with("ACCRETE_PATIENCE", "30s")
@@ -231,7 +231,7 @@ class CoordinatorsTest {
                 + SMALL));
   }
 
-  private void awaitListening(JsonNode node) throws InterruptedException {
+  static void awaitListening(JsonNode node, List<Process> started) throws InterruptedException {
     URI address = URI.create("tcp://" + node.get("id").asText());
     while (started.stream().allMatch(Process::isAlive)) {
       try (Socket _ = new Socket(address.getHost(), address.getPort())) {

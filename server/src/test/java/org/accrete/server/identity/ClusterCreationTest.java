@@ -1,0 +1,106 @@
+package org.accrete.server.identity;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.accrete.control.port.ClusterLineage;
+import org.accrete.control.port.HistoryPosition;
+import org.accrete.control.port.LastSeen;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.FirstState;
+import org.accrete.control.state.IdCounters;
+import org.accrete.control.state.LogEntry;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.StoredCodec;
+import org.accrete.server.consensus.FirstLog;
+import org.accrete.server.process.DataFolder;
+import org.accrete.server.security.Credentials;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterCreationTest {
+  private static final List<NodeId> COORDINATORS = List.of(new NodeId("a:1"), new NodeId("b:1"));
+  private static final long NEXT = 9;
+
+  private final Path root;
+  private final Path data;
+  private final Credentials credentials;
+  private final long first;
+
+  ClusterCreationTest(@TempDir Path root) throws IOException {
+    this.root = root;
+    data = root.resolve("data");
+    credentials = new Credentials(root.resolve("credentials"));
+    first = ClusterCreation.init(data, credentials, COORDINATORS);
+  }
+
+  /** The steps are those of a recovery, of which the second replaces the credentials. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void aCrashDuringARecoveryLeavesOneClusterOrTheOther(int steps) throws IOException {
+    FirstLog log = new FirstLog(DataFolder.consensusIn(data), NEXT);
+    log.stage(
+        COORDINATORS, out -> StoredCodec.write(LogEntry.class, FirstState.ofNewCluster(NEXT), out));
+    if (steps > 1) {
+      credentials.renew(new ClusterLineage(NEXT, List.of(first)));
+    }
+    if (steps > 2) {
+      log.install();
+    }
+    if (steps > 3) {
+      Files.move(data.resolve(marker(first)), data.resolve(marker(NEXT)));
+    }
+    long expected = steps > 1 ? NEXT : first;
+    assertEquals(expected, positionOf(data).cluster());
+    assertEquals(expected, survivor().cluster());
+  }
+
+  @Test
+  void aFolderThatMissedTwoRecoveriesKeepsItsTablesAndNothingElse() throws IOException {
+    Path away = root.resolve("away");
+    try (DataFolder folder = ClusterCreation.open(away, credentials.lineage())) {
+      folder.identity().record(new LastSeen(new HistoryPosition(first, 5, 500), COORDINATORS));
+      FirstLog log = new FirstLog(folder.consensus(), first);
+      log.stage(COORDINATORS, _ -> {});
+      log.install();
+    }
+    Path table = Files.createFile(away.resolve("store/table"));
+    ClusterCreation.recover(survivor(), data, credentials, COORDINATORS);
+    long last = ClusterCreation.recover(survivor(), data, credentials, COORDINATORS);
+
+    assertEquals(LastSeen.only(last).position(), positionOf(away));
+    assertTrue(Files.exists(table));
+    assertFalse(Survivor.hasLog(away));
+  }
+
+  @Test
+  void aRecoveredClusterSkipsTheNumbersThatTheOldOneMayHaveUsed() throws IOException {
+    ClusterCreation.recover(survivor(), data, credentials, COORDINATORS);
+    Catalogue state = new Catalogue();
+    state.apply(survivor().state().edits());
+    IdCounters next = state.counters();
+    assertTrue(next.nextTable() > 1L << 32);
+    assertEquals(List.of(2_000_000L, 2_000_000L), List.of(next.nextQuery(), next.lastVersion()));
+  }
+
+  private Survivor survivor() throws IOException {
+    return Survivor.read(data, credentials.lineage()).orElseThrow();
+  }
+
+  private HistoryPosition positionOf(Path folder) throws IOException {
+    try (DataFolder opened = ClusterCreation.open(folder, credentials.lineage())) {
+      return opened.identity().lastSeen().position();
+    }
+  }
+
+  private static String marker(long cluster) {
+    return "format-4.cluster-" + HistoryPosition.format(cluster);
+  }
+}
