@@ -56,10 +56,6 @@ final class AppliedState {
     return machine.contradicts(other);
   }
 
-  synchronized boolean isEmpty() {
-    return index < 0;
-  }
-
   /** Writes the state as of an index; false if the machine is already past it. */
   synchronized boolean snapshot(long at, Path file) throws IOException {
     if (at >= index) {

@@ -132,7 +132,9 @@ final class ElectionMonitor {
     } else if (server.configuration().isMajority(empty)
         && empty.size() < all.size()
         && !server.isUnused()) {
-      return Optional.of("the coordinators " + empty + " have lost their logs" + SEE);
+      return Optional.of(
+          "the coordinators %s have lost their logs. Mount their folders, or run `accrete recover`; see 'Recovering a cluster' in docs/operations.md"
+              .formatted(empty));
     } else if (missing.isEmpty()) {
       return Optional.empty();
     }
