@@ -22,6 +22,9 @@ These were decided on paper, except where a number is given.
 | How are the types of an older data set stated? | A new command; `--types all`; the usual `--types` | The usual option. Two choices count as the same if they load the same particles of the new snapshots, so listing every type means all of them |
 | What if `member` gains rows from a plain load? | Allow; forget the record; refuse | Refuse. Nothing shows whose rows they are. Replacing it is a deliberate act, so that forgets the record |
 
+**A wrong guess.** Parameters were first compared as 32-bit floats, since some files hold those. The real runs then recorded their unit of mass, 2e43 g, as infinity.
+They are now rounded to six digits.
+
 ## SWIFT's catalogue
 
 A catalogue from another run of the group finder gave each halo another's mass. The check counts particles by group in one extra task for each snapshot. A sum of hashes

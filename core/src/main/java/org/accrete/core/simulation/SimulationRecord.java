@@ -90,7 +90,7 @@ public record SimulationRecord(
 
   /** Names these snapshots in an error. */
   String place() {
-    return snapshots.isEmpty() ? "the simulation" : "snapshot " + snapshots.getFirst().number();
+    return snapshots.isEmpty() ? "the folder" : "snapshot " + snapshots.getFirst().number();
   }
 
   private void requireRunOf(SimulationRecord run, Map<String, String> known) {

@@ -1,5 +1,7 @@
 package org.accrete.formats.simulation;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +53,7 @@ final class SnapshotDescription {
           "Unit length in cgs (U_L)",
           "Unit mass in cgs (U_M)");
 
+  private static final MathContext DIGITS = new MathContext(6);
   private static final int DARK_MATTER = 1;
 
   /** A dataset to sample, if the chunk has it. */
@@ -113,10 +116,12 @@ final class SnapshotDescription {
     return found;
   }
 
-  /** A double is written as a float, which is what some files hold. */
+  /** A quantity is rounded to what a 32-bit float holds. A unit of mass is too large to be one. */
   private static String text(Object value) {
-    return ChunkHeader.text(value instanceof Double wide ? (Object) wide.floatValue() : value)
-        .strip();
+    return (value instanceof Double || value instanceof Float)
+            && Double.isFinite(((Number) value).doubleValue())
+        ? new BigDecimal(value.toString()).round(DIGITS).stripTrailingZeros().toString()
+        : ChunkHeader.text(value).strip();
   }
 
   /** Of the dark matter alone, so that it does not depend on the types that are chosen. */

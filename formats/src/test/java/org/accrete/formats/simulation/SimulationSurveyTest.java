@@ -52,12 +52,13 @@ class SimulationSurveyTest {
   @CsvSource({
     "Header/BoxSize, 500, its box size is 500.0",
     "Parameters/Omega0, 0.25, its Omega0 is 0.25",
+    "Parameters/UnitMass_in_g, 2e40, its UnitMass_in_g is 2E+40",
     "Header/Time, 0.001, 'its scale factor, 0.001, is out of order'"
   })
   void aSnapshotOfAnotherRunIsRefusedInALoadOrInAnAppend(
       String attribute, double value, String words) throws IOException {
     ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).with("Parameters/Omega0", 0.3);
-    toy.add(0, 9, 9).add(1, 9, 9).with(attribute, value).add(2, 9, 9);
+    toy.with("Parameters/UnitMass_in_g", 2e43).add(0, 9, 9).add(1, 9, 9).with(attribute, value).add(2, 9, 9);
     assertRefused(words, () -> read("0-2"));
     SimulationRecord loaded = read("0-1");
     Files.delete(folder.resolve("snap_000.hdf5"));
