@@ -30,6 +30,18 @@ gives that up. For the same reason the rules for gaps cannot be further rules of
 The single scan took its stage from 1.1 s to 0.8 s in a first run, and from 1.4 s to 0.7 s later. That pays for finding the snapshots of `member`.
 With one snapshot left out, the program took 8.4 s and 2.8 s. With only every third, a third of the rows, it took 6.5 s and 4.7 s, since nothing that crosses a gap is cached.
 
+**The result.** `bin/benchmark` on 20 million rows, in turns with the release before, for three seeds. Every answer was exact. The new build also has TLS for every client and a third copy.
+
+| seconds | before | after |
+| --- | --- | --- |
+| first run, on new processes | 16.0, 15.4, 16.5 | 16.5, 18.1, 18.0 |
+| first run, on warm ones | 8.5, 8.5, 8.6 | 7.7, 8.7, 7.2 |
+| with cached views, warm | 4.0, 3.7, 4.2 | 3.7, 4.1, 3.2 |
+
+The two programs in turns on one warm cluster of the new build took 8.2, 6.9 and 6.3 s (old) and 7.0, 6.3 and 6.6 s (new). With cached views they took 3.6, 2.5 and 3.2 s, and 3.1, 2.7 and 2.7 s.
+A small question on a recorded simulation has two more stages, of about 15 ms each. In one round at 4 million rows, `descendants` went from 4.4 s to 5.2 s, `sublink-trees` from 4.6 s to 6.0 s and
+`overlap-trees` from 1.3 s to 1.6 s, with their new checks. DuckDB's unchanged queries were 4% to 42% slower in that round too, so the cost of the checks is not known well.
+
 ## Other assumptions that nothing checked
 
 - `sublink-trees` and `descendants` added up ranks of several particle types. The check of `gadget4-trees` moved to `parts/ranks`. `ranked` has no type, so the programs cannot pick the dark matter themselves.

@@ -47,6 +47,15 @@ def test_an_append_is_refused_once_a_loaded_snapshot_is_rewritten(cluster, place
         cluster.load_simulation(name, folder, append=True)
 
 
+def test_subhaloes_that_were_sorted_anew_are_refused(cluster, run):
+    folder, name = run
+    for chunk in folder.glob("groups_023/*.hdf5"):
+        with h5py.File(chunk, "a") as file:
+            file["Subhalo/SubhaloIDMostbound"][:] += 5
+    with pytest.raises(accrete.InputError, match="not in order of binding energy"):
+        cluster.load_simulation(name, folder, snapshots=23)
+
+
 def begin(cluster, name, folder, snapshots):
     """Stores an append's rows over plain HTTP, and returns what commits them."""
     post = cluster._connection.json

@@ -15,6 +15,9 @@ final class GroupOrderCheck {
   private static final String MOST_BOUND = "SubhaloIDMostbound";
   private static final int SUBHALOES_CHECKED = 256;
 
+  /** If none of so many subhaloes begins with its most bound particle, their ranks mean nothing. */
+  private static final int FEWEST_TO_SHOW_RANKS = 3;
+
   /** What the most bound particles showed, from the least to the most. */
   private enum Evidence {
     NONE,
@@ -59,6 +62,8 @@ final class GroupOrderCheck {
   private static Evidence checkMostBound(
       JoinedTable groups, JoinedTable subhaloes, List<JoinedTable> particles) {
     Evidence evidence = Evidence.NONE;
+    int found = 0;
+    boolean anyFirst = false;
     try (OpenColumns columns = new OpenColumns()) {
       JoinedColumn mostBound = columns.ids(subhaloes, MOST_BOUND);
       JoinedColumn lengths = columns.integers(subhaloes, "SubhaloLen");
@@ -76,7 +81,9 @@ final class GroupOrderCheck {
         // it.
         boolean whole = length > 0 && length == lengths.get(number);
         long id = mostBound.get(number);
-        if (whole && !holds(types, length, id)) {
+        boolean isFirst = types.stream().anyMatch(type -> type.hasAt(0, id));
+        anyFirst |= isFirst;
+        if (whole && !isFirst && !holds(types, length, id)) {
           throw particles
               .getFirst()
               .chunks()
@@ -87,11 +94,21 @@ final class GroupOrderCheck {
                   REMEDY);
         } else if (whole) {
           evidence = Evidence.ALL_FOUND;
-        } else if (evidence == Evidence.NONE
-            && types.stream().anyMatch(type -> type.hasAt(0, id))) {
+          found++;
+        } else if (evidence == Evidence.NONE && isFirst) {
           evidence = Evidence.SOME_FOUND;
         }
       }
+    }
+    if (found >= FEWEST_TO_SHOW_RANKS && !anyFirst) {
+      throw particles
+          .getFirst()
+          .chunks()
+          .header()
+          .error(
+              "no subhalo begins with its most bound particle, so they are not in order of binding"
+                  + " energy",
+              REMEDY);
     }
     return evidence;
   }

@@ -58,7 +58,11 @@ class SimulationSurveyTest {
   void aSnapshotOfAnotherRunIsRefusedInALoadOrInAnAppend(
       String attribute, double value, String words) throws IOException {
     ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).with("Parameters/Omega0", 0.3);
-    toy.with("Parameters/UnitMass_in_g", 2e43).add(0, 9, 9).add(1, 9, 9).with(attribute, value).add(2, 9, 9);
+    toy.with("Parameters/UnitMass_in_g", 2e43)
+        .add(0, 9, 9)
+        .add(1, 9, 9)
+        .with(attribute, value)
+        .add(2, 9, 9);
     assertRefused(words, () -> read("0-2"));
     SimulationRecord loaded = read("0-1");
     Files.delete(folder.resolve("snap_000.hdf5"));
