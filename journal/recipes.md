@@ -28,6 +28,7 @@ They have no recipe, and trees are the very case that matters. When a simulation
 The evidence is its table, which has a key or a route only if a stage wrote it. A clustered load looks the same, and is marked too. Other appends mark nothing, because there a clustered neighbour is as likely as a saved one.
 
 One wrong guess was to ask for the table's derivation. On a folder of the old release that found `halo`, by its route, but missed two small outputs that had been gathered into one part: those tables have no derivation.
+Another was to pass over empty tables. The trees of a run's first snapshots are empty, and went on giving empty answers after an append.
 
 An old backup restores its saved relations as loaded ones, so nothing can tell that they are stale.
 

@@ -64,7 +64,6 @@ final class UnrecordedSaves {
 
   /** A small answer is gathered in one part, so it has no route, but it keeps its key. */
   private static boolean wasComputed(Table table) {
-    return table.statistics().rows() > 0
-        && (!table.key().isEmpty() || !(table.route() instanceof Route.Anywhere));
+    return !table.key().isEmpty() || !(table.route() instanceof Route.Anywhere);
   }
 }

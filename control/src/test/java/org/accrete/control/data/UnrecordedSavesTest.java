@@ -29,7 +29,7 @@ class UnrecordedSavesTest {
 
   @Test
   void newSnapshotsMakeWhatWasSavedStale() {
-    assertEquals(List.of("trees", "gathered"), staleAfter(Optional.of(RUN)));
+    assertEquals(List.of("trees", "gathered", "empty"), staleAfter(Optional.of(RUN)));
   }
 
   @Test
@@ -43,6 +43,7 @@ class UnrecordedSavesTest {
     store("loaded", new Route.Anywhere(), List.of(), 0);
     store("trees", new Route.Hashed(List.of(0)), List.of(0), 0);
     store("gathered", new Route.Anywhere(), List.of(0), 0);
+    store("empty", new Route.Hashed(List.of(0)), List.of(0), 0, 0);
     DatasetEntry box = DatasetEntry.empty("box", "ada", 0).with(relations, version);
     workingState.put(box);
     List<RelationSchema> appended = List.of(relations.getFirst().schema());
@@ -57,10 +58,14 @@ class UnrecordedSavesTest {
   }
 
   private void store(String name, Route route, List<Integer> key, long version) {
+    store(name, route, key, version, 5);
+  }
+
+  private void store(String name, Route route, List<Integer> key, long version, long rows) {
     RelationSchema schema = RelationSchema.ofNumbers(name, "x");
     long table = workingState.issueTables(1);
     workingState.putTable(
-        new Table(table, schema.types(), route, key, Statistics.counted(5)), List.of());
+        new Table(table, schema.types(), route, key, Statistics.counted(rows)), List.of());
     relations.add(new DatasetEntry.StoredRelation(schema, List.of(table), 0, version));
   }
 }
