@@ -44,6 +44,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [failure detection](failure-detection.md) | Noticing a lost node without blaming a healthy one |
 | [one of each](one-of-each.md) | Mechanisms that were switched off, those that were kept, and each module's size |
 | [placement](placement.md) | How many partitions, and where their backups go |
+| [three-copies](three-copies.md) | Who keeps the third copy of input, how racks and copysets place it, and what it costs |
 | [storage](storage.md) | Keeping every part on two hosts |
 | [checksums](checksums.md) | Verifying what each query reads, block by block |
 | [disk space](disk-space.md) | Evicting indexes, queueing queries, and full disks without handovers |

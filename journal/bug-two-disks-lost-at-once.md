@@ -7,9 +7,7 @@ since the stage began, and no message is logged. So each of those firings must b
 
 **Fix.** None is possible with two copies. The promises cover the loss of one machine: promise 3 says so, promise 4 speaks of a worker's crash, and P59 says what happens beyond that.
 
-A third copy of the checkpoints alone would not help users. The same two disks hold both copies of that partition's input and of its sealed tables.
-A query that needs that input cannot go on at all, and the drill ends only because its program reads none. Surviving this fault therefore takes three
-copies of everything, which is half as much disk and traffic again, and three lost disks would then do the same.
+Input now has [a third copy](three-copies.md), so the query goes on and ends exactly. Checkpoints still have two, since a third would slow every long stage.
 
 | after both holders are lost | what is kept |
 | --- | --- |

@@ -8,6 +8,6 @@
 
 On four processes, one was killed and 4 KiB of noise written into each of the 434 files. The next query had the same digest, and everything was soon on two hosts again. Parity took 4.1% there.
 
-Any code has a bound. A copy that loses two even or two odd pages of a stripe, or its whole file, still needs the other copy. If that machine is lost before the damage has been found, so is the part. That case is open: `DamagedFilesTest.rotBeyondItsParityAndThenTheLossOfTheOtherMachine` is expected to fail.
+Any code has a bound. A copy that loses two even or two odd pages of a stripe, or its whole file, still needs the other copy. If that machine was lost before the damage had been found, so was the part. Loaded and saved data now has [a third copy](three-copies.md), and `DamagedFilesTest.rotBeyondItsParityAndThenTheLossOfTheOtherMachine` passes with it.
 
 **Test.** `DamagedFilesTest.heavyRotAndThenTheLossOfTheOtherMachine` and the five after it, `theScrubberGetsThroughManySmallFilesAtItsPace`, `aFlippedBitInTheLastCopyIsCorrected` and `ParityFileTest`. The tests that need a copy to be beyond its own repair now delete its parity first. The simulator lets another host lose its data after rot, and the fault runner no longer restarts a node that has rotted. The three drills in which a query must meet rot keep the old ten minutes, or the scrubber would get there first.

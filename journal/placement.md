@@ -20,6 +20,8 @@ partitions, each a file of every table, so workers get 3 and a loss costs a few 
 The count is fixed only when the first table is made, and again whenever there is none. So a cluster of
 bare `node` commands need not know its size.
 
+Among more than 13 hosts, backups are now scattered over [only about twelve](three-copies.md).
+
 ## A wrong guess about hosts
 
 Scattering each *node's* backups seemed enough. With 1,000 nodes on 40 hosts it was not: nodes of one host

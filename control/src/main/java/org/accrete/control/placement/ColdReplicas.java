@@ -108,8 +108,10 @@ final class ColdReplicas {
   /** Adds cold replicas for as long as they protect against more. */
   ReplicaSet fill(ReplicaSet replicaSet, List<NodeId> earlier) {
     Spread spread = new Spread(replicaSet);
-    for (Optional<Holder> next; (next = choose(spread, earlier)).isPresent(); ) {
+    Optional<Holder> next = choose(spread, earlier);
+    while (next.isPresent()) {
       spread.addCold(next.get());
+      next = choose(spread, earlier);
     }
     spread.noteCopyset();
     return replicaSet.withCold(spread.cold);

@@ -69,7 +69,7 @@ final class ReplicaCounts {
   private final NodeWeights weights;
   private final ColdReplicas cold;
   private final int weight;
-  private final long hosts;
+  private final int hosts;
   private final double slack;
 
   private ReplicaCounts(List<Member> members, int partitions, double slack) {
@@ -85,7 +85,7 @@ final class ReplicaCounts {
     backers = willing.stream().map(member -> holder(member.id())).toList();
     backers.forEach(node -> weightByDomain.merge(node.domain, node.weight, Integer::sum));
     weight = backers.stream().mapToInt(node -> node.weight).sum();
-    hosts = willing.stream().map(Member::host).distinct().count();
+    hosts = (int) willing.stream().map(Member::host).distinct().count();
     this.slack = limitsScatter() ? slack : 1;
     cold = new ColdReplicas(members, willing, weights, partitions, this.slack);
   }
@@ -144,7 +144,7 @@ final class ReplicaCounts {
     }
     int here = weightByDomain.getOrDefault(owner.domain, 0);
     int others = weight - (here < weight ? here : owner.weight);
-    int scatter = limitsScatter() ? (int) Math.min(others, weight * SCATTER_WIDTH / hosts) : others;
+    int scatter = limitsScatter() ? Math.min(others, weight * SCATTER_WIDTH / hosts) : others;
     return (here == weight || apart(owner, backup))
         && backup.backed < share(backup)
         && owner.backedBy(backup) < Math.ceilDiv(owner.owned * backup.weight, scatter)

@@ -43,7 +43,11 @@ final class ThirdCopyDrills {
           new Drill(
               "THREE_COPIES_THROUGH_A_DRAIN",
               DrillSettings.of(6),
-              ThirdCopyDrills::threeCopiesThroughADrain));
+              ThirdCopyDrills::threeCopiesThroughADrain),
+          new Drill(
+              "THREE_COPIES_THROUGH_REPARTITIONING",
+              DrillSettings.of(3).withPartitionsFollowingSize().withRacks(RACKS),
+              ThirdCopyDrills::threeCopiesThroughRepartitioning));
 
   private ThirdCopyDrills() {}
 
@@ -97,11 +101,26 @@ final class ThirdCopyDrills {
     cluster.finish(cluster.submitAgain(first));
   }
 
-  /** No part ever has fewer than three files, and in the end none has more. */
   static void threeCopiesThroughADrain(DrillCluster cluster) {
     loadAndSettle(cluster, 1);
-    List<Part> stored = cluster.copies().stored();
     cluster.inject(FaultType.DRAIN, cluster.random().pick(cluster.workers()), 30 * SECOND);
+    requireThreeCopiesForAMinute(cluster);
+  }
+
+  static void threeCopiesThroughRepartitioning(DrillCluster cluster) {
+    loadAndSettle(cluster, 1);
+    int before = cluster.state().view().placement().size();
+    while (cluster.nodes().size() < 15) {
+      cluster.inject(FaultType.NEW_HOST, cluster.nodes().getFirst(), 0);
+    }
+    requireThreeCopiesForAMinute(cluster);
+    cluster.assertAtMost(
+        "partitions too few", before + 1 - cluster.state().view().placement().size(), 0);
+  }
+
+  /** No part ever has fewer than three files, and in the end none has more. */
+  private static void requireThreeCopiesForAMinute(DrillCluster cluster) {
+    List<Part> stored = cluster.copies().stored();
     long fewest = Long.MAX_VALUE;
     for (int tenth = 0; tenth < 600; tenth++) {
       cluster.advance(SECOND / 10);
