@@ -50,6 +50,11 @@ differences of 20% mean nothing. The new build also had the other changes of the
 The counts are firmer than the times. A drop or a replacement makes two requests as before, but the first is now a read and not a commit. A load makes one request
 and one commit fewer. A plain query makes the same requests.
 
+## Under faults
+
+A fault run on six processes was stopped after 14 faults and 32,959 requests, for lack of time. After each replacement, a client sent a drop that named the version before it.
+Of those, 22 were answered with a 412, and none acted. The checks of 21 promises passed. The other one found a query that was still running when the run was stopped.
+
 ## What went wrong on the way
 
 - The fault check's reader of records matched a submission by its exact address. With `?if_match=` added, it would have passed over the first reply to every replacement, and no test would have failed.
