@@ -20,7 +20,7 @@
 An input that is missing now gives a note. It gives a refusal if its data set has been appended to since the save, because it may have grown before it was dropped.
 The refusal also says when renewing would delete appended rows.
 
-**What is left.** A query gets a note, and no refusal, if the changed relation itself is dropped and nothing that remains in the data set was appended to,
-or if a saved step was replaced and the steps after it were dropped.
+That first left a gap: a refusal became a note if the changed relation itself was dropped, or if a saved step was replaced and the steps after it were dropped.
+Now a drop writes into each stale recipe that read the relation why it is stale (`Recipe.pastChanges`). That needs no tombstone, and goes into backups with the recipe.
 
 **Test.** `StaleRelationsTest`.

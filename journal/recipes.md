@@ -22,10 +22,14 @@ These were weighed on paper. Only the chosen one of each was built.
 
 A restore gives out new versions, in the order of the old ones. Versions of other data sets are kept only in the same cluster, since elsewhere the numbers could coincide.
 
+A restore under a new name renames the data set in a query's options. It cannot do so in a program's text, or in steps that were saved elsewhere, and running those would read the old data set.
+There the refusal says what to do in words, and offers no command.
+
 ## Relations of earlier releases
 
 They have no recipe, and trees are the very case that matters. When a simulation's snapshots are appended, `UnrecordedSaves` marks as stale each older relation that a query seems to have made.
-The evidence is its table, which has a key or a route only if a stage wrote it. A clustered load looks the same, and is marked too. Other appends mark nothing, because there a clustered neighbour is as likely as a saved one.
+The evidence is its table, which has a key or a route only if a stage wrote it. A clustered load looks the same, and is marked too. Beside other appends a clustered neighbour is as likely as a saved one. They mark only what is certain:
+a table whose key has several columns, or one that a query still on record saved. A save that was running during the upgrade gets its inputs from the tables that it was reading.
 
 One wrong guess was to ask for the table's derivation. On a folder of the old release that found `halo`, by its route, but missed two small outputs that had been gathered into one part: those tables have no derivation.
 Another was to pass over empty tables. The trees of a run's first snapshots are empty, and went on giving empty answers after an append.

@@ -86,6 +86,36 @@ def test_a_restored_relation_follows_its_restored_inputs(cluster, allowed):
     assert len(near(cluster, "was-stale")) == 2
 
 
+def test_a_refusal_outlives_the_changed_input_and_a_backup(cluster, allowed):
+    cluster.load("thinned", EDGES)
+    save_near(cluster, "thinned", "thinned")
+    cluster.load("thinned", MORE, append=True)
+    cluster.drop("thinned", "edge")
+    cluster.backup("thinned", allowed / "backups" / "thinned")
+    cluster.restore("thinned-again", allowed / "backups" / "thinned")
+
+    with pytest.raises(accrete.InputError, match="is stale"):
+        near(cluster, "thinned-again")
+
+
+@pytest.mark.parametrize("name", ["named", "stepped"])
+def test_no_command_is_offered_that_would_read_the_former_data_set(cluster, allowed, name):
+    cluster.load(name, EDGES)
+    output = ".decl near(x: number, y: number) .output near near(x, y) :- "
+    if name == "named":
+        cluster.query(output + "named.edge(x, y).", name, save_as=name)
+    else:
+        cluster.query("?- edge(x, y).", name, save_as="step")
+        cluster.query(output + "answer(x, y).", "step", save_as=name)
+    cluster.backup(name, allowed / "backups" / name)
+    cluster.restore("new-" + name, allowed / "backups" / name)
+    cluster.load("new-" + name, MORE, append=True)
+
+    with pytest.raises(accrete.InputError, match=f"with new-{name} wherever") as refusal:
+        near(cluster, "new-" + name)
+    assert "accrete query" not in str(refusal.value)
+
+
 def test_a_restored_result_still_follows_another_data_set(cluster, allowed):
     cluster.load("outside", EDGES)
     save_near(cluster, "outside", "result")

@@ -656,6 +656,8 @@ components:
         blocks: {type: array, items: {type: object, properties: {relation: *string, rows: {type: string, contentEncoding: base64}}}}
         inputs: {type: array, items: &input {type: object, properties: {dataset: *string, relation: *string, version: {type: [string, "null"]}}}}
         superseded: {type: array, items: *input, description: "What the query read, but the save itself replaced or made stale"}
+        past_changes: {type: object, additionalProperties: *string, description: "By data set, a change that had made it stale before one of its inputs was dropped"}
+        former_dataset: {type: [string, "null"], description: "The name that its data set had then, if it has been restored under another"}
     Output:
       type: object
       properties:

@@ -133,7 +133,8 @@ public final class Client {
 
   /** Drops the view with this id, or "all". */
   public void dropViews(String dataset, String id) {
-    delete(ApiRequest.delete("datasets/" + escape(dataset) + "/views/" + escape(id)));
+    ApiRequest request = ApiRequest.delete("datasets/" + escape(dataset) + "/views/" + escape(id));
+    delete(id.equals("all") ? request.ifMatch(datasetVersion(dataset)) : request);
   }
 
   /** Some rows of a stored relation, as text. No query is run. */

@@ -1,6 +1,7 @@
 package org.accrete.client.api;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param blocks all the facts that came with the query
  * @param inputs the stored relations on which the outputs depend
  * @param superseded what the query read, but the save itself replaced or made stale
+ * @param pastChanges by data set, a change that had made it stale before one of its inputs was
+ *     dropped
+ * @param formerDataset the name that its data set had then, if it has been restored under another
  */
 public record RecipeInfo(
     String clusterId,
@@ -19,7 +23,9 @@ public record RecipeInfo(
     SubmissionInfo submission,
     List<QuerySubmission.Block> blocks,
     List<Input> inputs,
-    List<Input> superseded) {
+    List<Input> superseded,
+    Map<String, String> pastChanges,
+    @Nullable String formerDataset) {
 
   /** A stored relation as it was read. A restore may have lost its version. */
   public record Input(String dataset, String relation, @Nullable String version) {}

@@ -17,6 +17,9 @@ import org.accrete.core.rows.RelationSchema;
 
 /** Writes what a program depends on into its text. The result needs no more linking. */
 public final class Linker {
+  /** The title of the last section of a linked text, which says where its stored relations are. */
+  public static final String STORED_RELATIONS = "<stored relations>";
+
   private static final Pattern NUMERAL =
       Pattern.compile(
           "-?(?:0x\\p{XDigit}++u?|0b[01]++u?|\\d++(?:u|(?:\\.\\d++)?(?:[eE][+-]?\\d++)?))");
@@ -72,7 +75,7 @@ public final class Linker {
             "<outputs>",
             options.only().stream().map(relation -> ".only " + name("outputs", relation)).toList())
         + section(
-            "<stored relations>", new StoredRelations(statements, options, catalogue).statements());
+            STORED_RELATIONS, new StoredRelations(statements, options, catalogue).statements());
   }
 
   /** The text with spaces for each name in an {@code .only}, and for the word or comma before. */

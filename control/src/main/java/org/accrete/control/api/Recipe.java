@@ -1,6 +1,7 @@
 package org.accrete.control.api;
 
 import java.util.List;
+import java.util.Map;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -14,13 +15,32 @@ import org.accrete.core.wire.Tag;
  * @param superseded what the query read, but the save itself replaced or made stale. Their own
  *     inputs stand for them in {@code inputs}. If there are any, the query cannot simply be run
  *     again.
+ * @param pastChanges by data set, a change that had made it stale before one of its inputs was
+ *     dropped
+ * @param formerDataset the name that its data set had then, if it has been restored under another
  */
 public record Recipe(
     @Tag(1) long version,
     @Tag(2) QueryRequest request,
     @Tag(3) List<Input> inputs,
     @Tag(4) List<String> outputs,
-    @Tag(5) List<Input> superseded) {
+    @Tag(5) List<Input> superseded,
+    @Tag(6) Map<String, String> pastChanges,
+    @Tag(7) String formerDataset) {
+  /** The recipe of a save that is being made. */
+  public Recipe(
+      long version,
+      QueryRequest request,
+      List<Input> inputs,
+      List<String> outputs,
+      List<Input> superseded) {
+    this(version, request, inputs, outputs, superseded, Map.of(), "");
+  }
+
+  public Recipe remembering(Map<String, String> changes) {
+    return new Recipe(version, request, inputs, outputs, superseded, changes, formerDataset);
+  }
+
   /** A stored relation, at the version that a query read. */
   public record Input(@Tag(1) String dataset, @Tag(2) String relation, @Tag(3) long version) {
     /** For a version that this cluster has no number for. It is older than any. */

@@ -30,6 +30,7 @@ import org.accrete.control.message.Page;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.TableDescription;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Route;
@@ -272,6 +273,9 @@ public final class DatasetManager {
             + relation.map(each -> each + " from ").orElse("")
             + "data set "
             + name);
+    staleness()
+        .beforeDrop(name, relation)
+        .forEach(recipe -> workingState.put(new RecipeEntry(recipe)));
     long version = workingState.issueVersion();
     if (relation.isPresent() && dataset.relations().size() > 1) {
       keptFrom(stored(dataset, relation.get()).tables()).forEach(workingState::remove);
@@ -283,7 +287,7 @@ public final class DatasetManager {
   }
 
   /** Drops one cached table, or else all. A query that is using one keeps it until it ends. */
-  public void dropViews(Caller caller, String name, Optional<Long> id) {
+  public void dropViews(Caller caller, String name, Optional<Long> id, IfMatch ifMatch) {
     DatasetEntry dataset = named(name);
     caller.mustOwn(dataset.owner(), "data set " + name);
     List<CachedIndex> chosen =
@@ -292,6 +296,11 @@ public final class DatasetManager {
             .toList();
     if (id.isPresent() && chosen.isEmpty()) {
       throw Refusal.notFound("data set " + name + " has no view " + id.get());
+    }
+    // A view's id is never used again, so only a drop of all of them could act twice.
+    if (id.isEmpty()) {
+      ifMatch.check("the cache of data set " + name, dataset.lastViewDrop(), dataset.version());
+      workingState.put(dataset.withoutViews(workingState.issueVersion()));
     }
     chosen.forEach(workingState::remove);
   }

@@ -5,7 +5,9 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.accrete.compiler.link.Linker;
 import org.accrete.control.api.Invocation;
 import org.accrete.control.api.Recipe;
 
@@ -55,6 +57,10 @@ final class RenewalAdvice {
                + " again with --save-as %s --replace. If it was loaded, drop it and load it again,"
                + " from its files or from the Parquet files of a backup.")
               .formatted(name, relation.dataset()));
+    } else if (needsFormerName(relation.dataset(), recipe)) {
+      remarks.add(
+          "%1$s was made while that data set was called %2$s. Repeat the queries that made it, with %3$s wherever they or their programs name %2$s."
+              .formatted(name, recipe.formerDataset(), relation.dataset()));
     } else if (!recipe.superseded().isEmpty()) {
       remarks.add(
           "Repeat the queries that made %s, with --save-as %s --replace."
@@ -63,6 +69,23 @@ final class RenewalAdvice {
       recipe.inputs().forEach(this::renew);
       commands.add(command(relation, recipe));
     }
+  }
+
+  /**
+   * A restore renames the data set in a query's options, but not in its program, nor in steps that
+   * were saved elsewhere. Running those again would read the data set that has the old name now.
+   */
+  private static boolean needsFormerName(String dataset, Recipe recipe) {
+    if (recipe.formerDataset().isEmpty()) {
+      return false;
+    }
+    String former = Pattern.quote(recipe.formerDataset());
+    String qualifier = Pattern.quote(recipe.formerDataset().replaceAll("\\W", "_"));
+    String written = recipe.request().program().split(Pattern.quote(Linker.STORED_RELATIONS), 2)[0];
+    return recipe.inputs().stream().anyMatch(input -> !input.dataset().equals(dataset))
+        || Pattern.compile("dataset\\s*=\\s*\"?" + former + "|" + qualifier + "\\.\\w+\\s*\\(")
+            .matcher(written)
+            .find();
   }
 
   private void warnOfAppendedRows(String dataset, Recipe recipe) {

@@ -3,6 +3,7 @@ package org.accrete.control.data;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -104,11 +105,18 @@ final class RestoredRecipes {
           return new Recipe.Input(dataset, input.relation(), read);
         };
     Recipe recipe = restored.recipe();
+    Map<String, String> pastChanges = new TreeMap<>(recipe.pastChanges());
+    Optional.ofNullable(pastChanges.remove(restored.formerDataset()))
+        .ifPresent(change -> pastChanges.put(dataset, change));
+    String firstName =
+        recipe.formerDataset().isEmpty() ? restored.formerDataset() : recipe.formerDataset();
     return new Recipe(
         version,
         recipe.request().renaming(restored.formerDataset(), dataset),
         recipe.inputs().stream().map(renumber).toList(),
         recipe.outputs(),
-        recipe.superseded());
+        recipe.superseded(),
+        pastChanges,
+        firstName.equals(dataset) ? "" : firstName);
   }
 }

@@ -95,7 +95,10 @@ public final class SavedRelations {
     long version = datasets.replace(submission.caller(), name, submission.outputs(), tables);
     keep(
         name,
-        new Recipe(version, submission.request(), inputs.kept(), relations, inputs.superseded()));
+        then.isKnown()
+            ? new Recipe(
+                version, submission.request(), inputs.kept(), relations, inputs.superseded())
+            : UnrecordedSaves.recipeOf(state, submission, version));
     return datasets
         .staleness()
         .reason(name, relations.getFirst())
@@ -172,6 +175,6 @@ public final class SavedRelations {
           .flatMap(found -> found.find(output.relation()))
           .ifPresent(stored -> replaced.put(stored.name(), stored.version()));
     }
-    return new SaveTarget(dataset.map(DatasetEntry::created), replaced, inputs);
+    return new SaveTarget(dataset.map(DatasetEntry::created), replaced, inputs, true);
   }
 }

@@ -40,7 +40,7 @@ final class Staleness {
   Staleness(Catalogue state) {
     this.state = state;
     for (Recipe recipe : state.recipes()) {
-      NavigableMap<String, String> found = new TreeMap<>();
+      NavigableMap<String, String> found = new TreeMap<>(recipe.pastChanges());
       for (Recipe.Input input : recipe.inputs()) {
         Optional<String> change = changeOf(input);
         if (change.isEmpty()) {
@@ -60,6 +60,28 @@ final class Staleness {
         changes.put(recipe.version(), found);
       }
     }
+  }
+
+  /**
+   * The stale recipes that read relations which are about to be dropped. Each now remembers why it
+   * is stale, since the evidence goes with those relations.
+   */
+  List<Recipe> beforeDrop(String dataset, Optional<String> relation) {
+    List<Recipe> remembering = new ArrayList<>();
+    for (Recipe recipe : state.recipes()) {
+      Map<String, String> known =
+          new TreeMap<>(changes.getOrDefault(recipe.version(), Collections.emptyNavigableMap()));
+      known.remove(NOWHERE);
+      boolean readsIt =
+          recipe.inputs().stream()
+              .anyMatch(input ->
+                  input.dataset().equals(dataset)
+                      && relation.map(input.relation()::equals).orElse(true));
+      if (readsIt && !known.equals(recipe.pastChanges())) {
+        remembering.add(recipe.remembering(known));
+      }
+    }
+    return remembering;
   }
 
   /** Why the relation is stale, if it is. */

@@ -2,6 +2,9 @@ package org.accrete.control.data;
 
 import static java.util.stream.Collectors.toCollection;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,15 +17,20 @@ import org.accrete.control.api.Recipe;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RecipeEntry;
+import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.rows.RelationSchema;
 
 /**
- * Relations that were saved in a folder of format 3 or earlier, which kept no recipes. Beside a
- * simulation they are most likely its trees, so new snapshots make them stale. A clustered load
- * leaves the same kind of table as a save, and is taken for one.
+ * Relations that were saved in a folder of format 3 or earlier, which kept no recipes. Any append
+ * to their data set may have outdated them, so it makes them stale.
+ *
+ * <p>A clustered load leaves a table like that of some saves. Beside a simulation such a table is
+ * most likely its trees, and is taken for saved. Elsewhere it is not, unless its query is still on
+ * record.
  */
 final class UnrecordedSaves {
   private UnrecordedSaves() {}
@@ -37,23 +45,31 @@ final class UnrecordedSaves {
             .toList();
     Set<String> loaded =
         load.relations().stream().map(RelationSchema::relation).collect(toCollection(TreeSet::new));
+    if (grown.isEmpty()) {
+      return;
+    }
+    Set<Long> answers = savedAnswers(state);
+    Predicate<Table> isAnswer =
+        table ->
+            table.key().size() > 1
+                || answers.contains(table.id())
+                || (load.simulation().isPresent() && wasComputed(table));
     Predicate<DatasetEntry.StoredRelation> isSaved =
         stored ->
             stored.version() == 0
                 && !loaded.contains(stored.name())
-                && wasComputed(state.table(stored.tables().getFirst()));
+                && isAnswer.test(state.table(stored.tables().getFirst()));
     List<String> saved =
         dataset.relations().stream()
             .filter(isSaved)
             .map(DatasetEntry.StoredRelation::name)
             .toList();
-    if (load.simulation().isEmpty() || grown.isEmpty() || saved.isEmpty()) {
+    if (saved.isEmpty()) {
       return;
     }
     long version = workingState.issueVersion();
-    QueryRequest unknown =
-        new QueryRequest("", "", "", Optional.empty(), Map.of(), Optional.of(dataset.name()), 0, 0);
-    workingState.put(new RecipeEntry(new Recipe(version, unknown, grown, saved, List.of())));
+    workingState.put(
+        new RecipeEntry(new Recipe(version, noProgram(dataset.name()), grown, saved, List.of())));
     workingState.put(
         dataset.with(
             dataset.relations().stream()
@@ -65,5 +81,43 @@ final class UnrecordedSaves {
   /** A small answer is gathered in one part, so it has no route, but it keeps its key. */
   private static boolean wasComputed(Table table) {
     return !table.key().isEmpty() || !(table.route() instanceof Route.Anywhere);
+  }
+
+  /** The recipe of a query that was accepted before the upgrade. Its tables say what it read. */
+  static Recipe recipeOf(Catalogue state, SubmissionEntry submission, long version) {
+    Map<Long, Recipe.Input> byTable = new HashMap<>();
+    Set<Long> read = new HashSet<>(submission.storedTables());
+    for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
+      for (DatasetEntry.StoredRelation stored : dataset.relations()) {
+        if (stored.created() == 0 && read.contains(stored.tables().getFirst())) {
+          byTable.put(
+              stored.tables().getFirst(), new Recipe.Input(dataset.name(), stored.name(), 0));
+        }
+      }
+    }
+    String target = submission.request().saveAs().orElseThrow();
+    List<String> outputs = submission.outputs().stream().map(RelationSchema::relation).toList();
+    String usual = submission.request().dataset().orElse(target);
+    List<Recipe.Input> inputs = new ArrayList<>();
+    submission
+        .stored()
+        .forEach((relation, tables) -> {
+          List<Recipe.Input> found =
+              tables.stream().filter(byTable::containsKey).map(byTable::get).toList();
+          inputs.addAll(found.isEmpty() ? List.of(new Recipe.Input(usual, relation, 0)) : found);
+        });
+    return new Recipe(version, noProgram(target), inputs, outputs, List.of());
+  }
+
+  private static QueryRequest noProgram(String dataset) {
+    return new QueryRequest("", "", "", Optional.empty(), Map.of(), Optional.of(dataset), 0, 0);
+  }
+
+  private static Set<Long> savedAnswers(Catalogue state) {
+    return state.all(QueryOutcome.class).stream()
+        .filter(outcome ->
+            state.get(SubmissionEntry.class, outcome.query()).request().saveAs().isPresent())
+        .flatMap(outcome -> outcome.answers().values().stream())
+        .collect(toCollection(HashSet::new));
   }
 }

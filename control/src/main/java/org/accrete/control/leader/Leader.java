@@ -243,7 +243,7 @@ public final class Leader {
       case LeaderRequest.Drop r ->
           done(() -> datasets.drop(r.caller(), r.dataset(), r.relation(), ifMatch));
       case LeaderRequest.DropViews r ->
-          done(() -> datasets.dropViews(r.caller(), r.dataset(), r.id()));
+          done(() -> datasets.dropViews(r.caller(), r.dataset(), r.id(), ifMatch));
       case LeaderRequest.LocateRelation r ->
           DeferredReply.of(
               new LeaderReply.StoredRelation(datasets.locate(r.dataset(), r.relation())));

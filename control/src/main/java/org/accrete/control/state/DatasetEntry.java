@@ -17,6 +17,8 @@ import org.accrete.core.wire.Tag;
  * @param version that of its latest change
  * @param lastDrop the version at which it last lost a relation, or else {@code created}
  * @param simulation where its snapshots came from, if that is known
+ * @param lastViewDrop the version at which all its cached views were last dropped, or else {@code
+ *     created}
  */
 @Tag(10)
 public record DatasetEntry(
@@ -26,7 +28,8 @@ public record DatasetEntry(
     @Tag(4) long created,
     @Tag(5) long version,
     @Tag(6) long lastDrop,
-    @Tag(7) Optional<SimulationRecord> simulation)
+    @Tag(7) Optional<SimulationRecord> simulation,
+    @Tag(8) long lastViewDrop)
     implements CatalogueEntry {
   /**
    * A relation, with one table for its first load and one for each append.
@@ -51,16 +54,18 @@ public record DatasetEntry(
 
   /** A data set that has no relations yet. */
   public static DatasetEntry empty(String name, String owner, long version) {
-    return new DatasetEntry(name, owner, List.of(), version, version, version, Optional.empty());
+    return new DatasetEntry(
+        name, owner, List.of(), version, version, version, Optional.empty(), version);
   }
 
   /** Its next version, in which relations have been added, extended or replaced. */
   public DatasetEntry with(List<StoredRelation> all, long next) {
-    return new DatasetEntry(name, owner, List.copyOf(all), created, next, lastDrop, simulation);
+    return new DatasetEntry(
+        name, owner, List.copyOf(all), created, next, lastDrop, simulation, lastViewDrop);
   }
 
   public DatasetEntry recording(Optional<SimulationRecord> run) {
-    return new DatasetEntry(name, owner, relations, created, version, lastDrop, run);
+    return new DatasetEntry(name, owner, relations, created, version, lastDrop, run, lastViewDrop);
   }
 
   /** Its next version, which lacks one relation. */
@@ -69,7 +74,12 @@ public record DatasetEntry(
         relations.stream().filter(stored -> !stored.name().equals(relation)).toList();
     Optional<SimulationRecord> kept =
         simulation.filter(run -> rest.stream().anyMatch(stored -> run.describes(stored.name())));
-    return new DatasetEntry(name, owner, rest, created, next, next, kept);
+    return new DatasetEntry(name, owner, rest, created, next, next, kept, lastViewDrop);
+  }
+
+  /** Its next version, which has no cached views. */
+  public DatasetEntry withoutViews(long next) {
+    return new DatasetEntry(name, owner, relations, created, next, lastDrop, simulation, next);
   }
 
   public Optional<StoredRelation> find(String relation) {

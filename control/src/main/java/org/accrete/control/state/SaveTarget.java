@@ -12,10 +12,13 @@ import org.accrete.core.wire.Tag;
  * @param created the version with which the data set began, if it existed
  * @param replaced the version of each relation that the query is to replace
  * @param inputs the stored relations that the query reads
+ * @param isKnown false if the query saves nothing, or was stored in format 3 or earlier
  */
 public record SaveTarget(
     @Tag(1) Optional<Long> created,
     @Tag(2) Map<String, Long> replaced,
-    @Tag(3) List<Recipe.Input> inputs) {
-  public static final SaveTarget NONE = new SaveTarget(Optional.empty(), Map.of(), List.of());
+    @Tag(3) List<Recipe.Input> inputs,
+    @Tag(4) boolean isKnown) {
+  public static final SaveTarget NONE =
+      new SaveTarget(Optional.empty(), Map.of(), List.of(), false);
 }

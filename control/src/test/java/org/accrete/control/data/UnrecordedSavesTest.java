@@ -6,12 +6,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Recipe;
 import org.accrete.control.leadership.ManualClock;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.SaveTarget;
+import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
+import org.accrete.core.query.QueryState;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.simulation.SimulationRecord;
@@ -29,12 +36,31 @@ class UnrecordedSavesTest {
 
   @Test
   void newSnapshotsMakeWhatWasSavedStale() {
-    assertEquals(List.of("trees", "gathered", "empty"), staleAfter(Optional.of(RUN)));
+    assertEquals(
+        List.of("trees", "gathered", "empty", "pairs", "on-record"), staleAfter(Optional.of(RUN)));
   }
 
   @Test
-  void otherAppendsMakeNothingStale() {
-    assertEquals(List.of(), staleAfter(Optional.empty()));
+  void otherAppendsSpareWhatMayBeAClusteredLoad() {
+    assertEquals(List.of("pairs", "on-record"), staleAfter(Optional.empty()));
+  }
+
+  @Test
+  void aQueryThatRanThroughTheUpgradeDependsOnTheRelationsOfItsTables() {
+    store("edge", new Route.Anywhere(), List.of(), 0);
+    workingState.put(DatasetEntry.empty("box", "ada", 0).with(relations, 0));
+    SubmissionEntry submission = saving(Map.of("link", relations.getFirst().tables()));
+
+    assertEquals(
+        List.of(new Recipe.Input("box", "edge", 0)),
+        UnrecordedSaves.recipeOf(workingState.state(), submission, 1).inputs());
+  }
+
+  private static SubmissionEntry saving(Map<String, List<Long>> stored) {
+    QueryRequest request =
+        new QueryRequest("id", "p.dl", "", Optional.empty(), Map.of(), Optional.of("box"), 0, 0);
+    return new SubmissionEntry(
+        1, Caller.OPERATOR, request, 0, 0, stored, List.of(), SaveTarget.NONE, List.of());
   }
 
   private List<String> staleAfter(Optional<SimulationLoad> origin) {
@@ -44,6 +70,11 @@ class UnrecordedSavesTest {
     store("trees", new Route.Hashed(List.of(0)), List.of(0), 0);
     store("gathered", new Route.Anywhere(), List.of(0), 0);
     store("empty", new Route.Hashed(List.of(0)), List.of(0), 0, 0);
+    store("pairs", new Route.Hashed(List.of(0, 1)), List.of(0, 1), 0);
+    store("on-record", new Route.Hashed(List.of(0)), List.of(0), 0);
+    Map<String, Long> answers = Map.of("on-record", relations.getLast().tables().getFirst());
+    workingState.put(saving(Map.of()));
+    workingState.put(new QueryOutcome(1, QueryState.COMPLETE, "", 0, answers, 1, List.of()));
     DatasetEntry box = DatasetEntry.empty("box", "ada", 0).with(relations, version);
     workingState.put(box);
     List<RelationSchema> appended = List.of(relations.getFirst().schema());

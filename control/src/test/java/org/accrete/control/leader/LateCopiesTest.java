@@ -25,6 +25,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Versioned;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
@@ -96,6 +97,21 @@ class LateCopiesTest extends QueryScenario {
     assertEquals(datasets, cluster.state().all(DatasetEntry.class));
     assertEquals(9000, cluster.state().policy().maxTimeMillis());
     assertTrue(cluster.state().all(Member.class).stream().noneMatch(Member::draining));
+  }
+
+  @Test
+  void norDoesADropOfCachedViews() {
+    Origin copy = decided(ADA, "views", SKY);
+    assertActs(dropViews("views"), copy);
+    finish(submit(ADA, request(REACH)));
+    List<CachedIndex> cached = cluster.state().all(CachedIndex.class);
+    assertFalse(cached.isEmpty());
+
+    assertRefused(PRECONDITION_FAILED, ask(dropViews("drawn"), copy.withRequestId("drawn")));
+    cluster.pass(Duration.ofMinutes(33).toMillis());
+    assertRefused(PRECONDITION_FAILED, ask(dropViews("views"), copy));
+    assertEquals(cached, cluster.state().all(CachedIndex.class));
+    assertActs(dropViews("again"), decided(ADA, "again", SKY));
   }
 
   @Test
@@ -381,6 +397,10 @@ class LateCopiesTest extends QueryScenario {
         cluster.pass(5);
       }
     }
+  }
+
+  private static LeaderRequest dropViews(String id) {
+    return new LeaderRequest.DropViews(ADA, id, "sky", Optional.empty());
   }
 
   private static LeaderRequest drain(boolean draining) {

@@ -213,6 +213,27 @@ class StaleRelationsTest extends QueryScenario {
   }
 
   @Test
+  void droppingAnInputThatHasChangedLiftsNoRefusal() {
+    save("sky", REACH);
+    append(10);
+    drop("sky", Optional.of("edge"));
+    cluster.replaceLeader();
+
+    assertTrue(refusalOfReading("sky.reach").contains("edge in data set sky has gained rows"));
+  }
+
+  @Test
+  void norDoesDroppingTheStepsAfterOneThatWasReplaced() {
+    save("sky", REACH);
+    save("sky", copy("sky.reach", "step"));
+    save("sky", copy("sky.step", "last"));
+    save("sky", REACH);
+    drop("sky", Optional.of("step"));
+
+    assertTrue(refusalOfReading("sky.last").contains("reach in data set sky has been replaced"));
+  }
+
+  @Test
   void aRecipeGoesWithItsLastRelation() {
     save("sky", REACH);
     save("sky", REACH);

@@ -137,8 +137,7 @@ public final class BackupFolder implements AutoCloseable {
   public void writeRecipe(BackupApi.RecipeFile file, byte[] json) throws IOException {
     requireUnderWay();
     if (json.length != file.bytes() || BackupReader.checksum(json) != file.crc32()) {
-      throw Refusal.badRequest(
-          "the commit's relations are not those that /api/v1/backups gave out");
+      throw Refusal.failed("an input of a saved relation was dropped during the backup");
     }
     publish(file.fileName(), out -> out.write(json));
   }

@@ -42,7 +42,9 @@ record RecipeRoutes(ClusterService service) {
         Invocations.info(recipe.request()),
         blocks,
         recipe.inputs().stream().map(RecipeRoutes::info).toList(),
-        recipe.superseded().stream().map(RecipeRoutes::info).toList());
+        recipe.superseded().stream().map(RecipeRoutes::info).toList(),
+        new TreeMap<>(recipe.pastChanges()),
+        recipe.formerDataset().isEmpty() ? null : recipe.formerDataset());
   }
 
   /** The recipe of a backup. Another cluster's versions mean nothing here. */
@@ -79,7 +81,9 @@ record RecipeRoutes(ClusterService service) {
         request,
         info.inputs().stream().map(input -> read(input, isOwn)).toList(),
         info.outputs(),
-        info.superseded().stream().map(input -> read(input, isOwn)).toList());
+        info.superseded().stream().map(input -> read(input, isOwn)).toList(),
+        info.pastChanges(),
+        requireNonNullElse(info.formerDataset(), ""));
   }
 
   private RecipeInfo show(RouteRequest request) {
