@@ -79,6 +79,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [outside checks](outside-checks.md), [and on one machine](checks-on-one-machine.md) | Earlier runs on real machines, and the bugs that they found |
 | [workloads](workloads.md) | Synthetic data, and the opponents that run on it |
 | [counting resources](counting-resources.md) | Network, disk, processor and hops for each stage and load, and the test that holds them |
+| [realistic workloads](realistic-workloads.md) | A universe with a real run's statistics, a graph with many routes, and the baseline on them |
 | [raw output](raw-output.md) | Reading what simulation codes write, and what the library checks of its data |
 | [the record of a simulation](simulation-record.md) | A data set records its run, and the leader refuses an append from another |
 | [missing snapshots](missing-snapshots.md) | The library steps through the snapshots that were loaded, and keeps its cached counts |

@@ -9,16 +9,19 @@ import org.accrete.client.api.QueryStatus;
  * @param hops of all the query's stages, and not for each row
  */
 record RowCost(double cpuNanos, double networkBytes, double diskBytes, int hops) {
-  static RowCost of(LoadApi.Status load, double rows) {
+  static RowCost of(LoadApi.Status load, long rows) {
     return new RowCost(
-        1e9 * load.cpuSeconds() / rows, load.networkBytes() / rows, load.diskBytes() / rows, 0);
+        1e9 * load.cpuSeconds() / rows,
+        (double) load.networkBytes() / rows,
+        (double) load.diskBytes() / rows,
+        0);
   }
 
-  static RowCost of(QueryStatus query, double rows) {
+  static RowCost of(QueryStatus query, long rows) {
     return new RowCost(
         1e9 * query.cpuSeconds() / rows,
-        query.networkBytes() / rows,
-        query.diskBytes() / rows,
+        (double) query.networkBytes() / rows,
+        (double) query.diskBytes() / rows,
         query.stages().stream().mapToInt(QueryStatus.Stage::hops).sum());
   }
 }
