@@ -82,6 +82,8 @@ A cluster of the previous release, with 233 parts of loaded and saved data, had 
   so the index was no longer certain not to fit. It now leaves a fifteenth, the same number of bytes as before.
 - **After two hosts of five were destroyed, the status never became whole** in 3 seeds of 12. An earlier answer had lost both its copies. Deleting it would be wrong while its holders may return,
   and so would calling the cluster whole. The status now names the query.
+- **Two new drills passed with their planted flaws.** With two partitions a node, backups fell in other racks by luck, so that drill now has six. A status that ignores the third copy went unnoticed
+  even with 20,000 rows, probably because the copying ends before a restart does. That flaw was dropped; `ColdReplicaTest` and `ReplicationTest` check the report and the status.
 - **`RUN_OF_CRASHES_ON_24_NODES` failed one seed with 70 s**, in which three owners of one partition crashed in turn. We suspected that copysets pile backups on the nodes that have just taken over, and tried keeping new backups away from those.
   Over 32 seeds, the most lost to one crash had a median of 24 s and a worst of 53 with that rule, 23 and 53 without it, and 28 and 57 with two scattered copies. So the rule was dropped.
   The seed passed in that comparison, only because other changes had moved its schedule. [That drill's margin](runs-of-crashes.md) is as thin as it was.

@@ -34,7 +34,7 @@ final class ThirdCopyDrills {
               ThirdCopyDrills::rackDestroyed),
           new Drill(
               "RACK_DESTROYED_BEFORE_THE_THIRD_COPY",
-              DrillSettings.of(9).withRacks(RACKS).withCopies(2),
+              DrillSettings.of(9).withPartitionsFollowingSize().withRacks(RACKS).withCopies(2),
               ThirdCopyDrills::rackDestroyedAfterALoad),
           new Drill(
               "THIRD_COPY_IS_ADDED_LATER",
@@ -77,6 +77,10 @@ final class ThirdCopyDrills {
   static void rackDestroyed(DrillCluster cluster) {
     destroyUnderAQuery(cluster, someRack(cluster));
     requireCopies(cluster, 3);
+    requireTwoRacks(cluster);
+  }
+
+  private static void requireTwoRacks(DrillCluster cluster) {
     cluster.assertAtMost(
         "parts in one rack",
         cluster.copies().stored().stream().filter(part -> cluster.copies().racks(part) < 2).count(),
@@ -86,6 +90,7 @@ final class ThirdCopyDrills {
   /** The two copies at which a load is acknowledged are in different racks. */
   static void rackDestroyedAfterALoad(DrillCluster cluster) {
     long query = cluster.submit(paths(cluster, 1));
+    requireTwoRacks(cluster);
     cluster.destroy(someRack(cluster));
     cluster.finish(query);
     cluster.dropViewsUnder(query);
@@ -162,14 +167,20 @@ final class ThirdCopyDrills {
     return cluster.rackOf(cluster.random().pick(cluster.nodes()));
   }
 
+  private static void requireAtLeast(DrillCluster cluster, int copies) {
+    cluster.assertAtMost(
+        "parts that lack a copy",
+        cluster.copies().stored().stream()
+            .filter(part -> cluster.copies().hosts(part) < copies)
+            .count(),
+        0);
+  }
+
   /** Once spare files have gone, loaded data has so many copies, and nothing else more than two. */
   private static void requireCopies(DrillCluster cluster, int copies) {
     cluster.settle();
+    requireAtLeast(cluster, copies);
     List<Part> stored = cluster.copies().stored();
-    cluster.assertAtMost(
-        "parts that lack a copy",
-        stored.stream().filter(part -> cluster.copies().hosts(part) < copies).count(),
-        0);
     cluster.advance(30 * SECOND);
     long surplus =
         cluster.state().all(TableParts.class).stream()

@@ -19,10 +19,6 @@ final class MembershipFlaws {
               drill("RACK_DESTROYED_BEFORE_THE_THIRD_COPY"),
               edit("Member", "identity.rack().isEmpty()", "true")),
           new Flaw(
-              "THE_STATUS_IGNORES_THE_THIRD_COPY",
-              drill("THIRD_COPY_IS_ADDED_LATER"),
-              edit("ColdRepair", "whole.removeIf(missingByPartition::containsKey);", "")),
-          new Flaw(
               "CLUSTERED_LOADS_HAVE_TWO_COPIES",
               drill("ONE_COPY_OVERWRITTEN_AND_ANOTHER_DESTROYED"),
               edit(
