@@ -41,6 +41,8 @@ started from. They are not in this repository, and figures from them are marked 
 | [coordinators](coordinators.md) | Quick elections, and disks that go back in time |
 | [replacing coordinators](replacing-coordinators.md) | A worker takes a lost coordinator's place, and nodes find it |
 | [cluster identity](cluster-identity.md) | Empty, old and foreign folders; a schema for the log |
+| [init and recover](init-and-recover.md) | Only an operator makes a cluster, and each has a secret of its own |
+| [growing coordinators](growing-coordinators.md) | Three on three hosts and five on five, spread over racks; why they must also shrink |
 | [failure detection](failure-detection.md) | Noticing a lost node without blaming a healthy one |
 | [one of each](one-of-each.md) | Mechanisms that were switched off, those that were kept, and each module's size |
 | [placement](placement.md) | How many partitions, and where their backups go |

@@ -12,3 +12,5 @@ on.
 
 **Test.** `CoordinatorLimitsTest.nothingIsCommittedOnOneHostWhileAnotherVotes` passes, and `theSmallerOfTwoHostsGoesOnAlone` is expected to
 fail.
+
+**Since then.** [`accrete recover`](init-and-recover.md) replaces the copying by hand. `theSmallerOfTwoHostsWaitsUntilItIsRecovered` asserts the wait, which is a limit, and the recovery.

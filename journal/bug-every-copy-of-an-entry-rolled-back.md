@@ -12,3 +12,5 @@ disks return, or the operator [gives the decision up](../docs/operations.md#a-wr
 
 **Test.** `WrongStartTest` has the refusal, for one coordinator and for three. `CoordinatorLimitsTest.aDecisionSurvivesTheRollbackOfBothItsCopies` asks for the decision itself, and is expected to fail.
 `aDecisionThatTheThirdHasSurvivesTwoRollbacks` passes.
+
+**Since then.** This is stated as a limit: every copy is gone. The test is now `aDecisionIsLostWithBothItsCopies`, and the operator gives the decision up with [`accrete recover`](init-and-recover.md).

@@ -1,6 +1,6 @@
 # A cluster that had grown still died with its first machine
 
-Found by the tester of the operator's tools. **It is fixed for a cluster that began with two coordinators on two hosts, and open for one that began on one host.**
+Found by the tester of the operator's tools. **It is fixed.** The last paragraph says how; the rest is the earlier attempt.
 
 **How it showed.** `cluster start --nodes 1`, `cluster add --nodes 3`, a load, and then the loss of the first node's folder. The parts were on the other three hosts,
 and nothing could read them. A cluster begun with two nodes stalled until a log was copied by hand. The status and `load` warned, but no command could act on the warning.
@@ -28,3 +28,6 @@ Refusing loads in such a cluster was not tried. It would keep promise 3 only by 
 
 **Tests.** `GrowthTest`, and in `CoordinatorReplacementTest`: `oneThatBeganOnTwoHostsGainsAThirdCoordinator`, `coordinatorsThatMayHaveBegunOnOneHostStayThere` and
 `norDoTwoOnOneHostGainAThird`. `aClusterThatBeganOnOneHostGetsItsLogOntoAnother` is expected to fail.
+
+**Fixed since.** Both rivals needed the grown cluster's secret. A reinstalled machine now founds nothing, and a cluster [leaves its one host with a new secret](init-and-recover.md), so [coordinators can grow](growing-coordinators.md).
+The tests above gave way to `CoordinatorGrowthTest` and `ClusterIdentityTest`. A cluster that an earlier release let grow keeps its secret, and with it the second rival, until it is recovered once.

@@ -15,3 +15,5 @@ The cost is availability. A deliberate restore now needs the operator's word on 
 What is left cannot be fixed. Let every machine that runs be put back whole, with at most one host of workers missing. They then hold the very bytes that they would hold if nothing had happened since, and that host had died. They must serve in the second case, so they serve in the first. A worker that was restored with the coordinators also vouches for them; waiting for every worker would stop a large cluster after most power cuts.
 
 **Test.** `WrongStartTest`, `CoordinatorRecordTest`, and in `WrongFolderTest`, `oldCoordinatorsServeNobodyUntilTheNodeThatKnowsMoreGivesThatUp` and `coordinatorsThatRestartAloneServeOnceAWorkerHasVouchedForTheirLog`. The drills and `CoordinatorsTest` used to run queries on the wrong coordinators, to provoke deletions. They now check the refusal, waive it, and then go on as before. `CoordinatorsTest` then deletes the records of the history that it let go on.
+
+**Since then.** The operator's word is now [`accrete recover`](init-and-recover.md), which draws a new identity. Neither deleting `last-seen` nor `cluster drain` gives up what a node of this cluster has seen.

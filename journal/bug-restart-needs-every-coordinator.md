@@ -15,3 +15,6 @@ bounds the exposure.
 
 **Test.** `CoordinatorLimitsTest.twoOfThreeGoOnAfterARestart` is expected to fail.
 `BadDiskTest.itElectsNobodyWhileTheOnlyOtherCopyIsAway` is the case that forbids it, and `fourOfFiveGoOnAfterARestart` passes.
+
+**Since then.** Five hosts [get five coordinators](growing-coordinators.md) by themselves. On three or four the wait remains, as a limit, and `accrete recover` ends it in place of `trust-this-disk`.
+`twoOfThreeWaitAfterARestartUntilTheyAreRecovered` asserts both.

@@ -13,3 +13,5 @@ The bug is left for tokens that were made after the backup that the coordinators
 at a fast clock is enough to put all later numbers ahead, until the time catches up. The restored log has no record of them, and a wider range would only move the bound. `revoke --token` or new credentials end such a token.
 
 **Test.** `RevocationTest`, of which `aTokenThatARestoreTookFromTheLogIsRevokedThoughAFastClockMadeIt` is expected to fail, and `AccessTest.anAnalystsRevocationCoversAnOlderReleasesTokenFromAFastClock`.
+
+**Fixed since.** Coordinators go on from a backup only through [`accrete recover`](init-and-recover.md), whose new secret voids every earlier token. That test moved to `WrongStartTest`, and passes.

@@ -9,3 +9,5 @@
 What is left cannot be fixed. Founders with no folder, no record and nobody to contradict them have the bytes and the command line of a first start, which must succeed. A flag or a command for founding would only be one more record, which the script that made the first cluster would supply again.
 
 **Test.** `CoordinatorRecordTest`, `WrongStartTest.aFounderThatCannotKeepARecordFoundsNothingButStillServesItsCluster`, `CoordinatorsTest.foundersOnEmptyFoldersFoundNothingThoughNoOtherNodeRuns`, and the fault runner's wrong start. Without the records: `WrongFolderTest.norDoFoundersAtTheAddressesOfAnotherClustersCoordinators` and `norFoundersThatHaveNoDataYet`, while `foundersThatNobodyContradicts` is expected to fail.
+
+**Fixed since.** "Cannot be fixed" was wrong. A command for founding is more than a record if it [also draws the secret](init-and-recover.md). No node founds a cluster now, and `WrongStartTest.foundersThatNobodyContradicts` passes.

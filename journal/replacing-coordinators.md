@@ -59,4 +59,4 @@ Now only a refused connection or silence counts. There was no second election in
 ## Still open
 
 While the cluster is degraded, a restart of a second coordinator stalls it until the first returns or the operator vouches for
-the disk. Five coordinators ride that out; the cluster does not grow to five by itself.
+the disk. Five coordinators ride that out; the cluster [now grows to five](growing-coordinators.md) on five hosts.
