@@ -199,13 +199,13 @@ def test_the_editor_knows_the_data_set_and_shows_warnings_and_parameters(browser
 
 
 def test_a_stale_relation_is_marked(browser, cluster):
-    cluster.load("lanes", {"edge": [(1, 2)]})
-    cluster.query("?- edge(x, _).", "lanes", save_as="lanes")
-    cluster.load("lanes", {"edge": [(2, 3)]}, append=True)
+    cluster.load("alleys", {"edge": [(1, 2)]})
+    cluster.query("?- edge(x, _).", "alleys", save_as="alleys")
+    cluster.load("alleys", {"edge": [(2, 3)]}, append=True)
     browser.sign_in(cluster)
     browser.sees(".badge", "stale")
-    browser.click("lanes")
-    browser.sees(".notice", "answer is stale: edge in data set lanes has gained rows")
+    browser.click("alleys")
+    browser.sees(".notice", "answer is stale: edge in data set alleys has gained rows")
 
 
 def test_an_answer_is_paged_through_and_downloaded(browser, cluster, tmp_path):

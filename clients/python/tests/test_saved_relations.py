@@ -69,12 +69,12 @@ def test_a_result_that_was_saved_elsewhere_is_read_with_a_warning(cluster):
 
 
 def test_a_restored_relation_follows_its_restored_inputs(cluster, allowed):
-    cluster.load("kept", EDGES)
-    save_near(cluster, "kept", "kept")
-    cluster.backup("kept", allowed / "backups" / "fresh")
-    cluster.load("kept", MORE, append=True)
-    cluster.backup("kept", allowed / "backups" / "stale")
-    cluster.drop("kept")
+    cluster.load("near-kept", EDGES)
+    save_near(cluster, "near-kept", "near-kept")
+    cluster.backup("near-kept", allowed / "backups" / "fresh")
+    cluster.load("near-kept", MORE, append=True)
+    cluster.backup("near-kept", allowed / "backups" / "stale")
+    cluster.drop("near-kept")
 
     cluster.restore("was-fresh", allowed / "backups" / "fresh")
     assert len(near(cluster, "was-fresh")) == 1
@@ -117,37 +117,37 @@ def test_no_command_is_offered_that_would_read_the_former_data_set(cluster, allo
 
 
 def test_a_restored_result_still_follows_another_data_set(cluster, allowed):
-    cluster.load("outside", EDGES)
-    save_near(cluster, "outside", "result")
+    cluster.load("near-source", EDGES)
+    save_near(cluster, "near-source", "result")
     cluster.backup("result", allowed / "backups" / "result")
     cluster.restore("result-again", allowed / "backups" / "result")
     assert stale(cluster, "result-again") == []
 
-    cluster.load("outside", MORE, append=True)
+    cluster.load("near-source", MORE, append=True)
     assert stale(cluster, "result-again") == ["near"]
 
 
 def test_a_recipe_keeps_many_facts_and_is_checked_when_restored(cluster, allowed):
-    cluster.load("many", EDGES)
+    cluster.load("near-many", EDGES)
     starts = [(x, f"name {x}") for x in range(150_000)]
-    cluster.query(NEAR, "many", {"start": starts}, save_as="many")
+    cluster.query(NEAR, "near-many", {"start": starts}, save_as="near-many")
     folder = allowed / "backups" / "facts"
-    cluster.backup("many", folder)
-    cluster.restore("many-again", folder)
+    cluster.backup("near-many", folder)
+    cluster.restore("near-copy", folder)
 
     before, after = (
         cluster._connection.json("GET", f"datasets/{name}/relations/near/recipe")
-        for name in ("many", "many-again")
+        for name in ("near-many", "near-copy")
     )
     assert after["submission"]["fact_rows"] == {"start": len(starts)}
     assert after["blocks"] == before["blocks"]
-    assert [each["dataset"] for each in after["inputs"]] == ["many-again"]
+    assert [each["dataset"] for each in after["inputs"]] == ["near-copy"]
 
     [file] = folder.glob("recipe-*.json")
     file.write_bytes(file.read_bytes().replace(b"near", b"fear"))
     with pytest.raises(accrete.InputError, match="not the recipe that was backed up"):
         cluster.restore("damaged", folder)
-    for name in ("many", "many-again"):
+    for name in ("near-many", "near-copy"):
         cluster.drop(name)
 
 
