@@ -133,6 +133,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [one bad bit could make a coordinator forget who the coordinators are](bug-rotten-configuration-index.md) | fixed |
 | [a drained coordinator kept using a processor](bug-drained-coordinator-stays-busy.md) | fixed |
 | [the status's JSON did not say that the coordinators share a host](bug-status-omits-shared-host.md) | fixed |
+| [`recover` could lose a cluster, or choose the wrong log](bug-recover-loses-a-log.md) | fixed |
 | [a cluster that had grown still died with its first machine](bug-grown-cluster-has-one-coordinator.md) | fixed for two coordinators on two hosts; open for one host, where the fix gave wrong answers and was undone |
 | [a moment's delay let slow followers depose a healthy leader](bug-late-status-deposes-leader.md) | fixed |
 | [coordinators that all had new addresses waited, with no way forward](bug-new-addresses.md) | they still wait, and the guide has a procedure |

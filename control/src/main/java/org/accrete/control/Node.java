@@ -281,7 +281,10 @@ public final class Node implements Network.Receiver {
             .ifPresent(refusal -> sender.send(request.identity().id(), refusal));
       }
       case ControlMessage.Referral referral -> coordinators.refer(referral.coordinators());
-      case ControlMessage.JoinRefused(String reason) -> keptOut(reason);
+      case ControlMessage.JoinRefused(String reason) -> {
+        keptOut(reason);
+        ifLeading(leader -> leader.membership().joinRefused(from));
+      }
       case ControlMessage.Suspicion doubt ->
           ifLeading(leader -> leader.membership().suspicion(from, doubt));
       case ControlMessage.Call call -> ifLeading(leader -> leader.ask(from, call));

@@ -90,7 +90,35 @@ public record ClusterFolder(Path path) {
   }
 
   Path pidFile(LocalClusterConfig.Node node) {
-    return path.resolve("pids").resolve(node.name());
+    return pids().resolve(node.name());
+  }
+
+  /** Notes whose the process ids are, and forgets those that were copied from another folder. */
+  void claimPids() throws IOException {
+    if (hasCopiedPids()) {
+      for (LocalClusterConfig.Node node : config().nodes()) {
+        Files.deleteIfExists(pidFile(node));
+      }
+    }
+    Files.createDirectories(pids());
+    Files.writeString(pidsOwnerFile(), path.toRealPath().toString());
+  }
+
+  /** A copy of a running cluster's folder must not take the original's processes for its own. */
+  boolean hasCopiedPids() throws IOException {
+    if (Files.notExists(pidsOwnerFile())) {
+      return false;
+    }
+    Path owner = path.resolve(Files.readString(pidsOwnerFile()));
+    return Files.exists(owner) && !Files.isSameFile(owner, path);
+  }
+
+  private Path pids() {
+    return path.resolve("pids");
+  }
+
+  private Path pidsOwnerFile() {
+    return path.resolve("pids.owner");
   }
 
   private Path layoutFile() {

@@ -20,6 +20,8 @@ import org.accrete.server.security.OwnerOnly;
 public final class LocalCluster {
   private static final Duration TIME_TO_EXIT = Duration.ofSeconds(5);
 
+  private static final Duration TIME_TO_SERVE = Duration.ofSeconds(30);
+
   /** How often a command looks at processes of this machine that it waits for. */
   public static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -57,18 +59,23 @@ public final class LocalCluster {
   }
 
   /**
-   * Adds nodes, and starts none. A cluster that thereby leaves its one host is stopped, and
+   * Adds nodes, and does not start them. A cluster that thereby leaves its one host is stopped, and
    * recovered with coordinators on several. Returns whether that was so.
    */
-  public boolean add(int nodes) throws IOException {
+  public boolean add(int nodes, Terminal terminal) throws IOException {
     LocalClusterConfig before = folder.config();
-    reconfigure(before.settings(), nodes);
-    boolean leavesItsHost = before.hasOneHost() && !folder.config().hasOneHost();
-    if (leavesItsHost) {
-      stop();
-      recover(latestLog());
+    if (!before.leavesItsHostWith(nodes)) {
+      reconfigure(before.settings(), nodes);
+      return false;
     }
-    return leavesItsHost;
+    // A recovery gives up whatever the log lacks, and a cluster serves only if it lacks nothing.
+    startAllOrNone(terminal);
+    var _ = folder.connect(TIME_TO_SERVE).datasets();
+    stop();
+    Survivor survivor = latestLog();
+    reconfigure(before.settings(), nodes);
+    recover(survivor);
+    return true;
   }
 
   /** The latest of the logs in the nodes' folders. The nodes must be stopped. */
@@ -116,6 +123,7 @@ public final class LocalCluster {
       }
       down.forEach(launcher -> requireFreePort(launcher.node()));
       OwnerOnly.folder(folder.logs());
+      folder.claimPids();
       for (NodeLauncher launcher : down) {
         launched.add(
             new StartupWaiter.Launched(launcher.node(), launcher.launch(config, temporary)));

@@ -87,8 +87,9 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
             .toList());
   }
 
-  boolean hasOneHost() {
-    return nodes.size() <= settings.nodesPerHost();
+  boolean leavesItsHostWith(int moreNodes) {
+    int room = settings.nodesPerHost() - nodes.size();
+    return room >= 0 && moreNodes > room;
   }
 
   /**

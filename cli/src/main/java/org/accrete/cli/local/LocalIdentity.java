@@ -26,12 +26,18 @@ record LocalIdentity(ClusterFolder folder, LocalClusterConfig config) {
 
   /** Nodes that start with no log among them would only wait. */
   void requireALog() {
-    if (dataFolders().stream().noneMatch(Survivor::hasLog)) {
-      throw noLog();
+    if (dataFolders().stream().anyMatch(Survivor::hasLog)) {
+      return;
     }
+    throw dataFolders().stream().noneMatch(Survivor::hasFormerLog)
+        ? noLog()
+        : new CommandFailure(
+            CommandFailure.UNAVAILABLE,
+            ("the nodes' folders in %s have only earlier logs of the cluster. If a volume is"
+                    + " missing, mount it. Otherwise run `accrete recover --dir %<s`.")
+                .formatted(folder.path()));
   }
 
-  /** A log from before a recovery counts only if there is no later one. */
   Survivor latestLog() throws IOException {
     ClusterLineage lineage = credentials().lineage();
     List<Survivor> survivors = new ArrayList<>();
@@ -39,9 +45,7 @@ record LocalIdentity(ClusterFolder folder, LocalClusterConfig config) {
       Survivor.read(data, lineage).ifPresent(survivors::add);
     }
     return survivors.stream()
-        .max(
-            Comparator.comparingInt((Survivor each) -> -lineage.replaced().indexOf(each.cluster()))
-                .thenComparing(Survivor::log, SurvivingLog.BY_PROGRESS))
+        .max(Comparator.comparing(Survivor::log, SurvivingLog.BY_PROGRESS))
         .orElseThrow(this::noLog);
   }
 

@@ -37,7 +37,6 @@ record NodeLauncher(ClusterFolder folder, LocalClusterConfig.Node node) {
       command.add("--exit-with=" + ProcessHandle.current().pid());
     }
     Files.createDirectories(folder.log(node).getParent());
-    Files.createDirectories(folder.pidFile(node).getParent());
     Process process =
         new ProcessBuilder(command)
             .directory(folder.path().toFile())
@@ -52,6 +51,9 @@ record NodeLauncher(ClusterFolder folder, LocalClusterConfig.Node node) {
   /** The node's process, if it runs. Process ids are used again, so the command line must match. */
   Optional<ProcessHandle> find() {
     try {
+      if (folder.hasCopiedPids()) {
+        return Optional.empty();
+      }
       return ProcessHandle.of(Long.parseLong(Files.readString(folder.pidFile(node)).strip()))
           .filter(process -> process.info().commandLine().orElse("").contains(mark() + " "));
     } catch (IOException | NumberFormatException neverStarted) {

@@ -155,6 +155,11 @@ public final class MembershipManager {
     }
   }
 
+  /** As {@link RefusedNodes#refusedBy}. */
+  public void joinRefused(NodeId by) {
+    refusedNodes.refusedBy(by);
+  }
+
   public void probeAnswered(NodeId from, ControlMessage.ProbeReply reply) {
     long incarnation = reply.incarnation();
     listening.answered(from);

@@ -121,12 +121,22 @@ final class RefusedNodes {
 
   /** Tells the node and the operator why it stays out. */
   void refuse(NodeId node, String reason) {
-    if (!refused.containsKey(node) || !isRecent(refused.get(node))) {
+    if (!isRecentlyRefused(node)) {
       workingState.logAfterCommit(reason);
     }
     refused.put(node, new Refused(reason, workingState.millis()));
     workingState.afterCommit(
         () -> context.sender().send(node, new ControlMessage.JoinRefused(reason)));
+  }
+
+  /**
+   * Another leader has refused this one, so one of them is on an old folder. Each must see the
+   * other's position, or the one that nobody asks to join would go on serving.
+   */
+  void refusedBy(NodeId leader) {
+    if (!isRecentlyRefused(leader)) {
+      context.sender().send(leader, new ControlMessage.Probe());
+    }
   }
 
   /** Why no client may be served, if that is so. */
@@ -209,6 +219,10 @@ final class RefusedNodes {
 
   private boolean isOfThisCluster(HistoryConflict conflict) {
     return conflict.position().cluster() == workingState.state().history().cluster();
+  }
+
+  private boolean isRecentlyRefused(NodeId node) {
+    return refused.containsKey(node) && isRecent(refused.get(node));
   }
 
   private boolean isRecent(Refused node) {

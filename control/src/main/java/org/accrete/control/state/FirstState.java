@@ -1,6 +1,8 @@
 package org.accrete.control.state;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 
 /** The state that a cluster's log begins with. Only an operator's command makes one. */
@@ -31,11 +33,27 @@ public final class FirstState {
             farBeyond(used.nextQuery()),
             farBeyond(used.lastVersion())));
     state.all(HistoryConflict.class).forEach(conflict -> state.remove(conflict.key()));
-    List<String> hosts = coordinators.stream().map(state::hostOf).distinct().toList();
-    if (hosts.size() == 1) {
-      confineTo(hosts.getFirst(), state);
-    }
+    onlyHost(state, coordinators).ifPresent(host -> confineTo(host, state));
     return begin(cluster, last.version() + 1, last.time(), state);
+  }
+
+  /** The members that a cluster with these coordinators would keep out, being on one host. */
+  public static List<NodeId> keptOut(LogEntry last, List<NodeId> coordinators) {
+    Catalogue state = new Catalogue();
+    state.apply(last.edits());
+    return onlyHost(state, coordinators).stream()
+        .flatMap(host -> liveElsewhere(host, state))
+        .map(Member::id)
+        .toList();
+  }
+
+  private static Optional<String> onlyHost(Catalogue state, List<NodeId> coordinators) {
+    List<String> hosts = coordinators.stream().map(state::hostOf).distinct().toList();
+    return hosts.stream().findAny().filter(_ -> hosts.size() == 1);
+  }
+
+  private static Stream<Member> liveElsewhere(String host, Catalogue state) {
+    return state.view().live().stream().filter(member -> !member.host().equals(host));
   }
 
   private static long farBeyond(long number) {
@@ -45,9 +63,7 @@ public final class FirstState {
   private static void confineTo(String host, Catalogue state) {
     Epoch epoch = state.epoch();
     state.put(new Epoch(epoch.number(), epoch.leader(), epoch.reportVersion(), false));
-    state.view().live().stream()
-        .filter(member -> !member.host().equals(host))
-        .forEach(member -> state.put(member.evicted()));
+    liveElsewhere(host, state).forEach(member -> state.put(member.evicted()));
   }
 
   /**

@@ -288,6 +288,12 @@ final class LeaderFixture implements Consensus {
     pass(100);
   }
 
+  /** The node leads too, and has refused this leader. */
+  void refusedBy(int node) {
+    leader.membership().joinRefused(Members.id(node));
+    pass(50);
+  }
+
   void kill(int node) {
     up.remove(Members.id(node));
     leader.membership().refused(Members.id(node));

@@ -74,6 +74,15 @@ class WrongFolderTest extends QueryScenario {
     assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
   }
 
+  /** Such as the first machine of a cluster that has grown, restored from its time alone. */
+  @Test
+  void aLeaderThatAnotherRefusesAsksWhatThatHasSeenAndStopsServing() {
+    cluster.folders.put(Members.id(3), new HistoryPosition(now.cluster(), -1, version + 1));
+    assertInstanceOf(LeaderReply.Policy.class, answerToAClient());
+    cluster.refusedBy(3);
+    assertUnavailable(answerToAClient());
+  }
+
   @Test
   void theNodeStaysOutWhenTheHistoryHasForgottenThoseTerms() {
     HistoryPosition abandoned = new HistoryPosition(now.cluster(), -1, version + 1);

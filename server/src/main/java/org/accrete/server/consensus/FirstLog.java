@@ -24,20 +24,20 @@ import org.apache.ratis.util.ProtoUtils;
  * @param folder a node's {@code consensus} folder
  */
 public record FirstLog(Path folder, long cluster) {
-  private static final long TERM = 1;
   private static final long INDEX = 1;
 
   /** Writes it durably beside the log that is in use, and leaves that alone. */
-  public void stage(List<NodeId> coordinators, ChecksummedFile.Contents state) throws IOException {
+  public void stage(long term, List<NodeId> coordinators, ChecksummedFile.Contents state)
+      throws IOException {
     LogFolder staged = staged();
     Files.createDirectories(staged.segments());
     ChecksummedFile.write(
         Files.createDirectories(staged.snapshots())
-            .resolve(SimpleStateMachineStorage.getSnapshotFileName(TERM, INDEX)),
+            .resolve(SimpleStateMachineStorage.getSnapshotFileName(term, INDEX)),
         state);
     staged.keepConfiguration(
         LogEntryProto.newBuilder()
-            .setTerm(TERM)
+            .setTerm(term)
             .setIndex(INDEX)
             .setConfigurationEntry(
                 RaftConfigurationProto.newBuilder()

@@ -22,7 +22,7 @@ import org.apache.ratis.util.MD5FileUtil;
  * Where a coordinator keeps its {@code log}, a {@code reserve} of disk space, and whatever it has
  * taken out of use. The layout inside {@code log} is Ratis's.
  */
-record LogFolder(Path root) {
+record LogFolder(Path root, Path group) {
   /** Enough to commit the dropping of whatever filled the disk. */
   private static final int RESERVE_BYTES = 8 << 20;
 
@@ -33,12 +33,12 @@ record LogFolder(Path root) {
 
   private static final String KEPT = "kept_";
 
-  Path log() {
-    return root.resolve("log");
+  LogFolder(Path root) {
+    this(root, root.resolve("log").resolve(RatisIds.GROUP.getUuid().toString()));
   }
 
-  Path group() {
-    return log().resolve(RatisIds.GROUP.getUuid().toString());
+  Path log() {
+    return root.resolve("log");
   }
 
   Path segments() {
@@ -194,10 +194,15 @@ record LogFolder(Path root) {
     return new LogFolder(log().resolve("first-" + HistoryPosition.format(cluster)));
   }
 
+  /** The log that was last retired. */
+  LogFolder former() {
+    return new LogFolder(root, log().resolve("former"));
+  }
+
   /** For a log that the coordinators are known not to need. Only the last such log is kept. */
   void retireLog() throws IOException {
     if (hasLog()) {
-      Path former = log().resolve("former");
+      Path former = former().group();
       FileUtils.deleteFully(former);
       Files.move(group(), former);
       LogFiles.sync(log());

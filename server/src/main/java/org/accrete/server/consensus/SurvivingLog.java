@@ -24,9 +24,26 @@ public record SurvivingLog(
     return new LogFolder(folder).hasLog();
   }
 
-  /** Applies its entries. The last may never have been committed, but a leader did decide them. */
+  /** Whether that folder has a log that its node has retired. */
+  public static boolean formerIsIn(Path folder) {
+    return new LogFolder(folder).former().hasLog();
+  }
+
+  /**
+   * Applies its entries. The last may never have been committed, but a leader did decide them.
+   *
+   * <p>A node retires its log before it has fetched the next, whose only holder may then be lost.
+   * So the former log stands in for one that is missing or empty.
+   */
   public static SurvivingLog replay(Path folder, Consensus.StateMachine machine)
       throws IOException {
-    return LogRecovery.replay(new LogFolder(folder), machine);
+    LogFolder own = new LogFolder(folder);
+    SurvivingLog log = new SurvivingLog(0, -1, List.of(), Optional.empty());
+    for (LogFolder each : List.of(own, own.former())) {
+      if (each.hasLog() && log.lastIndex() < 0) {
+        log = LogRecovery.replay(each, machine);
+      }
+    }
+    return log;
   }
 }

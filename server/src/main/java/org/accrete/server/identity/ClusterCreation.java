@@ -26,6 +26,9 @@ import org.accrete.server.security.Credentials;
  * other.
  */
 public final class ClusterCreation {
+  /** More elections than a cluster holds between two recoveries. */
+  private static final long TERM_GAP = 1_000_000;
+
   private ClusterCreation() {}
 
   /**
@@ -49,7 +52,13 @@ public final class ClusterCreation {
                 .formatted(data, HistoryPosition.format(position.cluster())));
       }
       ClusterLineage lineage = new ClusterLineage(drawId(), List.of());
-      begin(folder, credentials, lineage, coordinators, FirstState.ofNewCluster(lineage.cluster()));
+      begin(
+          folder,
+          credentials,
+          lineage,
+          1,
+          coordinators,
+          FirstState.ofNewCluster(lineage.cluster()));
       return lineage.cluster();
     }
   }
@@ -60,14 +69,16 @@ public final class ClusterCreation {
       throws IOException {
     ClusterLineage before = credentials.lineage();
     List<Long> replaced =
-        Stream.concat(Stream.of(survivor.cluster(), before.cluster()), before.replaced().stream())
+        Stream.concat(
+                Stream.of(survivor.cluster(), DataFolder.clusterOf(data), before.cluster()),
+                before.replaced().stream())
             .filter(cluster -> cluster != 0)
             .distinct()
             .toList();
     ClusterLineage lineage = new ClusterLineage(drawId(), replaced);
     try (DataFolder folder = lock(data, lineage)) {
       LogEntry first = FirstState.recoveredFrom(survivor.state(), lineage.cluster(), coordinators);
-      begin(folder, credentials, lineage, coordinators, first);
+      begin(folder, credentials, lineage, firstTerm(survivor, lineage), coordinators, first);
     }
     Credentials.createWithTls(credentials.folder());
     return lineage.cluster();
@@ -100,15 +111,24 @@ public final class ClusterCreation {
     }
   }
 
+  /**
+   * Above every term of the clusters that are replaced. A machine that missed this recovery still
+   * has a log of one, which must not seem the latest at the next.
+   */
+  private static long firstTerm(Survivor survivor, ClusterLineage lineage) {
+    return TERM_GAP * Math.max(survivor.log().lastTerm() / TERM_GAP + 1, lineage.replaced().size());
+  }
+
   private static void begin(
       DataFolder folder,
       Credentials credentials,
       ClusterLineage lineage,
+      long term,
       List<NodeId> coordinators,
       LogEntry first)
       throws IOException {
     new FirstLog(folder.consensus(), lineage.cluster())
-        .stage(coordinators, out -> StoredCodec.write(LogEntry.class, first, out));
+        .stage(term, coordinators, out -> StoredCodec.write(LogEntry.class, first, out));
     credentials.renew(lineage);
     changeOver(folder, lineage.cluster());
   }

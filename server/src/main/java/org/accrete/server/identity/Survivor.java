@@ -16,6 +16,7 @@ import org.accrete.server.process.DataFolder;
 /**
  * A stopped coordinator's folder, from which a cluster can be recovered.
  *
+ * @param cluster that of the log, which a retired log need not share with its folder
  * @param state the last that its log reaches
  * @param seenVersion the latest that its node acted on, which the log may lack
  */
@@ -26,9 +27,13 @@ public record Survivor(
     return SurvivingLog.isIn(DataFolder.consensusIn(data));
   }
 
+  public static boolean hasFormerLog(Path data) {
+    return SurvivingLog.formerIsIn(DataFolder.consensusIn(data));
+  }
+
   /** Nothing, if the folder has no log, or none of it can be read. */
   public static Optional<Survivor> read(Path data, ClusterLineage lineage) throws IOException {
-    if (!hasLog(data)) {
+    if (!hasLog(data) && !hasFormerLog(data)) {
       return Optional.empty();
     }
     try (DataFolder folder = ClusterCreation.lock(data, lineage)) {

@@ -164,7 +164,7 @@ final class TestCoordinators implements AutoCloseable {
   private void begin(int member, Entries state, List<NodeId> coordinators) {
     FirstLog log = new FirstLog(folder(member), 1);
     try {
-      log.stage(coordinators, state::snapshot);
+      log.stage(1, coordinators, state::snapshot);
       log.install();
       log.finish();
     } catch (IOException e) {

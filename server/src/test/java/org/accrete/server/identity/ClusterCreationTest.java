@@ -47,7 +47,9 @@ class ClusterCreationTest {
   void aCrashDuringARecoveryLeavesOneClusterOrTheOther(int steps) throws IOException {
     FirstLog log = new FirstLog(DataFolder.consensusIn(data), NEXT);
     log.stage(
-        COORDINATORS, out -> StoredCodec.write(LogEntry.class, FirstState.ofNewCluster(NEXT), out));
+        1,
+        COORDINATORS,
+        out -> StoredCodec.write(LogEntry.class, FirstState.ofNewCluster(NEXT), out));
     if (steps > 1) {
       credentials.renew(new ClusterLineage(NEXT, List.of(first)));
     }
@@ -68,7 +70,7 @@ class ClusterCreationTest {
     try (DataFolder folder = ClusterCreation.open(away, credentials.lineage())) {
       folder.identity().record(new LastSeen(new HistoryPosition(first, 5, 500), COORDINATORS));
       FirstLog log = new FirstLog(folder.consensus(), first);
-      log.stage(COORDINATORS, _ -> {});
+      log.stage(1, COORDINATORS, _ -> {});
       log.install();
     }
     Path table = Files.createFile(away.resolve("store/table"));
@@ -88,6 +90,46 @@ class ClusterCreationTest {
     IdCounters next = state.counters();
     assertTrue(next.nextTable() > 1L << 32);
     assertEquals(List.of(2_000_000L, 2_000_000L), List.of(next.nextQuery(), next.lastVersion()));
+  }
+
+  @Test
+  void theLogOfAMachineThatMissedARecoveryDoesNotSeemTheLatest() throws IOException {
+    Survivor missed = Survivor.read(coordinator("away", 70), credentials.lineage()).orElseThrow();
+    ClusterCreation.recover(survivor(), data, credentials, COORDINATORS);
+    assertTrue(survivor().log().lastTerm() > missed.log().lastTerm());
+
+    // A recovery that is done again, from that log, replaces the first.
+    long before = survivor().log().lastTerm();
+    ClusterCreation.recover(missed, data, credentials, COORDINATORS);
+    assertTrue(survivor().log().lastTerm() > before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetiredLogServesIfTheRecoveredOneIsLostBeforeItIsCopied(boolean keepsCredentials)
+      throws IOException {
+    Path other = coordinator("other", 3);
+    ClusterCreation.recover(survivor(), data, credentials, COORDINATORS);
+    ClusterCreation.open(other, credentials.lineage()).close();
+
+    Credentials next = keepsCredentials ? credentials : new Credentials(root.resolve("next"));
+    Survivor retired = Survivor.read(other, next.lineage()).orElseThrow();
+    assertEquals(first, retired.cluster());
+    long last = ClusterCreation.recover(retired, other, next, COORDINATORS);
+    assertEquals(last, Survivor.read(other, next.lineage()).orElseThrow().cluster());
+  }
+
+  /** The folder of another coordinator of the first cluster. */
+  private Path coordinator(String name, long term) throws IOException {
+    try (DataFolder folder = ClusterCreation.open(root.resolve(name), credentials.lineage())) {
+      FirstLog log = new FirstLog(folder.consensus(), first);
+      LogEntry state = FirstState.ofNewCluster(first);
+      log.stage(term, COORDINATORS, out -> StoredCodec.write(LogEntry.class, state, out));
+      log.install();
+      log.finish();
+      folder.moveTo(first);
+      return folder.root();
+    }
   }
 
   private Survivor survivor() throws IOException {

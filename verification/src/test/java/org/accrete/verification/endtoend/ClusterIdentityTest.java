@@ -14,6 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.control.port.ClusterLineage;
+import org.accrete.server.identity.ClusterCreation;
+import org.accrete.server.security.Credentials;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -143,9 +146,11 @@ class ClusterIdentityTest {
     JsonNode survivor = coordinators(shell.json("cluster status")).getLast();
     String address = survivor.get("id").asText();
     shell.json("cluster stop");
-    shell.json(
-        "recover --credentials cluster/credentials --data %s --coordinators %s"
-            .formatted(folder(survivor), address));
+    JsonNode recovered =
+        shell.json(
+            "recover --credentials cluster/credentials --data %s --coordinators %s"
+                .formatted(folder(survivor), address));
+    assertTrue(recovered.get("may_be_lost").toString().contains("cannot join"));
     startNode(address, folder(survivor).toString(), "cluster/credentials");
     shell.until("cluster status", now -> now.get("ready").asBoolean());
     assertEquals(answer, shell.json(QUERY).get("outputs"));
@@ -183,6 +188,54 @@ class ClusterIdentityTest {
     JsonNode warned = shell.until("cluster status", now -> !now.get("warnings").isEmpty());
     assertTrue(warned.at("/warnings/0").asText().contains("copies of one folder"));
     assertEquals(status.get("nodes").size(), warned.get("nodes").size());
+  }
+
+  @Test
+  void aClusterOnAnOldLogIsNotRecoveredByAddingAHost() throws Exception {
+    JsonNode before =
+        shell.json("cluster start --dir cluster --nodes 2 --nodes-per-host 2" + SMALL);
+    shell.json("cluster stop");
+    shell.script("cp -a cluster/node0 old").expect(0);
+    shell.json("cluster start");
+    shell.json("generate graph --rows 1k --dataset web");
+    shell.json("cluster stop");
+    shell
+        .script("mv cluster/node0 right; mv old cluster/node0; rm -r cluster/credentials/founded")
+        .expect(0);
+    shell.run("cluster add").expect(CommandFailure.BAD_INPUT, "old folders");
+
+    shell
+        .script("rm -r cluster/node0 cluster/credentials/founded; mv right cluster/node0")
+        .expect(0);
+    assertEquals(before.get("cluster_id"), shell.json("cluster start").get("cluster_id"));
+    shell.json("cluster stop");
+    shell.json("cluster add");
+    shell.json(QUERY);
+  }
+
+  @Test
+  void theClusterOutlivesTheMachineThatHasJustRecoveredIt() throws Exception {
+    JsonNode answer = startWithData(3);
+    shell.until("cluster status", now -> !now.get("degraded").asBoolean());
+    shell.json("recover");
+    Folders.delete(shell.path("cluster/node0"));
+    ClusterLineage lineage = new Credentials(shell.path("cluster/credentials")).lineage();
+    for (String node : List.of("cluster/node1", "cluster/node2")) {
+      ClusterCreation.open(shell.path(node), lineage).close();
+    }
+    shell.run("cluster start").expect(CommandFailure.UNAVAILABLE, "accrete recover");
+    assertTrue(shell.json("recover").get("may_be_lost").toString().contains("before the recovery"));
+    shell.json("cluster start");
+    assertEquals(answer, shell.json(QUERY).get("outputs"));
+  }
+
+  @Test
+  void recoveringACopyOfARunningClusterLeavesItRunning() throws Exception {
+    JsonNode before = start(1);
+    shell.script("cp -a cluster copy || test -f copy/cluster.json").expect(0);
+    shell.json("recover --dir copy");
+    assertEquals(before.at("/nodes/0/pid"), shell.json("cluster status").at("/nodes/0/pid"));
+    shell.run("cluster start --dir copy").expect(CommandFailure.BAD_INPUT, "is in use");
   }
 
   private JsonNode start(int nodes) throws Exception {

@@ -89,7 +89,7 @@ public final class ClusterCommand {
     public Integer call() throws IOException {
       LocalCluster cluster =
           local("Start `accrete node` on the new machine, and it joins by itself.");
-      if (cluster.add(nodes)) {
+      if (cluster.add(nodes, terminal())) {
         terminal()
             .warn(
                 "The cluster is leaving its one host, so it restarts with new credentials. It keeps"

@@ -5,11 +5,14 @@ import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.accrete.cli.local.LocalCluster;
 import org.accrete.cli.local.UserHome;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.Units;
+import org.accrete.control.port.ClusterLineage;
 import org.accrete.control.port.HistoryPosition;
+import org.accrete.control.state.FirstState;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.identity.ClusterCreation;
 import org.accrete.server.identity.Survivor;
@@ -86,13 +89,18 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
       throw CommandFailure.badInput("name the surviving coordinator's folder with --data DIR.");
     }
     LocalCluster cluster = local("Name the surviving coordinator's folder with --data DIR.");
-    if (dryRun) {
-      return report(cluster.latestLog(), null, "");
+    if (!dryRun) {
+      cluster.stop();
     }
-    cluster.stop();
     Survivor survivor = cluster.latestLog();
+    List<String> cautions =
+        cautions(survivor, new Credentials(cluster.folder().credentials()).lineage(), List.of());
+    if (dryRun) {
+      return report(survivor, cautions, null, "");
+    }
     return report(
         survivor,
+        cautions,
         cluster.recover(survivor),
         "Start it with `accrete cluster start --dir " + cluster.folder().path() + "`.");
   }
@@ -107,20 +115,23 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
                     folder + " has no log that can be read. Run this on another coordinator."));
     List<NodeId> chosen =
         coordinators.isEmpty() ? survivor.log().coordinators() : InitCommand.ids(coordinators);
+    List<String> cautions = cautions(survivor, renewed.lineage(), chosen);
     if (dryRun) {
-      return report(survivor, null, "");
+      return report(survivor, cautions, null, "");
     } else if (chosen.isEmpty()) {
       throw CommandFailure.badInput(
           "this log has lost its list of coordinators. Give --coordinators.");
     }
     return report(
         survivor,
+        cautions,
         ClusterCreation.recover(survivor, folder, renewed, chosen),
         "Copy %s to every machine, and start the nodes. It needs all of its coordinators, %s, to begin."
             .formatted(renewed.folder(), chosen));
   }
 
-  private int report(Survivor survivor, @Nullable Long cluster, String next) {
+  private int report(
+      Survivor survivor, List<String> cautions, @Nullable Long cluster, String next) {
     String decided = survivor.decidedAt().truncatedTo(ChronoUnit.SECONDS).toString();
     Outcome outcome =
         new Outcome(
@@ -131,7 +142,7 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
             survivor.log().lastIndex(),
             decided,
             survivor.datasets(),
-            losses(survivor, decided));
+            Stream.concat(losses(survivor, decided).stream(), cautions.stream()).toList());
     List<String> lines = new ArrayList<>();
     lines.add(
         "The log of cluster %s in %s ends in term %d, at entry %d. It has %s."
@@ -149,6 +160,24 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
       lines.add(next);
     }
     return done(outcome, String.join("\n", lines));
+  }
+
+  /** What is wrong with the choice of this log and these coordinators. */
+  private static List<String> cautions(
+      Survivor survivor, ClusterLineage lineage, List<NodeId> coordinators) {
+    List<String> cautions = new ArrayList<>();
+    if (lineage.replaced().contains(survivor.cluster())) {
+      cautions.add(
+          "This log is from before the recovery that made cluster %s, and has nothing of that cluster. Use one of its logs, if any is left."
+              .formatted(HistoryPosition.format(lineage.cluster())));
+    }
+    List<NodeId> keptOut = FirstState.keptOut(survivor.state(), coordinators);
+    if (!keptOut.isEmpty()) {
+      cautions.add(
+          "These coordinators are on one host, so the %s of other hosts cannot join, and data that only they hold cannot be read. To keep them, name coordinators on several hosts."
+              .formatted(Units.plural(keptOut.size(), "node")));
+    }
+    return cautions;
   }
 
   private static List<String> losses(Survivor survivor, String decided) {
