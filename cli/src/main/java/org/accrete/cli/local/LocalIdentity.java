@@ -25,8 +25,10 @@ record LocalIdentity(ClusterFolder folder, LocalClusterConfig config) {
   }
 
   /** Nodes that start with no log among them would only wait. */
-  void requireALog() {
-    if (dataFolders().stream().anyMatch(Survivor::hasLog)) {
+  void requireALog() throws IOException {
+    long cluster = credentials().lineage().cluster();
+    if (dataFolders().stream()
+        .anyMatch(data -> Survivor.hasLog(data) || ClusterCreation.hasStagedLog(data, cluster))) {
       return;
     }
     throw dataFolders().stream().noneMatch(Survivor::hasFormerLog)

@@ -120,6 +120,8 @@ final class ElectionMonitor {
             .filter(each -> each.getValue().lastTerm() == 0)
             .map(Map.Entry::getKey)
             .toList();
+    List<NodeId> mayHaveLogs =
+        server.configuration().all().stream().filter(node -> !empty.contains(node)).toList();
     List<NodeId> missing = missing();
     if (server.isUnused() && !server.configuration().contains(peers.self())) {
       return Optional.of(
@@ -129,8 +131,9 @@ final class ElectionMonitor {
       return Optional.of(
           "the log of %s names the coordinators %s, which do not answer. If their addresses have changed, see 'New addresses' in docs/operations.md"
               .formatted(peers.self(), missing));
-    } else if (server.configuration().isMajority(empty)
-        && empty.size() < all.size()
+    } else if (!empty.isEmpty()
+        && !server.configuration().isMajority(mayHaveLogs)
+        && !empty.contains(peers.self())
         && !server.isUnused()) {
       return Optional.of(
           "the coordinators %s have lost their logs. Mount their folders, or run `accrete recover`; see 'Recovering a cluster' in docs/operations.md"

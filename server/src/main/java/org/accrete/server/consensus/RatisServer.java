@@ -256,7 +256,8 @@ final class RatisServer implements AutoCloseable {
       throw new IOException("this cluster has been at work, and must not begin again");
     }
     folder.requireRoom();
-    return Codec.encode(ConsensusRequest.Ballot.class, voter.vote(request, vote.first()));
+    boolean emptyLogVotes = vote.first() || (senders.isPair() && !peers.hasJoined());
+    return Codec.encode(ConsensusRequest.Ballot.class, voter.vote(request, emptyLogVotes));
   }
 
   boolean canVoteFor(NodeId candidate) {

@@ -93,7 +93,7 @@ public final class ClusterCreation {
     try {
       long cluster = folder.identity().lastSeen().position().cluster();
       if (lineage.replaced().contains(cluster)
-          || (cluster == 0 && new FirstLog(folder.consensus(), lineage.cluster()).isStaged())) {
+          || (cluster == 0 && hasStagedLog(data, lineage.cluster()))) {
         changeOver(folder, lineage.cluster());
       }
       return folder;
@@ -101,6 +101,11 @@ public final class ClusterCreation {
       folder.close();
       throw e;
     }
+  }
+
+  /** Whether a crash has left the cluster's first log for {@link #open} to install. */
+  public static boolean hasStagedLog(Path data, long cluster) {
+    return new FirstLog(DataFolder.consensusIn(data), cluster).isStaged();
   }
 
   static DataFolder lock(Path data, ClusterLineage lineage) throws IOException {

@@ -229,6 +229,23 @@ class ClusterIdentityTest {
     assertEquals(answer, shell.json(QUERY).get("outputs"));
   }
 
+  /** The folder is put as a crash leaves it, just after the credentials were written. */
+  @Test
+  void aStartThatWasKilledWhileItMadeTheClusterCanBeRepeated() throws Exception {
+    String id = start(1).get("cluster_id").asText();
+    shell.json("cluster stop");
+    shell
+        .script(
+            """
+            cd cluster/node0/consensus/log && mkdir -p first-%1$s/log && mv *-*-*-*-* first-%1$s/log
+            mv format-* format-4.cluster-0000000000000000
+            cd ../.. && rm -r store last-seen position.* format-* ../credentials/founded
+            """
+                .formatted(id))
+        .expect(0);
+    assertEquals(id, shell.json("cluster start").get("cluster_id").asText());
+  }
+
   @Test
   void recoveringACopyOfARunningClusterLeavesItRunning() throws Exception {
     JsonNode before = start(1);
