@@ -134,6 +134,7 @@ class OutputTest {
           List.of(symbol + "|" + symbol), readBack(symbol, "delimiter=whitespace", "rfc4180=true"));
     }
     assertThrows(IOException.class, () -> readBack("\ufeffa"));
+    assertThrows(IOException.class, () -> readBack("\ufeffa", "headers=true"));
     assertThrows(IOException.class, () -> readBack("#1", "format=csv", "rfc4180=false"));
     assertThrows(IOException.class, () -> readBack("a:", "delimiter=::"));
     assertThrows(IOException.class, () -> readBack("", "delimiter=whitespace"));

@@ -76,6 +76,25 @@ class SavedTextTest {
         bytes(content.getBytes(Charset.forName(charset)), "name:symbol n", "headers=true").rows());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE"})
+  void theMarkOfASecondFileDoesNotBecomePartOfASymbol(String charset) throws IOException {
+    bytes("\uFEFFM31\n\uFEFFM33\n".getBytes(Charset.forName(charset)), "name:symbol")
+        .fails(":2:1:", "byte order mark");
+  }
+
+  @Test
+  void aMaskHidesItsValuesAsInOtherFormats() throws IOException {
+    String content = "# %ECSV 1.0\nid,mass,mass.mask\n1,5,False\n2,7,True\n";
+    text(content, "id mass:float", "format=csv").fails(":4:2:", "masked", "nan=");
+    text(content, "id mass", "format=csv", "nan=skip").fails(":4:2:", "masked");
+    text(content, "a b", "delimiter=,", "comment=#", "headers=true", "columns=0:1").fails("masked");
+    assertEquals(List.of("1|5"), text(content, "id mass:float", "format=csv", "nan=skip").rows());
+    assertEquals(
+        List.of("5|False", "7|True"),
+        text(content, "a b:symbol", "format=csv", "columns=mass:mass.mask").rows());
+  }
+
   @Test
   void utf16ThatIsUnmarkedOrCutShortIsRefused() throws IOException {
     bytes("a\tb".getBytes(UTF_16LE), "x:symbol y:symbol").fails("UTF-16");
@@ -97,15 +116,16 @@ class SavedTextTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"b a", "B A", "\"b\" \"a\"", "# b a", "#b a", "x a"})
+  @ValueSource(strings = {"b a", "B A", "\"b\" \"a\"", "# b a", "#b a", "x a", "#b(1) a(2)", "b[kpc] a[kpc]"})
   void aHeaderInAnotherOrderIsRefused(String header) throws IOException {
     text(header + "\n1 2\n", "a b", "delimiter=whitespace", "headers=true")
         .fails("another order", "columns=\"a:b\"");
   }
 
-  @Test
-  void soIsOneInAComment() throws IOException {
-    text("# b, a\n1\t2\n", "a b", "comment=#").fails("another order");
+  @ParameterizedTest
+  @ValueSource(strings = {"# b, a", "#b(0) a(1)", "# b [Msun/h] a", "# Columns: b a"})
+  void soIsOneInAComment(String comment) throws IOException {
+    text(comment + "\n1\t2\n", "a b", "comment=#").fails("another order");
     assertEquals(List.of("1|2"), text("# a, b\n# b is a mass\n1\t2\n", "a b", "comment=#").rows());
   }
 

@@ -2,6 +2,7 @@ package org.accrete.formats.common;
 
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.function.BiFunction;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 
@@ -61,12 +62,17 @@ public record ColumnConversion(Path file, String place, Type stored, DeclaredCol
 
   /** What stands for a value that its mask hides: NaN, if the directive says what becomes of it. */
   public long masked(long row) {
+    return masked(column, (problem, remedy) -> error(row, problem, remedy));
+  }
+
+  /** The same for any reader, which makes its own error of a problem and its remedy. */
+  public static long masked(
+      DeclaredColumn column, BiFunction<String, String, RuntimeException> error) {
     boolean isFloat = column.type() == Type.FLOAT;
     if (isFloat && column.passesNaN()) {
       return Double.doubleToRawLongBits(Double.NaN);
     }
-    throw error(
-        row,
+    throw error.apply(
         "the value is masked",
         isFloat
             ? FileErrors.NAN_REMEDY

@@ -5,18 +5,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.formats.common.ColumnConversion;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
 
 /**
  * Which field of a file's rows holds each column of a relation.
  *
+ * @param maskOf the field that says whether each column's value is masked, or -1
  * @param width how many fields a row has at least
  * @param mostFields how many it may have, not counting blank ones at its end
  * @param names the header's, if rows must agree with it
  */
 record FieldMapping(
-    FileDirective directive, List<Integer> fieldOf, int width, int mostFields, List<String> names) {
+    FileDirective directive, List<Integer> fieldOf, List<Integer> maskOf, int width, int mostFields, List<String> names) {
   private static final List<List<String>> CONSISTENT_TREES_NAMES =
       List.of(
           List.of("halo", "id"),
@@ -40,16 +42,24 @@ record FieldMapping(
     List<Integer> fieldOf =
         positions.orElseGet(
             () -> new ColumnNames(file, names, synonyms).findOrCount(directive.wantedColumns()));
+    List<Integer> maskOf = fieldOf.stream().map(field -> mask(field, fieldOf, names)).toList();
     int width = fieldOf.stream().mapToInt(field -> field + 1).max().orElse(0);
     if (positions.isPresent() && !dialect.alwaysHasNames()) {
       int most = directive.option("columns").isEmpty() ? width : Integer.MAX_VALUE;
-      return new FieldMapping(directive, fieldOf, width, most, List.of());
+      return new FieldMapping(directive, fieldOf, maskOf, width, most, List.of());
     }
     // A row that disagrees with its header has been cut short, or has its fields out of place.
     int most = Math.max(width, names.size());
     boolean endsWithDelimiter = !dialect.alwaysHasNames() && names.getLast().isEmpty();
     return new FieldMapping(
-        directive, fieldOf, endsWithDelimiter ? Math.max(width, most - 1) : most, most, names);
+        directive, fieldOf, maskOf, endsWithDelimiter ? Math.max(width, most - 1) : most, most, names);
+  }
+
+  /** A mask that is read too is left to the rules. */
+  private static int mask(int field, List<Integer> fieldOf, List<String> names) {
+    int mask =
+        field < names.size() ? names.indexOf(names.get(field) + ColumnConversion.MASK_SUFFIX) : -1;
+    return fieldOf.contains(mask) ? -1 : mask;
   }
 
   /** Each column's field, unless that depends on the header's names. */

@@ -19,6 +19,12 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
   private static final Pattern MISSING = Pattern.compile("(?i)|-+|\\?|#?n/?a|null|none");
   private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}_]+");
 
+  /** A number or a unit after a name, as in {@code id(1)} and {@code mass [Msun]}. */
+  private static final Pattern ANNOTATION = Pattern.compile("(?<=\\w) ?[(\\[][^()\\[\\]]*[)\\]]");
+
+  /** What introduces the names in a comment, as in {@code # Columns: id mass}. */
+  private static final Pattern LABEL = Pattern.compile("^\\W*\\w+:\\s");
+
   /** Whether a field could stand in a numeric column, if only as a mark for a missing value. */
   static boolean mayBeNumeric(String field) {
     return NUMBER.matcher(field).matches() || MISSING.matcher(field).matches();
@@ -35,18 +41,23 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
               + (isFirstLine ? "holds numbers" : "follows a comment or a blank line"),
           "If it is a row, say headers=false. If it is the header, say headers=\"skip\".");
     }
-    List<String> bare = names.stream().map(name -> name.replaceAll("^[#%\" ]+|\"$", "")).toList();
+    List<String> bare = names.stream().map(name -> withoutAnnotations(name).replaceAll("^[#%\" ]+|\"$", "")).toList();
     boolean markIsField = names.size() > directive.schema().arity() && bare.getFirst().isEmpty();
     checkOrder(markIsField && !names.getFirst().isEmpty() ? bare.subList(1, bare.size()) : bare);
   }
 
   /** A comment that lists just the declared names is a header, as numpy writes one. */
   void checkComment(String comment) {
+    String names = withoutAnnotations(LABEL.matcher(comment).replaceFirst(""));
     List<String> words =
-        Arrays.stream(PUNCTUATION.split(comment)).filter(word -> !word.isEmpty()).toList();
+        Arrays.stream(PUNCTUATION.split(names)).filter(word -> !word.isEmpty()).toList();
     if (plain(words).stream().sorted().toList().equals(declared().stream().sorted().toList())) {
       checkOrder(words);
     }
+  }
+
+  private static String withoutAnnotations(String names) {
+    return ANNOTATION.matcher(names).replaceAll("");
   }
 
   private void checkOrder(List<String> names) {

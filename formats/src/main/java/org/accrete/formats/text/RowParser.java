@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
 import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.ColumnConversion;
 import org.accrete.formats.common.DeclaredColumn;
 import org.accrete.formats.common.FileErrors;
 
@@ -20,11 +21,14 @@ import org.accrete.formats.common.FileErrors;
  */
 final class RowParser {
   private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#+|#[A-Z/0]+[!?]");
+  private static final String JOINED_REMEDY =
+      "If files were joined, remove it, or read them with a pattern such as \"*.csv\".";
 
   private final TextDialect dialect;
   private final FieldMapping mapping;
   private final Type[] types;
   private final int[] fieldOf;
+  private final int[] maskOf;
   private final boolean plainNumbers;
   private final byte delimiter;
   private final boolean emptyLineIsRow;
@@ -41,6 +45,7 @@ final class RowParser {
     List<Type> columnTypes = mapping.schema().types();
     types = columnTypes.toArray(Type[]::new);
     fieldOf = mapping.fieldOf().stream().mapToInt(Integer::intValue).toArray();
+    maskOf = mapping.maskOf().stream().mapToInt(Integer::intValue).toArray();
     fields = new FieldTokenizer(dialect);
     uncommented = new FieldTokenizer(dialect.withoutComments());
     boolean isCsv = dialect.quoted() && dialect.header() == TextDialect.Header.NAMES;
@@ -73,6 +78,9 @@ final class RowParser {
       }
       int next = lines.tokenizeInto(fields);
       if (fields.count() > 0) {
+        if (TextEncoding.hasByteOrderMarkAt(lines.text, lines.position)) {
+          throw new BadFieldException(0, "this line begins with a byte order mark", JOINED_REMEDY);
+        }
         anyRow(lines.text);
       } else if (dialect.commentIsAssumed()) {
         refuseIfRow(lines.text, lines.position, next);
@@ -112,12 +120,13 @@ final class RowParser {
     if (repeatsHeader(text)) {
       throw new BadFieldException(
           0,
-          "this row repeats the header",
-          "If files were joined, remove it, or read them with a pattern such as \"*.csv\".");
+          "this row repeats the header", JOINED_REMEDY);
     }
     for (int column = 0; column < types.length; column++) {
       int field = fieldOf[column];
-      if (types[column] == Type.SYMBOL) {
+      if (isMasked(column)) {
+        rows.set(column, masked(column));
+      } else if (types[column] == Type.SYMBOL) {
         rows.setSymbol(column, fields.bytes(field));
       } else if (decimals.read(types[column], text, fields.start(field)) == fields.end(field)) {
         rows.set(column, decimals.value);
@@ -126,6 +135,17 @@ final class RowParser {
       }
     }
     rows.endRow();
+  }
+
+  private boolean isMasked(int column) {
+    int mask = maskOf[column];
+    return 0 <= mask && mask < fields.count() && fields.string(mask).equalsIgnoreCase("true");
+  }
+
+  private long masked(int column) {
+    return ColumnConversion.masked(
+        mapping.directive().declared(column),
+        (problem, remedy) -> new BadFieldException(fieldOf[column], problem, remedy));
   }
 
   /** Other tools know no comments in CSV, and write a first field that begins with # unquoted. */

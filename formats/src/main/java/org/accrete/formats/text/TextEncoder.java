@@ -58,7 +58,7 @@ public final class TextEncoder implements RowEncoder {
           case UNSIGNED -> text.appendUnsigned(value);
           case FLOAT ->
               text.append(Values.print(Type.FLOAT, value, block.symbols()).getBytes(UTF_8));
-          case SYMBOL -> appendSymbol(text, block.symbols().bytes(value));
+          case SYMBOL -> appendSymbol(text, block.symbols().bytes(value), column);
         }
         if (types[column] == Type.SYMBOL ? !quoted : numbersMayHoldDelimiter) {
           requireOneField(text, fieldStart);
@@ -88,9 +88,11 @@ public final class TextEncoder implements RowEncoder {
     }
   }
 
-  private void appendSymbol(TextBuffer text, byte[] symbol) {
+  private void appendSymbol(TextBuffer text, byte[] symbol, int column) throws IOException {
     if (quoted) {
       text.appendQuoted(symbol);
+    } else if (column == 0 && TextEncoding.hasByteOrderMarkAt(symbol, 0)) {
+      throw unreadable("a line would begin with a byte order mark");
     } else {
       text.append(symbol);
     }

@@ -23,6 +23,14 @@ enum TextEncoding {
     this.signature = Pattern.compile(signature);
   }
 
+  /** After a file's start, UTF-8's mark would become an unseen part of a symbol. */
+  static boolean hasByteOrderMarkAt(byte[] text, int at) {
+    return at + 2 < text.length
+        && text[at] == (byte) 0xEF
+        && text[at + 1] == (byte) 0xBB
+        && text[at + 2] == (byte) 0xBF;
+  }
+
   static TextEncoding of(byte[] start) {
     String text = new String(start, ISO_8859_1);
     return Arrays.stream(values())
