@@ -137,6 +137,8 @@ final class LibraryByReferenceTest extends LibraryAnswers {
             Set<String> lost = new HashSet<>(checks(whole));
             lost.removeAll(
                 checks(Compiler.compile("part.dl", text + other + ".only " + output.name())));
+            // The time of infall rests on no velocity, so that input is not read.
+            lost.removeIf(check -> output.name().equals("infall") && check.contains("velocit"));
             assertEquals(Set.of(), lost, text + other + output.name());
           }
         }
