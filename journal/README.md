@@ -387,6 +387,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [An HDF5 file was loaded while it was half written](bug-unfinished-hdf5.md) | fixed |
 | [Stripped files gave stars no mass, and appends left relations with only some snapshots](bug-made-up-stellar-masses.md) | fixed |
 | [Appends mixed particle types and kinds of halo, and wind cells counted as stars](bug-mixed-appends.md) | fixed |
+| [Masks in text, numbered names, joined files, unknown ids and a repeated id went unnoticed](bug-unseen-relatives.md) | fixed |
 | [A full disk left old and new outputs side by side, and `-q` hid a relation that was left out](bug-outputs-replaced-in-part.md) | fixed |
 | [two outputs that named one file in two ways overwrote each other](bug-outputs-share-a-file.md) | fixed |
 | [The command hung when one connection died silently](bug-silent-connection-hangs-command.md) | fixed |

@@ -36,8 +36,8 @@ without them 10.0, 10.4 and 9.7 s.
 | `mass_fraction` is not 50, and `major_ratio` not 4 | now checked, since such a value matches nothing |
 | Ids are unique, and descendants are later, so there are no cycles | was checked |
 | Ties and skipped snapshots | each definition settles them |
-| A halo has one row in `velocity` | not checked: the peak is the highest of its rows. A check was written, and dropped because `.only infall` does not read `velocity` |
-| `stellar` uses the catalogue's ids | not checked: a halo with no row has no stars, and telling the two apart reads all of `stellar` |
+| A halo has one row in `velocity` | [now checked](bug-unseen-relatives.md) |
+| `stellar` uses the catalogue's ids | [now checked](bug-unseen-relatives.md) |
 | No cycle has a negative total | not checked: `shortest-paths` and `shortest-routes` then run until they are cancelled or reach a limit, and give no answer. A bound from the sum of the negative weights would end them, but every query would scan all edges for it. That was not built |
 
 **Test.** `LibraryAnswers.aSatelliteOfASatelliteFallsInWithItsHost`, and the rows of `broken-assumptions.csv`.

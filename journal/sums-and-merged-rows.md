@@ -37,8 +37,8 @@ no note, took 0.23, 0.24, 0.20 and 0.21 s in turns with it.
 **A wrong guess.** We took a small table's sample to hold every row, which would have proved its keys. A part samples one row in 16, so only rows that come
 with the query are checked that way. A stored relation's key is estimated from its sketches.
 
-**What it misses.** In a join or a lookup, a column is taken for a key although up to about a fifth of its values may repeat. A question that reads an index
-says "may have" even where nothing was merged.
+**What it misses.** In a join or a lookup, a column was taken for a key although up to about a fifth of its values may repeat, so [the note now names it](bug-unseen-relatives.md).
+A question that reads an index says "may have" even where nothing was merged.
 
 ## Other silent changes
 

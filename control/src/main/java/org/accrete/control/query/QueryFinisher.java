@@ -15,6 +15,7 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.data.SavedRelations;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryHistoryEntry;
@@ -91,9 +92,11 @@ final class QueryFinisher {
         .forEach((relation, ids) -> stored.put(relation, ids.stream().map(state::table).toList()));
     Map<String, Long> rows = new HashMap<>();
     answers.forEach((relation, table) -> rows.put(relation, table.statistics().rows()));
+    List<Table> indexes =
+        state.all(CachedIndex.class).stream().map(index -> state.table(index.table())).toList();
     List<String> merged =
         MergedRows.notes(
-            compiled.program(), stored, compiled.supplied(), rows, run.scanCounts.byRule());
+            compiled.program(), stored, compiled.supplied(), indexes, rows, run.scanCounts.byRule());
     return Stream.of(run.submission.notes(), explainEmptyOutputs(run, answers), merged)
         .flatMap(List::stream)
         .toList();

@@ -58,6 +58,26 @@ class SilentChangesTest {
     }
   }
 
+  /** No sketch can tell this id from a key. */
+  @Test
+  void anIdThatRepeatsOnceIsNotTakenForAKey() throws Exception {
+    shell.write(
+        "twice/halo.facts",
+        IntStream.rangeClosed(0, 10_000)
+            .mapToObj(row -> "%d\t%d\t7\t1\n".formatted(row % 10_000, row))
+            .collect(joining()));
+    shell.write("twice/few.facts", "");
+    shell.write("twice/speed.facts", "0\t1\n1\t1\n");
+    shell.json("load twice --schema schema.dl -F twice");
+    JsonNode lookup = shell.json("query --dataset twice -e \"?- halo(id: 0, mass: m).\"");
+    JsonNode join = shell.json("query --dataset twice -e \"?- halo(id: h, mass: m), speed(h, v).\"");
+    for (JsonNode status : List.of(lookup, join)) {
+      assertEquals(
+          "`answer` has a row for each match, unless values repeat in `halo.id`.",
+          status.get("notes").path(0).asText());
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -74,10 +94,10 @@ class SilentChangesTest {
           ?- halo(id: 42, mass: m).                        |
           ?- few(id: h, mass: m).                          |
           ?- few(snapshot: 1, mass: m).                    |
-          ?- few(id: h, snapshot: _s), halo(id: _s, x: x). |
-          ?- few(id: h), n = count : { halo(mass: 7) }.    |
+          ?- few(id: h, snapshot: _s), halo(id: _s, x: x). | has a row for each match, unless values repeat in `few.id`.
+          ?- few(id: h), n = count : { halo(mass: 7) }.    | has a row for each match, unless values repeat in `few.id`.
           ?- halo(_, _, _, _).                             |
-          .decl big(h: number, m: float) big(h, m) :- halo(id: h, mass: m), m > 9. ?- big(h, _). |
+          .decl big(h: number, m: float) big(h, m) :- halo(id: h, mass: m), m > 9. ?- big(h, _). | has a row for each match, unless values repeat in `halo.id`.
           .decl big(h: number, m: float) big(h, m) :- halo(id: h, mass: m), m > 9. ?- big(_, m). | may have merged rows
           .decl a(x: number, y: number) a(1, 2). a(2, 2). ?- a(_, y). | has merged 2 matches into 1 distinct row
           """)

@@ -11,6 +11,7 @@ import java.util.OptionalInt;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.accrete.compiler.planner.statistics.RelationSource;
+import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
@@ -19,17 +20,19 @@ import org.accrete.compiler.program.Term;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Derivation;
+import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Statistics;
 
 /** What statistics say about the rows that were stored, supplied or written as facts. */
 final class GivenRows {
-  /** What will do to take some columns for a key. */
-  enum Evidence {
-    /** The rows are few, and at hand: they came with the query. */
-    PROOF,
-    /** That, or the columns include the relation's id. */
-    ESTIMATE
+  /** Decides on a key that neither the rows at hand nor an index can prove. */
+  interface Evidence {
+    Evidence PROOF = _ -> false;
+
+    /** Whether to assume that a column, such as {@code halo.id}, is the key that it seems to be. */
+    boolean assumes(String column);
   }
 
   /** A sketch is good to about 7%, so that of a key shows more distinct values than this. */
@@ -40,10 +43,12 @@ final class GivenRows {
 
   private final Map<String, List<RelationSource>> sources = new HashMap<>();
   private final Map<String, OptionalInt> ids = new HashMap<>();
+  private final List<Table> indexes;
   private long valuesRead;
 
   GivenRows(
-      Program program, Map<String, List<Table>> stored, Map<String, List<RowBlock>> supplied) {
+      Program program, Map<String, List<Table>> stored, Map<String, List<RowBlock>> supplied, List<Table> indexes) {
+    this.indexes = indexes;
     stored.forEach((name, tables) ->
         tables.forEach(table -> sourcesOf(name).add(RelationSource.OfTable.loaded(table))));
     supplied.forEach((name, blocks) ->
@@ -76,9 +81,24 @@ final class GivenRows {
         return differIn(columns, sample.stream().filter(hasConstantsOf(atom)).toList());
       }
     }
-    return evidence == Evidence.ESTIMATE
-        && ids.computeIfAbsent(relation.name(), _ -> id(relation)).stream()
-            .anyMatch(columns::contains);
+    return anIndexKeptEveryRow(relation.name(), columns) || ids.computeIfAbsent(relation.name(), _ -> id(relation)).stream()
+        .filter(columns::contains)
+        .anyMatch(id -> evidence.assumes(relation.name() + "." + relation.columns().get(id).name()));
+  }
+
+  /** A hashed index merges the rows that agree in its columns. If none did, those are a key. */
+  private boolean anIndexKeptEveryRow(String relation, List<Integer> columns) {
+    String identity =
+        RelationStats.sharedIdentity(
+            sourcesOf(relation).stream().filter(source -> source.rows() > 0).toList());
+    long rows = count(relation);
+    return indexes.stream()
+        .anyMatch(index ->
+            index.derivation().orElse(null) instanceof Derivation.ByIndexing made
+                && made.relation().equals(identity)
+                && index.route() instanceof Route.Hashed
+                && index.statistics().rows() == rows
+                && columns.containsAll(made.columns()));
   }
 
   /** The first column that is not of floats, and has about as many values as there are rows. */

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Rule;
@@ -17,6 +19,7 @@ import org.accrete.core.plan.Table;
  *
  * <p>Counting every question's matches would undo the optimiser's work on unused columns. So this
  * reads no rows but samples, and where it cannot tell, it says that rows may have been merged.
+ * A key that is only estimated is named, since a few of its values may repeat unseen.
  */
 public final class MergedRows {
   private static final int MOST_NOTES = 3;
@@ -37,6 +40,7 @@ public final class MergedRows {
   /**
    * A note for each of the first few questions that have, or may have, merged rows.
    *
+   * @param indexes those that are kept between queries
    * @param answers the rows of each output
    * @param scanned by the number of a rule that was evaluated as one scan of its stored or supplied
    *     rows, how many rows it derived, repeats included
@@ -45,6 +49,7 @@ public final class MergedRows {
       Program program,
       Map<String, List<Table>> stored,
       Map<String, List<RowBlock>> supplied,
+      List<Table> indexes,
       Map<String, Long> answers,
       Map<Integer, Long> scanned) {
     List<Rule> questions =
@@ -55,7 +60,7 @@ public final class MergedRows {
     if (questions.isEmpty()) {
       return List.of();
     }
-    MergedRows merged = new MergedRows(program, new GivenRows(program, stored, supplied), scanned);
+    MergedRows merged = new MergedRows(program, new GivenRows(program, stored, supplied, indexes), scanned);
     return questions.stream()
         .flatMap(
             rule -> merged.note(rule, answers.getOrDefault(rule.head().relation(), 0L)).stream())
@@ -83,9 +88,17 @@ public final class MergedRows {
                   rows == 1 ? "row" : "rows",
                   ADVICE));
     }
-    return dependencies.headDeterminesBody(question, GivenRows.Evidence.ESTIMATE)
-        ? Optional.empty()
-        : Optional.of("`" + answer + "` may have merged rows." + ADVICE);
+    Set<String> assumed = new TreeSet<>();
+    GivenRows.Evidence estimate =
+        column -> {
+          assumed.add("`" + column + "`");
+          return true;
+        };
+    return Optional.of(
+        dependencies.headDeterminesBody(question, estimate)
+            ? "`%s` has a row for each match, unless values repeat in %s."
+                .formatted(answer, String.join(" or ", assumed))
+            : "`" + answer + "` may have merged rows." + ADVICE);
   }
 
   /** Known only for a question that does no more than filter the rows that were given. */

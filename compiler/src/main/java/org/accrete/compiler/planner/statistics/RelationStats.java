@@ -188,12 +188,13 @@ public final class RelationStats {
   /** What its indexes are named after: for a shared relation, nothing that a program chose. */
   public String identity() {
     if (identity == null) {
-      identity = isShared() ? sharedIdentity() : name;
+      identity = isShared() ? sharedIdentity(rowSources) : name;
     }
     return identity;
   }
 
-  private String sharedIdentity() {
+  /** The identity of a relation that has just these shared tables. */
+  public static String sharedIdentity(List<RelationSource> rowSources) {
     String structure =
         Lists.ofKind(RelationSource.OfTable.class, rowSources).stream()
             .map(source ->
