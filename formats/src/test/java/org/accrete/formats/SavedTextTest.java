@@ -116,7 +116,17 @@ class SavedTextTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"b a", "B A", "\"b\" \"a\"", "# b a", "#b a", "x a", "#b(1) a(2)", "b[kpc] a[kpc]"})
+  @ValueSource(
+      strings = {
+        "b a",
+        "B A",
+        "\"b\" \"a\"",
+        "# b a",
+        "#b a",
+        "x a",
+        "#b(1) a(2)",
+        "b[kpc] a[kpc]"
+      })
   void aHeaderInAnotherOrderIsRefused(String header) throws IOException {
     text(header + "\n1 2\n", "a b", "delimiter=whitespace", "headers=true")
         .fails("another order", "columns=\"a:b\"");

@@ -96,7 +96,12 @@ final class QueryFinisher {
         state.all(CachedIndex.class).stream().map(index -> state.table(index.table())).toList();
     List<String> merged =
         MergedRows.notes(
-            compiled.program(), stored, compiled.supplied(), indexes, rows, run.scanCounts.byRule());
+            compiled.program(),
+            stored,
+            compiled.supplied(),
+            indexes,
+            rows,
+            run.scanCounts.byRule());
     return Stream.of(run.submission.notes(), explainEmptyOutputs(run, answers), merged)
         .flatMap(List::stream)
         .toList();

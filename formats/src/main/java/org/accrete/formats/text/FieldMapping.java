@@ -18,7 +18,12 @@ import org.accrete.formats.common.FileDirective;
  * @param names the header's, if rows must agree with it
  */
 record FieldMapping(
-    FileDirective directive, List<Integer> fieldOf, List<Integer> maskOf, int width, int mostFields, List<String> names) {
+    FileDirective directive,
+    List<Integer> fieldOf,
+    List<Integer> maskOf,
+    int width,
+    int mostFields,
+    List<String> names) {
   private static final List<List<String>> CONSISTENT_TREES_NAMES =
       List.of(
           List.of("halo", "id"),
@@ -52,7 +57,12 @@ record FieldMapping(
     int most = Math.max(width, names.size());
     boolean endsWithDelimiter = !dialect.alwaysHasNames() && names.getLast().isEmpty();
     return new FieldMapping(
-        directive, fieldOf, maskOf, endsWithDelimiter ? Math.max(width, most - 1) : most, most, names);
+        directive,
+        fieldOf,
+        maskOf,
+        endsWithDelimiter ? Math.max(width, most - 1) : most,
+        most,
+        names);
   }
 
   /** A mask that is read too is left to the rules. */

@@ -41,7 +41,10 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
               + (isFirstLine ? "holds numbers" : "follows a comment or a blank line"),
           "If it is a row, say headers=false. If it is the header, say headers=\"skip\".");
     }
-    List<String> bare = names.stream().map(name -> withoutAnnotations(name).replaceAll("^[#%\" ]+|\"$", "")).toList();
+    List<String> bare =
+        names.stream()
+            .map(name -> withoutAnnotations(name).replaceAll("^[#%\" ]+|\"$", ""))
+            .toList();
     boolean markIsField = names.size() > directive.schema().arity() && bare.getFirst().isEmpty();
     checkOrder(markIsField && !names.getFirst().isEmpty() ? bare.subList(1, bare.size()) : bare);
   }

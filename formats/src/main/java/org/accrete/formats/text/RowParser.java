@@ -118,9 +118,7 @@ final class RowParser {
     }
     checkWidth();
     if (repeatsHeader(text)) {
-      throw new BadFieldException(
-          0,
-          "this row repeats the header", JOINED_REMEDY);
+      throw new BadFieldException(0, "this row repeats the header", JOINED_REMEDY);
     }
     for (int column = 0; column < types.length; column++) {
       int field = fieldOf[column];

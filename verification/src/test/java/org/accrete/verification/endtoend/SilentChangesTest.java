@@ -70,7 +70,8 @@ class SilentChangesTest {
     shell.write("twice/speed.facts", "0\t1\n1\t1\n");
     shell.json("load twice --schema schema.dl -F twice");
     JsonNode lookup = shell.json("query --dataset twice -e \"?- halo(id: 0, mass: m).\"");
-    JsonNode join = shell.json("query --dataset twice -e \"?- halo(id: h, mass: m), speed(h, v).\"");
+    JsonNode join =
+        shell.json("query --dataset twice -e \"?- halo(id: h, mass: m), speed(h, v).\"");
     for (JsonNode status : List.of(lookup, join)) {
       assertEquals(
           "`answer` has a row for each match, unless values repeat in `halo.id`.",

@@ -47,7 +47,10 @@ final class GivenRows {
   private long valuesRead;
 
   GivenRows(
-      Program program, Map<String, List<Table>> stored, Map<String, List<RowBlock>> supplied, List<Table> indexes) {
+      Program program,
+      Map<String, List<Table>> stored,
+      Map<String, List<RowBlock>> supplied,
+      List<Table> indexes) {
     this.indexes = indexes;
     stored.forEach((name, tables) ->
         tables.forEach(table -> sourcesOf(name).add(RelationSource.OfTable.loaded(table))));
@@ -81,9 +84,11 @@ final class GivenRows {
         return differIn(columns, sample.stream().filter(hasConstantsOf(atom)).toList());
       }
     }
-    return anIndexKeptEveryRow(relation.name(), columns) || ids.computeIfAbsent(relation.name(), _ -> id(relation)).stream()
-        .filter(columns::contains)
-        .anyMatch(id -> evidence.assumes(relation.name() + "." + relation.columns().get(id).name()));
+    return anIndexKeptEveryRow(relation.name(), columns)
+        || ids.computeIfAbsent(relation.name(), _ -> id(relation)).stream()
+            .filter(columns::contains)
+            .anyMatch(
+                id -> evidence.assumes(relation.name() + "." + relation.columns().get(id).name()));
   }
 
   /** A hashed index merges the rows that agree in its columns. If none did, those are a key. */

@@ -18,8 +18,8 @@ import org.accrete.core.plan.Table;
  * median or histogram is then not that of the matches.
  *
  * <p>Counting every question's matches would undo the optimiser's work on unused columns. So this
- * reads no rows but samples, and where it cannot tell, it says that rows may have been merged.
- * A key that is only estimated is named, since a few of its values may repeat unseen.
+ * reads no rows but samples, and where it cannot tell, it says that rows may have been merged. A
+ * key that is only estimated is named, since a few of its values may repeat unseen.
  */
 public final class MergedRows {
   private static final int MOST_NOTES = 3;
@@ -60,7 +60,8 @@ public final class MergedRows {
     if (questions.isEmpty()) {
       return List.of();
     }
-    MergedRows merged = new MergedRows(program, new GivenRows(program, stored, supplied, indexes), scanned);
+    MergedRows merged =
+        new MergedRows(program, new GivenRows(program, stored, supplied, indexes), scanned);
     return questions.stream()
         .flatMap(
             rule -> merged.note(rule, answers.getOrDefault(rule.head().relation(), 0L)).stream())
