@@ -134,18 +134,19 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a drained coordinator kept using a processor](bug-drained-coordinator-stays-busy.md) | fixed |
 | [the status's JSON did not say that the coordinators share a host](bug-status-omits-shared-host.md) | fixed |
 | [`recover` could lose a cluster, or choose the wrong log](bug-recover-loses-a-log.md) | fixed |
-| [a cluster that had grown still died with its first machine](bug-grown-cluster-has-one-coordinator.md) | fixed for two coordinators on two hosts; open for one host, where the fix gave wrong answers and was undone |
+| [a cluster that had grown still died with its first machine](bug-grown-cluster-has-one-coordinator.md) | fixed |
 | [a moment's delay let slow followers depose a healthy leader](bug-late-status-deposes-leader.md) | fixed |
 | [coordinators that all had new addresses waited, with no way forward](bug-new-addresses.md) | they still wait, and the guide has a procedure |
-| [with one of three coordinators away, a restart of another stalls the cluster](bug-restart-needs-every-coordinator.md) | no fix is possible |
+| [a change of coordinators was reported before it was committed](bug-change-reported-before-its-commit.md) | fixed |
+| [with one of three coordinators away, a restart of another stalls the cluster](bug-restart-needs-every-coordinator.md) | a limit on three or four hosts |
 | [if every disk that holds a decision is rolled back, it is forgotten](bug-every-copy-of-an-entry-rolled-back.md) | the cluster now refuses to go on; nothing can bring the decision back |
-| [in a cluster on two hosts, a decision could be on one host only](bug-decision-on-one-host.md) | fixed; no fix is possible for the wait that follows |
+| [in a cluster on two hosts, a decision could be on one host only](bug-decision-on-one-host.md) | fixed; the wait that follows is a limit, which `recover` ends |
 | **Parts, disks and the cluster's history** | |
 | [A passing read error deleted the last copy of a part](bug-passing-read-error.md) | fixed |
 | [a node warned that a part was unusable when it had just deleted it](bug-deleted-part-found-again.md) | fixed |
 | [One bad bit in each copy deleted both](bug-both-copies-damaged.md) | fixed |
 | [A file whose fsync had failed counted as a copy](bug-failed-fsync.md) | fixed |
-| [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | partly fixed |
+| [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | fixed by a third copy |
 | [Parity on a bad page was never replaced](bug-unreadable-parity.md) | fixed |
 | [An unwritable folder was taken for a full disk](bug-unwritable-folder.md) | fixed |
 | [A node took more than `--disk`](bug-disk-limit.md) | fixed for limits of 64 GiB or more; under a smaller one a log can outgrow its margin |
@@ -162,7 +163,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Only the elected coordinator explained a refusal of old folders](bug-refusal-unexplained.md) | fixed |
 | [Coordinators served from the folders that a restore had given up](bug-abandoned-folders-return.md) | fixed |
 | [Credentials on a hung file system went unreported, and kept a coordinator from stopping](bug-record-hangs.md) | fixed |
-| [Founders on empty folders acknowledged loads into a second cluster](bug-second-cluster.md) | fixed, unless their records are deleted too, for which no fix is possible |
+| [Founders on empty folders acknowledged loads into a second cluster](bug-second-cluster.md) | fixed |
 | [A load could be acknowledged before any node had recorded seeing it](bug-last-seen-is-late.md) | fixed |
 | [A node that had been away for 256 terms was let in unchecked](bug-away-for-many-terms.md) | fixed |
 | [The name of a new node's folder was never synced](bug-data-folder-not-synced.md) | fixed |
@@ -195,7 +196,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a commit that had succeeded was said to have failed](bug-commit-forgotten-early.md) | fixed |
 | [copies of requests that had acted were told that they had failed](bug-copies-told-they-failed.md) | fixed |
 | [an upgrade deleted answers](bug-upgrade-deletes-answers.md) | fixed |
-| [`revoke --analyst` missed tokens that were made at a node whose clock was ahead](bug-revocation-by-the-clock.md) | fixed, except for tokens that a restore of the coordinators took from the log |
+| [`revoke --analyst` missed tokens that were made at a node whose clock was ahead](bug-revocation-by-the-clock.md) | fixed |
 | [late copies of `limits`, `revoke` and `drain` acted again](bug-late-limits-and-drains.md) | fixed |
 | [a drop acted again after a pause of half an hour](bug-request-outlives-its-receipt.md) | fixed |
 | [a drop that was sent again after half an hour deleted a later load](bug-drop-repeated-much-later.md) | fixed |
@@ -430,13 +431,12 @@ None of these has a test that is expected to fail. Each links the page that reco
 | finding | state |
 | --- | --- |
 | **Lost data** | |
-| [damage to both copies of a block, beyond what their parity mends, loses it](bug-unread-rot.md) | by design: there are two copies |
-| [a second loss, before the first is repaired, can cost data](scale-runs.md) | by design |
+| [damage to every copy of a block, beyond what their parity mends, loses it](bug-unread-rot.md) | by design |
+| [a third loss, before the first is repaired, can cost data](scale-runs.md) | by design |
 | [an analyst who keeps very many results loses some early](bug-others-queries-delete-answers.md) | by design |
 | **Wrong answers and figures** | |
 | [the reference evaluator shares the parser, checker and digest with the engine](reference-evaluator.md), and [Soufflé was never run](front-end.md) | a blind spot; [aggregates](bug-witness-doubles-a-sum.md) have gained an independent check, and [a second evaluator](reference-evaluator.md#a-second-opinion) was run once and found nothing |
 | **Files** | |
-| [a symbol that holds the delimiter or a line end is written raw](bug-text-read-back.md) | by design, as in Soufflé |
 | the blocks of [a load of 900 snapshots](bug-many-snapshots-fill-the-heap.md) may pass the coordinators' share for an open load | by design: it was run, and needs nodes of 2G |
 | **Security** | |
 | analysts can read each other's data, and [the operator's token changes only with the credentials](bug-revoked-token-at-a-stale-node.md) | by design |

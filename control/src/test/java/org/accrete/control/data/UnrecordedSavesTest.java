@@ -1,6 +1,7 @@
 package org.accrete.control.data;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.table.Statistics;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** A data set of format 3, whose relations all have version 0, is appended to. */
@@ -43,6 +45,14 @@ class UnrecordedSavesTest {
   @Test
   void otherAppendsSpareWhatMayBeAClusteredLoad() {
     assertEquals(List.of("pairs", "on-record"), staleAfter(Optional.empty()));
+  }
+
+  @Test
+  void otherAppendsMakeEverySavedRelationStale() {
+    ExpectedFailure.of(
+        "recipes.md",
+        "trees are still read",
+        () -> assertTrue(staleAfter(Optional.empty()).contains("trees"), "trees are still read"));
   }
 
   @Test

@@ -56,6 +56,7 @@ final class ElectionMonitor {
   private long enoughStayedAtNanos = System.nanoTime();
   private final LeaderDiskLag diskLag = new LeaderDiskLag();
   private volatile boolean leaderLags;
+  private volatile List<NodeId> settledMembers = List.of();
   private Optional<NodeId> reported = Optional.empty();
 
   ElectionMonitor(CoordinatorPeers peers, RatisServer server) {
@@ -100,9 +101,17 @@ final class ElectionMonitor {
             .anyMatch(other -> other.leads() && other.term() >= server.term());
   }
 
+  /**
+   * A leader reports the new group only once that is committed. Until then the others may have only
+   * the joint configuration, and would need a majority of the old group to elect a successor.
+   */
   Consensus.Voters voters() {
     VoterConfiguration voters = server.configuration();
-    List<NodeId> members = voters.isJoint() ? voters.previous() : voters.current();
+    List<NodeId> members = settledMembers;
+    if (members.isEmpty() || voters.isJoint() || !server.leads() || server.isCommitted(voters)) {
+      members = voters.isJoint() ? voters.previous() : voters.current();
+      settledMembers = members;
+    }
     return new Consensus.Voters(
         members, members.stream().filter(this::isVoting).collect(Collectors.toSet()));
   }

@@ -136,6 +136,10 @@ final class RatisServer implements AutoCloseable {
         RatisIds.nodes(own.getPreviousPeers()));
   }
 
+  boolean isCommitted(VoterConfiguration configuration) {
+    return configuration.index() <= division.getRaftLog().getLastCommittedIndex();
+  }
+
   long term() {
     return division.getInfo().getCurrentTerm();
   }

@@ -9,12 +9,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
+import org.accrete.core.env.NodeId;
 import org.accrete.server.process.Logs;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.util.FileUtils;
@@ -129,6 +132,30 @@ class GrowthTest {
       List.of(0, 1, 2).forEach(group::start);
       group.commit("after");
       assertEquals(List.of("early", "after"), group.confirmed(group.leader()));
+    }
+  }
+
+  /** Until then a successor of the leader would still need a majority of the old group. */
+  @Test
+  void aChangeIsNotReportedBeforeItsLastEntryIsCommitted() {
+    try (TestCoordinators group = founded()) {
+      RaftConsensus leader = group.consensus(group.leader());
+      AtomicReference<List<NodeId>> reported = new AtomicReference<>();
+      group.passes =
+          (_, request) -> {
+            if (namesThreeCoordinators(request, false)) {
+              reported.compareAndSet(null, leader.voters().members());
+            }
+            return reported.get() == null;
+          };
+      group.start(2);
+      TestCoordinators.await(
+          "the change",
+          () -> {
+            group.consensus(group.leader()).add(group.id(2));
+            return reported.get() != null;
+          });
+      assertEquals(Set.of(group.id(0), group.id(1)), Set.copyOf(reported.get()));
     }
   }
 
