@@ -1,6 +1,6 @@
 # `recover` could lose a cluster, or choose the wrong log
 
-Found by playing an operator on real processes, just after `init` and `recover` were written. **All are fixed,** but for the rival that is cut off.
+Found by playing an operator on real processes, just after `init` and `recover` were written. **All are fixed,** but for the rival that is cut off, and the wait on two hosts.
 
 **One machine held the only log.** A node retires its log when it starts with the new credentials, and fetches the new one only after the first election.
 Five nodes were recovered, and the machine that had run the command then lost its disk. The other four had the whole old log in `former/`, and `recover` said of each that it had none.
@@ -21,9 +21,9 @@ A second recovery brought everything back.
 
 **A crash while the cluster was made looked like its loss.** `cluster start` was killed just after it had written the credentials. The next start overlooked the staged log, and advised deleting everything. It now counts that log.
 
-**Two hosts needed `recover` for one empty disk.** An empty log only endorses, so of two coordinators the survivor never won an election, in this release or the last. The message blamed the connections.
-But with two, each has every committed entry, so a node that has never joined now votes for the other. One that has joined does not, since the other may be a backup from before the cluster grew. The message then names `recover`.
-The price is that an empty machine no longer stalls a partner that was restored whole at the same time. That is the limit of putting every machine back. Four coordinators on two hosts still need `recover`.
+**Two hosts need `recover` for one empty disk.** An empty log only endorses, so of two coordinators the survivor never won an election, in this release or the last. The message blamed the connections.
+The message now names `recover`. With two, each has every committed entry, so `b8d1f31b` also let a node that had never joined vote for the other. A second reader undid that:
+an empty machine and a partner that was restored whole would then acknowledge loads on an old state, perhaps beside the real cluster, where before they waited. A stall that `recover` ends is the smaller harm.
 
 **A rival did not stop when it was reached.** A cluster that grew under format 3 keeps its secret when it is upgraded. Its first machine, restored whole from its time alone while the others were paused, acknowledged a load.
 It acknowledged another 15 s after they had resumed: the real leader had refused it, but a leader looks only at nodes that ask to join it. A leader that is refused now probes the other, and so stops serving too.
@@ -32,4 +32,4 @@ While it is cut off, nothing can tell it from a cluster that never grew. So such
 **A wrong guess.** After a fork, two histories give one table id to different rows, and `recover` takes in the folders of both. That looked like a way to mix them.
 It is not, because a part is named by its size and checksum too.
 
-**Tests.** `ClusterCreationTest`, `ClusterIdentityTest`, `GrowthTest.oneOfTwoReturnsEmpty`, and `WrongFolderTest.aLeaderThatAnotherRefusesAsksWhatThatHasSeenAndStopsServing`.
+**Tests.** `ClusterCreationTest`, `ClusterIdentityTest`, `GrowthTest.oneOfTwoThatHasLostItsLogElectsNobody`, and `WrongFolderTest.aLeaderThatAnotherRefusesAsksWhatThatHasSeenAndStopsServing`.

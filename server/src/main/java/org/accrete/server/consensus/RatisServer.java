@@ -260,8 +260,7 @@ final class RatisServer implements AutoCloseable {
       throw new IOException("this cluster has been at work, and must not begin again");
     }
     folder.requireRoom();
-    boolean emptyLogVotes = vote.first() || (senders.isPair() && !peers.hasJoined());
-    return Codec.encode(ConsensusRequest.Ballot.class, voter.vote(request, emptyLogVotes));
+    return Codec.encode(ConsensusRequest.Ballot.class, voter.vote(request, vote.first()));
   }
 
   boolean canVoteFor(NodeId candidate) {

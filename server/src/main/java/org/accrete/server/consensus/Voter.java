@@ -22,8 +22,8 @@ import org.apache.ratis.server.protocol.TermIndex;
  * nothing that the candidate lacks. That counts as the vote beyond a majority and no more, so a
  * former coordinator cannot take over from coordinators that were restored from a backup.
  *
- * <p>A node that has never joined gives a full vote in two cases. At a cluster's first election,
- * only one coordinator has a log. And of two coordinators, each has every committed entry.
+ * <p>A cluster's first election is the exception, since only one coordinator has a log then. An
+ * empty one gives it a full vote.
  */
 final class Voter {
   private record Vote(long term, NodeId candidate) {}
@@ -60,7 +60,7 @@ final class Voter {
     }
   }
 
-  synchronized Ballot vote(RequestVoteRequestProto request, boolean emptyLogVotes)
+  synchronized Ballot vote(RequestVoteRequestProto request, boolean firstElection)
       throws IOException {
     NodeId candidate = RatisIds.node(request.getServerRequest().getRequestorId());
     Vote vote = new Vote(request.getCandidateTerm(), candidate);
@@ -76,7 +76,7 @@ final class Voter {
       return ballot(server.isRunning() ? server.askRatis(request) : reply(request, false), proven);
     }
     if (server.lastEntry().getTerm() <= 0
-        ? !emptyLogVotes
+        ? !firstElection
         : !server.configuration().contains(candidate)) {
       return new Ballot(Optional.empty(), false);
     }

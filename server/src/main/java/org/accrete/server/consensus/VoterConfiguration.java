@@ -43,10 +43,6 @@ record VoterConfiguration(long index, List<NodeId> current, List<NodeId> previou
     return !previous.isEmpty();
   }
 
-  boolean isPair() {
-    return !isJoint() && current.size() == 2;
-  }
-
   /** Whether the node is in both groups. Ratis lets no other stand for election after a restart. */
   boolean stays(NodeId node) {
     return groups().allMatch(group -> group.contains(node));

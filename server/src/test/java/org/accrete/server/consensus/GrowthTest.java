@@ -53,30 +53,16 @@ class GrowthTest {
     }
   }
 
+  /** The other may be a backup, even from before the cluster grew and left them both behind. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void oneOfTwoReturnsEmpty(boolean otherRestarts) throws IOException {
-    try (TestCoordinators group = founded()) {
-      int lost = group.leader();
-      group.stop(lost);
-      group.wipe(lost);
-      if (otherRestarts) {
-        group.stop(1 - lost);
-        group.start(1 - lost);
-      }
-      group.start(lost);
-      group.commit("after");
-      assertEquals(List.of("early", "after"), group.confirmed(lost));
-    }
-  }
-
-  /** The other may be a backup from before the cluster grew and left this node a worker. */
-  @Test
-  void oneOfTwoThatHasOnlyLostItsLogElectsNobody() throws Exception {
+  void oneOfTwoThatHasLostItsLogElectsNobody(boolean remembersJoining) throws Exception {
     try (TestCoordinators group = founded()) {
       group.close();
       group.wipe(1);
-      group.identity(1).record(new LastSeen(new HistoryPosition(1, 1, 50), List.of()));
+      if (remembersJoining) {
+        group.identity(1).record(new LastSeen(new HistoryPosition(1, 1, 50), List.of()));
+      }
       List.of(0, 1).forEach(group::start);
       TestCoordinators.await(
           "the advice", () -> group.consensus(0).obstacle().orElse("").contains("accrete recover"));
