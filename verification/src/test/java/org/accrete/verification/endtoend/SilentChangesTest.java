@@ -58,6 +58,17 @@ class SilentChangesTest {
     }
   }
 
+  @Test
+  void quietHidesProgressButNotWhatTheAnswerMeans() throws Exception {
+    String question = "?- halo(mass: m).";
+    for (String command :
+        List.of("query -D quiet -e '%s'", "preview answer -e '%s'", "shell <<<'%s'")) {
+      shell
+          .script("accrete -q " + command.formatted(question) + " --dataset box >/dev/null")
+          .expect(0, "note: `answer`");
+    }
+  }
+
   /** No sketch can tell this id from a key. */
   @Test
   void anIdThatRepeatsOnceIsNotTakenForAKey() throws Exception {

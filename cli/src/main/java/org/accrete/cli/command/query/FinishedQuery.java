@@ -66,7 +66,7 @@ public record FinishedQuery(Client client, Terminal terminal, QueryStatus status
 
   /** As {@link #report}, for a command that has what it wanted even if a save was refused. */
   int reportAnswer(boolean aside) {
-    status.notes().forEach(note -> terminal.note("note: " + note));
+    printNotes();
     StringBuilder sizes = new StringBuilder();
     status.sizes().forEach((relation, rows) -> sizes.append(relation + "\t" + rows + "\n"));
     if (aside) {
@@ -74,6 +74,11 @@ public record FinishedQuery(Client client, Terminal terminal, QueryStatus status
     }
     terminal.result(status, aside ? sizes.toString() : TextReports.query(status) + sizes);
     return Subcommand.DONE;
+  }
+
+  /** The notes say what the answer means, so {@code --quiet} does not hide them. */
+  public void printNotes() {
+    status.notes().forEach(note -> terminal.warn("note: " + note));
   }
 
   /** Prints the first rows of each output. */

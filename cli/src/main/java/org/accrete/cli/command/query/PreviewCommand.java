@@ -60,7 +60,7 @@ public final class PreviewCommand extends Subcommand {
     }
     FinishedQuery finished =
         FinishedQuery.follow(client, terminal(), query == null ? submit(client) : query);
-    finished.status().notes().forEach(note -> terminal().note("note: " + note));
+    finished.printNotes();
     return finished.complete()
         ? show(RowPreview.of(client, finished.status(), relation, rows))
         : finished.report(true);

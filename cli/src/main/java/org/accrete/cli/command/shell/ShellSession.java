@@ -247,7 +247,7 @@ final class ShellSession {
         throw new CommandFailure(CommandFailure.FAILED, TextReports.headline(finished.status()));
       }
       terminal.note(TextReports.headline(finished.status()));
-      finished.status().notes().forEach(note -> terminal.note("note: " + note));
+      finished.printNotes();
       return finished;
     } finally {
       running = null;
