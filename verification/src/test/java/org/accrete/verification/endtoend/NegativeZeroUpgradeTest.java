@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +26,10 @@ class NegativeZeroUpgradeTest {
       ?- rest(v), speed(h, v).
       ?- rest(v), v >= 0.
       """;
+
+  /** It was saved with {@code min}, and with a row for each zero. */
+  private static final String LEAST =
+      ".decl least(v: float, %s id: number) .input least .output least";
 
   @Test
   void oldDataSetsAnswerAsAFreshLoadDoesAndOldAnswersKeepTheirBytes(@TempDir Path folder)
@@ -53,6 +58,15 @@ class NegativeZeroUpgradeTest {
         assertEquals(
             fresh, client.json("query questions.dl --dataset " + dataset).get("outputs"), dataset);
       }
+
+      client.json("query --dataset least -D declared -e \"%s\"".formatted(LEAST.formatted("min")));
+      assertEquals(List.of("0\t1"), shell.sortedLines("declared/least.csv"));
+      client.json("query --dataset least -D undeclared -e \"%s\"".formatted(LEAST.formatted("")));
+      List<String> undeclared = shell.sortedLines("undeclared/least.csv");
+      ExpectedFailure.of(
+          "negative-zero.md",
+          "but was: <[0\t1, 0\t2]>",
+          () -> assertEquals(List.of("0\t1"), undeclared));
     } finally {
       node.destroyForcibly().waitFor();
     }
