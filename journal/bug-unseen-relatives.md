@@ -11,6 +11,10 @@ about 130 variations of them were tried with the command. The first three rows b
 | `stellar` or `velocity` with other ids than the catalogue's | A halo counted as having no stars or no velocity | An error |
 | Two velocities for one halo | The higher counted | An error, wherever `velocity` is read |
 | A join over an id of which a few values repeat | Rows were merged with no note | A note names the id |
+| A consistent-trees file that is cut before its count of trees | No rows | An error |
+| Symbols padded with NULs by a torn write, or UTF-16 with no mark that begins with letters that are not Latin | The NULs became symbols, or parts of them | An error, and such symbols are not written as text |
+| `mass.mask` as an HDF5 dataset of its own, or as a column that Python is given | The value under the mask was read | As for other masks |
+| `-q` | It hid the notes on stale inputs, bridged gaps and merged rows | They are printed as warnings are |
 
 ## Choices
 
@@ -24,15 +28,22 @@ Saying "may have merged rows" would be true, but would read the same for a looku
 That alone put a note on every lookup by id, which Python shows as a warning. But a hashed index merges the rows that agree in its columns, so one that has
 as many rows as its relation proves those columns a key, at no cost. The note now stays only where no such index exists, as for the side of a join that is scanned.
 
+**A cut header.** A list of haloes from before the first one formed is a header and nothing else, so refusing every such file would refuse sound ones. A header
+is taken as cut if its last line has no end, or if it is a tree file's: it has `num_prog`, which Rockstar's lists lack, but neither the `Mpeak` nor the name of an hlist.
+
+**NULs.** Refusing every NUL is simpler, but the manual has always said that symbols are taken byte for byte. So only the patterns of damage are refused: a run of NULs,
+and one at the edge of an unquoted field, where UTF-16 has one for each line end and delimiter. The tokenizer checks as it goes. Rows of plain numbers never reach it.
+
 ## Left as they are
 
 - A negative cycle gives no answer, so it gives no wrong one. Shifts drop bits as the language has always said, and hashes rely on that.
-- UTF-16 with no mark is read as bytes if it begins with letters that are not Latin and has only symbols.
-- A consistent-trees file that is cut before its count of trees has no rows, like a list of haloes from before the first one formed.
+- UTF-16 with no mark is read as bytes if the whole file is one symbol with no line end, and begins with letters that are not Latin.
+- A list of haloes has no count, so one that is cut at a line end cannot be told from a whole one.
+- A `NAME.mask` whose shape does not fit `NAME`, or whose values are wider than a byte, is not taken for a mask.
 
 ## What held
 
 `lineage` and the three `-trees` programs agreed with a separate calculation in Python on the real GADGET-4 run: whole, on every third snapshot, and with seven gaps
 appended out of order. So did `lineage` and `overlap-trees` on the real SWIFT run with gaps and a snapshot that has no haloes.
 
-**Tests.** `SavedTextTest`, `OutputTest`, `SilentChangesTest` and `broken-assumptions.csv`.
+**Tests.** `SavedTextTest`, `OutputTest`, `MaskedValuesTest`, `test_rows.py`, `SilentChangesTest` and `broken-assumptions.csv`.

@@ -1,6 +1,6 @@
 """Turns frames, arrays and lists into typed columns. Nothing is ever rounded or wrapped."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from numbers import Integral, Real
 
 import numpy as np
@@ -23,6 +23,8 @@ class Table:
 
     def __init__(self, name, data, declared=None):
         names, arrays = _split(name, data, declared and len(declared))
+        if declared is None or len(declared) < len(arrays):
+            arrays = _apply_masks(names or [], arrays)
         if declared is None:
             names = names or [f"c{i}" for i in range(len(arrays))]
             if len(set(names)) < len(names):
@@ -88,6 +90,18 @@ def _require_aligned(name: str, columns: list[object]) -> None:
                 f"the series of {name} have the same labels in different orders."
                 "\n  Join them in a DataFrame, or pair them by position with .to_numpy()."
             )
+
+
+def _apply_masks(names: Sequence[str], arrays: list[np.ndarray]) -> list[np.ndarray]:
+    """astropy's files keep the mask of NAME in NAME.mask, which h5py and pandas leave apart."""
+    masked = list(arrays)
+    for at, name in enumerate(names):
+        if f"{name}.mask" in names:
+            mask = arrays[names.index(f"{name}.mask")]
+            flags = mask.itemsize == 1 or all(isinstance(f, (bool, np.bool_)) for f in mask.flat)
+            if flags and mask.shape == arrays[at].shape:
+                masked[at] = np.ma.array(arrays[at], mask=mask.astype(bool))
+    return masked
 
 
 def _array(values):

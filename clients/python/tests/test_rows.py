@@ -222,6 +222,17 @@ def test_masked_and_rounded_values_are_refused(cluster, rows, problem):
         cluster.query(copying("x: float"), facts={"given": rows})
 
 
+def test_a_mask_in_a_field_of_its_own_hides_its_values(cluster):
+    rows = np.array([(1.5, False), (2.5, True)], [("x", float), ("x.mask", bool)])
+    for given in (rows, {"x": [1.5, 2.5], "x.mask": [False, True]}):
+        with pytest.raises(accrete.InputError, match="masked at index 1"):
+            cluster.query(copying("x: float"), facts={"given": given})
+        with pytest.raises(accrete.InputError, match="masked at index 1"):
+            cluster.load("masked", {"given": given})
+    assert len(cluster.query(copying("x: float"), facts={"given": rows[:1]})["copy"]) == 1
+    assert len(cluster.query(copying("a: float, b: number"), facts={"given": rows})["copy"]) == 2
+
+
 def test_an_empty_name_drops_nothing(cluster):
     cluster.load("kept", {"given": [1]})
     with pytest.raises(accrete.InputError):

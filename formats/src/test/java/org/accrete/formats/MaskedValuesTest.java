@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The value under one of astropy's masks is never read as data. */
 @ParameterizedClass
-@ValueSource(strings = {"masked.hdf5", "masked.parquet"})
+@ValueSource(strings = {"masked.hdf5", "masked-datasets.hdf5", "masked.parquet"})
 class MaskedValuesTest {
   @Parameter String file = "";
 

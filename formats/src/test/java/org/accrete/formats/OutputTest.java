@@ -141,6 +141,16 @@ class OutputTest {
   }
 
   @Test
+  void aNulIsWrittenOnlyWhereItReadsBack() throws IOException {
+    assertEquals(List.of("ab\0c|ab\0c"), readBack("ab\0c"));
+    for (String symbol : List.of("\0abcd", "abcd\0")) {
+      assertThrows(IOException.class, () -> readBack(symbol));
+      assertEquals(List.of(symbol + "|" + symbol), readBack(symbol, "format=csv"));
+    }
+    assertThrows(IOException.class, () -> readBack("abcd\0\0e", "format=csv"));
+  }
+
+  @Test
   void anUnquotedValueNeverSplitsItsRow() throws IOException {
     for (String symbol : List.of("a\tb", "a\nb", "a\r", "a\rb")) {
       assertThrows(IOException.class, () -> readBack(symbol));

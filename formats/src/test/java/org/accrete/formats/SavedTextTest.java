@@ -175,10 +175,45 @@ class SavedTextTest {
   }
 
   @Test
-  void aTreeFileThatIsCutAnywhereAfterItsCountIsRefused() throws IOException {
-    for (int length = TREES.indexOf("2  ") + 1; length < TREES.length(); length++) {
+  void aTreeFileThatIsCutAnywhereIsRefused() throws IOException {
+    for (int length = 1; length < TREES.length(); length++) {
       text(TREES.substring(0, length), "id", "format=consistent-trees").fails("cut short");
     }
+  }
+
+  @Test
+  void aListOfHaloesMayEndWithItsHeader() throws IOException {
+    String format = "format=consistent-trees";
+    assertEquals(List.of(), text("#id(0) num_prog(1) Mpeak(2)\n#a\n", "id", format).rows());
+    assertEquals(List.of(), text("#ID DescID\n#a = 0.05\n", "id", format).rows());
+    Path list = Files.writeString(folder.resolve("hlist_0.05.list"), "#id(0) num_prog(1)\n");
+    assertEquals(List.of(), TestInputs.of(list, "id", format).rows());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "M31\n\0\0\0\0",
+        "M31\nM3\0\0\0\0",
+        "M31\nM3\0",
+        "M31\n\0M33\n",
+        "M31\nM\0\0\0\0x\n",
+        "M31\n\"M\0\0\0\0x\"\n",
+        "M31\n# a\0\0\0\0x\n"
+      })
+  void theNulsOfATornWriteAreRefused(String content) throws IOException {
+    text(content.replace("", ""), "name:symbol", "comment=#", "rfc4180=true").fails(":2:1:", "NUL");
+  }
+
+  @Test
+  void soAreThoseInAFieldThatIsNotRead() throws IOException {
+    text("1\t2\n3\t\0\0\0\0\t6\n", "a", "columns=0").fails(":2:2:", "NUL");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-32LE", "UTF-32BE"})
+  void unmarkedWideTextIsRefusedInAnyAlphabet(String charset) throws IOException {
+    bytes("ωα\nβγ\n".getBytes(Charset.forName(charset)), "name:symbol").fails("UTF-16");
   }
 
   @Test

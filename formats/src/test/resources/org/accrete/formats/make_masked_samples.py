@@ -1,5 +1,6 @@
-"""Writes masked.hdf5 and masked.parquet, in which astropy masks one mass and one host."""
+"""Writes the masked samples, in which astropy masks one mass and one host."""
 
+import h5py  # type: ignore
 from astropy.table import MaskedColumn, Table  # type: ignore
 
 table = Table(
@@ -11,3 +12,6 @@ table = Table(
 )
 table.write("masked.hdf5", path="table", serialize_meta=True, overwrite=True)
 table.write("masked.parquet", overwrite=True)
+with h5py.File("masked.hdf5") as compound, h5py.File("masked-datasets.hdf5", "w") as apart:
+    for name in compound["table"].dtype.names:
+        apart[f"table/{name}"] = compound["table"][name]

@@ -8,6 +8,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.ColumnConversion;
@@ -34,6 +35,9 @@ public final class Hdf5Column {
 
   /** Where the byte that masks the value lies in its row, if one does. */
   private OptionalInt maskOffset = OptionalInt.empty();
+
+  /** The mask, if it is a dataset of its own. */
+  private @Nullable Hdf5Column masking;
 
   public static Hdf5Column of(Hdf5Object dataset, int component, DeclaredColumn declared) {
     return new Hdf5Column(dataset, Optional.empty(), component, declared);
@@ -82,6 +86,19 @@ public final class Hdf5Column {
     }
   }
 
+  /** The same for a dataset of booleans, with one for each value or one for each row. */
+  void maskWith(Hdf5Object mask) {
+    if (!mask.isDataset()
+        || Hdf5Number.of(mask.elementType()).filter(flag -> flag.size() == 1).isEmpty()) {
+      return;
+    }
+    long[] shape = mask.dataset().shape();
+    boolean byRow = Arrays.equals(shape, new long[] {rows()});
+    if (byRow || Arrays.equals(shape, dataset.shape())) {
+      masking = of(mask, byRow ? WHOLE : component, DeclaredColumn.strict(Type.NUMBER));
+    }
+  }
+
   /** The length of a dataset's second dimension, or 0 unless it has two. */
   public static long components(Hdf5Object dataset) {
     long[] shape = dataset.dataset().shape();
@@ -99,7 +116,10 @@ public final class Hdf5Column {
   /** The heap that reading these together takes: a slice of each, and two more for unpacking. */
   public static long heapBytes(List<Hdf5Column> columns) {
     LongSummaryStatistics slices =
-        columns.stream().mapToLong(Hdf5Column::sliceBytes).summaryStatistics();
+        columns.stream()
+            .flatMap(column -> Stream.concat(Stream.of(column), Stream.ofNullable(column.masking)))
+            .mapToLong(Hdf5Column::sliceBytes)
+            .summaryStatistics();
     return columns.isEmpty() ? 0 : slices.getSum() + 2 * slices.getMax();
   }
 
@@ -130,7 +150,9 @@ public final class Hdf5Column {
 
   /** Copies the value of a row. Rows must be asked for in rising order. */
   void copy(long row, BlockBuilder rows, int column) {
-    if (number == null) {
+    if (masking != null && masking.value(row) != 0) {
+      rows.set(column, conversion.masked(row));
+    } else if (number == null) {
       rows.setSymbol(column, string(row));
     } else {
       rows.set(column, value(row));

@@ -80,12 +80,20 @@ record Hdf5Paths(Hdf5Object root, FileDirective directive, TreeFormatPreset pres
       }
       return column;
     }
-    return Hdf5Column.of(child(parent, path.name), path.component, declared);
+    Hdf5Object dataset = child(parent, path.name);
+    Hdf5Column column = Hdf5Column.of(dataset, path.component, declared);
+    List<String> names = parent.names();
+    String mask = names.get(names(names).find(path.name)) + ColumnConversion.MASK_SUFFIX;
+    if (!isWanted(path.parent, mask)) {
+      parent.find(mask).ifPresent(column::maskWith);
+    }
+    return column;
   }
 
   private boolean isWanted(String parent, String name) {
     return directive.wantedColumns().stream()
-        .map(ColumnNames::plain)
+        .map(ColumnPath::of)
+        .map(path -> ColumnNames.plain(path.parent + path.name))
         .anyMatch(ColumnNames.plain(parent + name)::equals);
   }
 

@@ -7,7 +7,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Cuts one record into fields. A record is a line, unless a quoted field holds line ends. */
+/**
+ * Cuts one record into fields. A record is a line, unless a quoted field holds line ends.
+ *
+ * <p>A torn write leaves NULs in a run, and UTF-16 has one beside each line end and delimiter. Both
+ * are refused. A single NUL inside a field is one of a symbol's bytes.
+ */
 final class FieldTokenizer {
   /** A quoted field runs on past the lines at hand. */
   static final int UNFINISHED = -1;
@@ -34,7 +39,7 @@ final class FieldTokenizer {
     text = lines;
     count = 0;
     if (comment.length > 0 && startsWith(comment, at)) {
-      return nextLine(at);
+      return skipComment(at);
     }
     if (delimiter.length == 0) {
       return cutAtBlanks(at, limit);
@@ -124,14 +129,37 @@ final class FieldTokenizer {
   }
 
   private int plainEnd(int at) {
-    while (!endsLine(at) && !isDelimiter(at)) {
-      at++;
+    for (int start = at; !endsLine(at) && !isDelimiter(at); at++) {
+      if (text[at] == 0
+          && (at == start || text[at + 1] == 0 || endsLine(at + 1) || isDelimiter(at + 1))) {
+        throw strayNul();
+      }
     }
     return at;
   }
 
+  private int skipComment(int at) {
+    for (; !endsLine(at); at++) {
+      if (text[at] == 0 && (text[at + 1] == 0 || endsLine(at + 1))) {
+        throw strayNul();
+      }
+    }
+    return nextLine(at);
+  }
+
+  private BadFieldException strayNul() {
+    return new BadFieldException(
+        count,
+        "there is a NUL byte, as in a file that was not fully written, or in UTF-16 with no byte"
+            + " order mark",
+        "Copy the file again, or save it as UTF-8. Keep symbols that are binary data in Parquet.");
+  }
+
   private int afterQuotes(int opening, int limit) {
     for (int at = opening + 1; at < limit; at++) {
+      if (text[at] == 0 && text[at + 1] == 0) {
+        throw strayNul();
+      }
       if (text[at] == '"' && text[++at] != '"') {
         if (plainEnd(at) != at) {
           throw new BadFieldException(

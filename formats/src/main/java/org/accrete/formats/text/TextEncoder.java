@@ -89,6 +89,13 @@ public final class TextEncoder implements RowEncoder {
   }
 
   private void appendSymbol(TextBuffer text, byte[] symbol, int column) throws IOException {
+    for (int at = 0; at < symbol.length; at++) {
+      boolean isLast = at == symbol.length - 1;
+      if (symbol[at] == 0
+          && ((!quoted && (at == 0 || isLast)) || (!isLast && symbol[at + 1] == 0))) {
+        throw unreadable("a symbol's NUL bytes would be taken for damage", "--format parquet");
+      }
+    }
     if (quoted) {
       text.appendQuoted(symbol);
     } else if (column == 0 && TextEncoding.hasByteOrderMarkAt(symbol, 0)) {
@@ -124,10 +131,12 @@ public final class TextEncoder implements RowEncoder {
   }
 
   private static IOException unreadable(String problem) {
+    return unreadable(problem, "rfc4180=true, --format csv or --format parquet");
+  }
+
+  private static IOException unreadable(String problem, String options) {
     return new IOException(
-        "the rows would not read back: "
-            + problem
-            + ".\n  Write them with rfc4180=true, --format csv or --format parquet.");
+        "the rows would not read back: " + problem + ".\n  Write them with " + options + ".");
   }
 
   private synchronized void drain(TextBuffer text) throws IOException {

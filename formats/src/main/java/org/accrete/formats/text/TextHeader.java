@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
+import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileErrors;
 
@@ -26,7 +27,7 @@ record TextHeader(List<String> names, long end, OptionalLong trees) {
             switch (dialect.header()) {
               case NONE -> none(lines, checks);
               case SKIPPED, NAMES -> header(lines, checks);
-              case CONSISTENT_TREES -> consistentTrees(lines, dialect);
+              case CONSISTENT_TREES -> consistentTrees(file, lines, dialect);
             });
   }
 
@@ -62,7 +63,7 @@ record TextHeader(List<String> names, long end, OptionalLong trees) {
   }
 
   /** Names look like {@code #scale(0) id(1)}. The numbers are optional and can be wrong. */
-  private static TextHeader consistentTrees(LineBuffer lines, TextDialect dialect)
+  private static TextHeader consistentTrees(TextFile file, LineBuffer lines, TextDialect dialect)
       throws IOException {
     if (!lines.hasNext() || lines.text[lines.position] != '#') {
       throw new BadFieldException(
@@ -88,7 +89,23 @@ record TextHeader(List<String> names, long end, OptionalLong trees) {
       }
       lines.position = next;
     }
+    if (!lines.hasNext() && (lines.suppliedLineEnd() || isTreeFile(file, names))) {
+      throw new InputError(
+          file.path().toString(),
+          "the file is cut short: it ends in its header",
+          FileErrors.COPY_AGAIN + " If it really has no haloes, end it with a line that says 0.");
+    }
     return new TextHeader(names, lines.offset(), OptionalLong.empty());
+  }
+
+  /**
+   * A list of haloes has no count, so an empty one ends with its header. Rockstar's lists lack
+   * num_prog, and those that are made from trees add Mpeak and are named hlist.
+   */
+  private static boolean isTreeFile(TextFile file, List<String> names) {
+    return names.contains("num_prog")
+        && !names.contains("Mpeak")
+        && !String.valueOf(file.path().getFileName()).startsWith("hlist");
   }
 
   /** The writer keeps the count's place with a row of X, and fills it in when it has finished. */
