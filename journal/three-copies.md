@@ -91,3 +91,21 @@ A cluster of the previous release, with 233 parts of loaded and saved data, had 
 ## What is still open
 Answers have two copies, so the loss of two hosts can cost one. Heavy rot and a lost machine still lose a part if both strike before its third copy is made.
 With three unequal racks, the smallest holds a copy of everything. None of this was run on more than one machine.
+
+## The cost on a quiet machine
+
+`bin/benchmark --rows 100M --nodes 8 --threads 2 --memory 1500M --tls --loss none --runs first --repeats 1 --seed 4102`, on 32 cores that ran nothing else, in turns, with fresh processes for each run.
+The new build, `2aee4f1f`, has every change for safe defaults and not only the third copy. Its load is timed until the last copy exists. Every answer was exact.
+
+| seconds | `d8849938` | `2aee4f1f` | medians |
+| --- | --- | --- | --- |
+| lineage, load | 3.84, 3.32, 3.37 | 3.78, 3.88, 3.62 | +12% |
+| lineage, first run | 12.09, 11.29, 11.94 | 10.92, 11.25, 11.06 | -7% |
+| deep components, load | 2.97, 3.45, 3.74 | 4.22, 4.36, 4.42 | +26% |
+| deep components, first run | 20.05, 19.23, 18.71 | 20.01, 19.48, 19.45 | +1% |
+| deep paths, load | 3.45, 4.77, 4.46 | 5.41, 5.29, 5.61 | +21% |
+| deep paths, first run | 6.48, 6.65, 6.52 | 6.73, 6.48, 6.83 | +3% |
+
+So a load takes an eighth to a quarter longer, and a first run is no slower beyond the noise. A load of the deep forest sends 38 bytes a row, and writes 52.
+Lineage's rules [changed at the same time](missing-snapshots.md), and their share of its 7% was not measured by itself. No stage here lasts 20 seconds, so checkpoints are not in these figures.
+An earlier comparison, of `826d2c6d`, had a host so busy that one build's runs differed by a factor of two. It showed nothing.

@@ -143,7 +143,11 @@ class OperatorTest {
     shell.json("generate graph --rows 300k --dataset web");
     JsonNode before = shell.json("query shortest-paths --dataset web");
     try (Stream<Path> files = Files.walk(Path.of(nodes.get(1).get("data_dir").asText(), "store"))) {
-      for (Path part : files.filter(file -> file.toFile().length() > 10_000).toList()) {
+      for (Path part :
+          files
+              .filter(Files::isRegularFile)
+              .filter(file -> file.toFile().length() > 10_000)
+              .toList()) {
         FileTime modified = Files.getLastModifiedTime(part);
         try (FileChannel file = FileChannel.open(part, StandardOpenOption.WRITE)) {
           file.write(ByteBuffer.allocate(2_000), file.size() - 3_000);
