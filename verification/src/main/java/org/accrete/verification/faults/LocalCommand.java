@@ -28,6 +28,7 @@ import org.accrete.verification.faults.local.LocalFaultInjector;
 import org.accrete.verification.faults.local.LocalFaultInjector.LocalFault;
 import org.accrete.verification.faults.local.MemoryMonitor;
 import org.accrete.verification.programs.SeededRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,15 +38,13 @@ import picocli.CommandLine.Option;
 final class LocalCommand implements Callable<Integer> {
   @Mixin private ClientOptions options = new ClientOptions();
 
-  @Option(
-      names = "--faults",
-      description = "How many. Default: ${DEFAULT-VALUE}, one of each kind.")
-  private int faults = LocalFault.values().length;
+  @Option(names = "--faults", description = "How many. Default: one of each kind.")
+  private @Nullable Integer faults;
 
   @Option(
       names = "--kinds",
       split = ",",
-      description = "Of fault. Default: all of ${COMPLETION-CANDIDATES}.")
+      description = "Of fault. Default: all of ${COMPLETION-CANDIDATES}. The last needs racks.")
   private Set<LocalFault> kinds = EnumSet.allOf(LocalFault.class);
 
   @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
@@ -53,6 +52,9 @@ final class LocalCommand implements Callable<Integer> {
 
   @Option(names = "--nodes-per-host", description = "Default: ${DEFAULT-VALUE}.")
   private int nodesPerHost = 2;
+
+  @Option(names = "--hosts-per-rack", description = "Make three racks or more. Default: no racks.")
+  private int hostsPerRack;
 
   @Option(names = "--memory", description = "Of each node. Default: ${DEFAULT-VALUE}.")
   private String memory = "512M";
@@ -65,6 +67,10 @@ final class LocalCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (hostsPerRack == 0) {
+      kinds.remove(LocalFault.LOSE_RACK);
+    }
+    int planned = faults == null ? kinds.size() : faults;
     Path faultList = Path.of(options.record + ".faults");
     Path logs = Path.of(options.record + ".logs");
     Terminal terminal = new Terminal(System.out, System.err, false, true);
@@ -75,7 +81,7 @@ final class LocalCommand implements Callable<Integer> {
       temporary.startProcesses(
           nodes,
           new LocalClusterConfig.Settings(
-              1, bytes, 0, nodesPerHost, 0, tls, List.of(), null, 0, 0, 0),
+              1, bytes, 0, nodesPerHost, 0, tls, List.of(), null, 0, hostsPerRack, 0),
           terminal);
       LocalCluster cluster = temporary.processes();
       TargetCluster target = target(cluster.folder());
@@ -84,7 +90,7 @@ final class LocalCommand implements Callable<Integer> {
               cluster, kinds, temporary.scratch(), new SeededRandom(~options.seed), terminal);
       ClientPool clients = options.start(target, recorder);
       try (MemoryMonitor _ = new MemoryMonitor(recorder, bytes)) {
-        for (int count = 0; count < faults; count++) {
+        for (int count = 0; count < planned; count++) {
           String fault = injector.injectNext().line();
           done.println(fault);
           System.err.println(fault);

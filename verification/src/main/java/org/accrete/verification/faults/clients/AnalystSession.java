@@ -136,6 +136,18 @@ final class AnalystSession {
     transport.requestOnce(random.pick(target.addresses()), method, path);
   }
 
+  /** Names the right version, so that only the token can be the reason for a refusal. */
+  void dropUnauthorized(String dataset) throws InterruptedException {
+    Optional<String> version = version(dataset);
+    if (version.isPresent()) {
+      requestUnauthorized("DELETE", "datasets/" + dataset + "?if_match=" + version.get());
+    }
+  }
+
+  Optional<String> version(String dataset) {
+    return attempt(Event.Action.FOLLOW, dataset, client -> client.dataset(dataset).version());
+  }
+
   /** Makes a request under another analyst's token, and under a forged one. */
   void requestUnauthorized(String method, String path) throws InterruptedException {
     String node = random.pick(target.addresses());

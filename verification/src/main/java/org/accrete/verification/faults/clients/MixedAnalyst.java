@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -79,7 +80,7 @@ final class MixedAnalyst {
   private void audit() throws InterruptedException {
     Optional<CheckedQuery> checked = appended.audit();
     if (checked.isPresent()) {
-      session.requestUnauthorized("DELETE", "datasets/" + checked.get().dataset());
+      session.dropUnauthorized(Objects.requireNonNull(checked.get().dataset()));
       ask(checked.get());
     }
   }

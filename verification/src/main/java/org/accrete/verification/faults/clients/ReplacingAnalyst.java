@@ -44,7 +44,7 @@ final class ReplacingAnalyst {
     while (!closing.get()) {
       // This one is accepted before the change, so it must not see it.
       Optional<SubmittedQuery> earlier = read();
-      Optional<String> before = version();
+      Optional<String> before = stored.isEmpty() ? Optional.empty() : session.version(dataset);
       long changesBefore = changes;
       if (stored.containsKey("second") && session.random.chance(0.25)) {
         dropSecond();
@@ -59,12 +59,6 @@ final class ReplacingAnalyst {
       session.requestOnce("datasets");
     }
     read().ifPresent(ReplacingAnalyst::finish);
-  }
-
-  private Optional<String> version() {
-    return stored.isEmpty()
-        ? Optional.empty()
-        : session.attempt(Action.FOLLOW, dataset, client -> client.dataset(dataset).version());
   }
 
   private void replace() throws InterruptedException {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
@@ -25,8 +26,8 @@ import org.accrete.verification.programs.SeededRandom;
  * Does one fault after another to a local cluster, and undoes each.
  *
  * <p>It never destroys more than can be survived: it strikes only when the cluster itself says that
- * everything has its copies, and harms the disks of one host at a time. Every other fault also
- * waits until all nodes have their partitions back, and the rest fall while some may not.
+ * everything has its copies, and harms the disks of one host or rack at a time. Every other fault
+ * also waits until all nodes have their partitions back, and the rest fall while some may not.
  */
 public final class LocalFaultInjector {
   private static final Duration TIME_TO_REPAIR = Duration.ofMinutes(3);
@@ -49,7 +50,9 @@ public final class LocalFaultInjector {
     LOSE_COORDINATOR,
     /** One coordinator restarts just as the leader is paused, so none may have a quorum. */
     RESTART_AND_PAUSE_LEADER,
-    WRONG_START
+    WRONG_START,
+    /** All of a rack's disks are wiped. That may cost no more than the crash of one machine. */
+    LOSE_RACK
   }
 
   private final LocalCluster cluster;
@@ -104,10 +107,11 @@ public final class LocalFaultInjector {
         .forEach(LocalFaultInjector::requireAlive);
     cluster.start(terminal);
     boolean oneHost = victims.stream().map(ClusterStatus.Member::host).distinct().count() == 1;
+    boolean isCrash = oneHost || localFault == LocalFault.LOSE_RACK;
     return new Fault(
         begun,
         Recorder.now(),
-        oneHost ? Fault.Kind.CRASH : Fault.Kind.OUTAGE,
+        isCrash ? Fault.Kind.CRASH : Fault.Kind.OUTAGE,
         victims.stream().map(ClusterStatus.Member::id).toList(),
         localFault.name().toLowerCase(Locale.ROOT).replace('_', ' '));
   }
@@ -134,6 +138,8 @@ public final class LocalFaultInjector {
       case KILL_LEADER, PAUSE_LEADER ->
           List.of(nodes.stream().filter(ClusterStatus.Member::leader).findFirst().orElse(any));
       case KILL_HOST -> nodes.stream().filter(node -> node.host().equals(any.host())).toList();
+      case LOSE_RACK ->
+          nodes.stream().filter(node -> Objects.equals(node.rack(), any.rack())).toList();
       case KILL_DURING_RECOVERY -> shuffled.subList(0, 2);
       case KILL_ALL -> nodes;
       case LOSE_COORDINATOR ->
@@ -173,6 +179,12 @@ public final class LocalFaultInjector {
       case CORRUPT_DISK -> {
         killForAWhile(victims);
         DiskFaults.corrupt(disk, random.fork());
+      }
+      case LOSE_RACK -> {
+        killForAWhile(victims);
+        for (ClusterStatus.Member victim : victims) {
+          Folders.delete(Path.of(victim.dataDir()));
+        }
       }
       case ROT -> rot(first);
       case LOSE_COORDINATOR -> {
