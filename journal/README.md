@@ -78,6 +78,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [runs of crashes](runs-of-crashes.md) | Why partitions went unprotected; splitting long ranges; power cuts; what `lost_seconds` overstated |
 | [strict checks](strict-checks.md) | Taking back every easing of a test, and mending what then failed |
 | [interrupted firings](interrupted-firings.md) | A second attack on marks, cursors, spills and components |
+| [check of the safe defaults](check-of-the-safe-defaults.md) | Identities, versions and three copies under faults, and whether the changed tests are as strict |
 | [outside checks](outside-checks.md), [and on one machine](checks-on-one-machine.md) | Earlier runs on real machines, and the bugs that they found |
 | [workloads](workloads.md) | Synthetic data, and the opponents that run on it |
 | [counting resources](counting-resources.md) | Network, disk, processor and hops for each stage and load, and the test that holds them |
@@ -295,6 +296,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a crash in components slowed the later stages, unreported](bug-restored-parents-are-worse.md) | fixed |
 | [small queries reported over a minute lost after every node had been killed](bug-invented-outage.md) | partly fixed |
 | [`lost_seconds` left out an outage if a wall clock was far off](bug-outage-left-out.md) | fixed, unless the former leader's clock was wrong and no longer shows it |
+| [with racks, a drain can wait for a long stage to end](bug-drain-waits-for-a-long-stage.md) | open, no test |
 | [a node that is back can own nothing for over 100 seconds](bug-partitions-return-late.md) | partly fixed |
 | [the loss of a node sent a query back to the queue](bug-lost-node-requeues-a-query.md) | fixed |
 | [a new leader gave up a long recursion](bug-new-leader-replans.md) | fixed |

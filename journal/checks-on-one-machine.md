@@ -254,7 +254,7 @@ Nothing is lost, neither commit is a release, and going back is not promised, so
 ## The check of `4647d0a4`
 
 The same parts as for `c565e7d2` ran with new seeds, after the fixes for the testers' findings. A build and its tests shared the 32 cores: the load average was 200 to 500 for twelve minutes.
-No run was repeated. No answer was wrong or stale, and no data was lost. [docs/promises.md](../docs/promises.md#results-on-one-machine) describes the complaints and lists the excuses.
+No run was repeated. No answer was wrong or stale, and no data was lost.
 
 | run | seed | minutes | faults | queries | complaints |
 | --- | --- | --- | --- | --- | --- |
@@ -277,3 +277,27 @@ Of 38 reproductions, 11 passed beside the runs, and 25 were not reached in time.
 
 - That of a damaged spill printed two equal answers, and was stopped by our limit of 177 s, two seconds later, before it had exited.
 - That of components beside a rebuilt view was stopped after 58 s, when the time for reproductions ran out. It had printed nothing.
+
+### Its complaints and excuses
+
+- **25 are delays of over a minute, which break P4 and P42.** In 20, no new query completed for 61 to 119 seconds, during which two to eight faults fell. In five, a query that met many faults reported 64 to 111 seconds lost in one recovery.
+  The second checker excuses nothing, and its faults often come under ten seconds apart. The check before, which had no build beside it, had three such delays. Whether the build explains all of the rise was not measured.
+- **Two are commands that gave up while no node was listening,** just after every node was killed. That is as documented.
+- **Three are queries that were still running when the check's time limit ended one run of `bin/fault-run`.** They were at most 13 seconds old, and advancing. That run had made all its faults, but not all its undisturbed repeats.
+
+The 111 excuses were all for delays under promise 4. Each met other faults, which the checker lets explain 28 to 584 seconds. So the runs do not show that promise 4 holds for them.
+
+| excused | seconds |
+| --- | --- |
+| the time added to a lineage query | 61, 61, 116, 120, 136, 258, 300, 300, 310, 313, 342, 362 |
+| ...to one of components or shortest paths | 62, 64, 75, 87, 96, 98, 102, 106, 118, 124, 127, 127, 137, 144, 156, 190, 259 |
+| ...to one of oversized state | 69, 78, 96, 113, 140, 144, 157, 226 |
+| ...to any other | 61, 64, 65, 66, 67, 67, 70, 74, 75, 79, 80, 81, 81, 89, 91, 95, 100, 110, 110, 113, 116, 130, 130, 134, 152, 162, 171 |
+| one recovery, as the query reported it | 61, 61, 62, 62, 63, 63, 64, 65, 65, 66, 67, 67, 68, 68, 69, 69, 72, 75, 92, 92, 92, 93, 93, 93, 97, 143, 143, 145, 150 |
+| the time that a query was seen recovering | 60, 63, 65, 65, 65, 67, 68, 70, 71, 74, 80, 83, 85, 107 |
+| the wait for a new answer after one fault | 63, 73, 82, 163 |
+
+`bin/fault-run` also counted four recoveries that it could match to no fault by their times. Each names a node that went silent. They were not traced.
+The second checker does not compare a query's time with an undisturbed one. It allows a node to exit with code 70 while its disk gives errors, which happened four times.
+
+Data sets had a few million rows at most, and no run filled a disk. Of 38 reproductions of mended bugs, 36 passed, and two were stopped by time limits. Scripts for single promises, such as those on full disks, ran only in earlier checks.
