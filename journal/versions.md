@@ -63,6 +63,6 @@ Of those, 22 were answered with a 412, and none acted. The checks of 21 promises
 ## What remains
 
 A copy that comes after 30 minutes is refused with a 412 or a 404, even if an earlier copy was the one that acted. Late copies of changes that destroy nothing are new requests:
-they can run a query, or save a relation whose name is free. A drop of all cached views may name a version, and our clients' do. One that names none acts again, since requiring it would break scripts to protect a cache. A revocation with no id acts again. Tickets used to stop some of these while a node held the copy.
+they can run a query, or save a relation whose name is free. A drop of all cached views at first needed no version, so as not to break scripts to protect a cache. But a held copy then acted where the old release had turned it away, so it needs one like any other drop. A revocation with no id acts again. Tickets used to stop some of these while a node held the copy.
 
 **Tests.** `LateCopiesTest`, `SlowSaveTest`, `HeldUpRequestsTest`, and the late drops of `ReplacingAnalyst` in the fault check.

@@ -104,6 +104,7 @@ class HeldUpRequestsTest {
                 0, nodes.operator(), "DELETE", "/api/v1/datasets/kept?request_id=a", NOTHING),
             nodes.send(
                 0, nodes.operator(), "DELETE", "/api/v1/datasets/kept/relations/edge", NOTHING),
+            nodes.send(0, nodes.operator(), "DELETE", "/api/v1/datasets/kept/views/all", NOTHING),
             nodes.send(0, nodes.operator(), "POST", "/api/v1/queries", replacement),
             nodes.send(0, nodes.operator(), "POST", "/api/v1/limits", new QueryLimits(1.0, null)),
             nodes.send(0, nodes.operator(), "POST", drain, NOTHING),

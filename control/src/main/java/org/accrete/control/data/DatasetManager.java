@@ -299,7 +299,9 @@ public final class DatasetManager {
     }
     // A view's id is never used again, so only a drop of all of them could act twice.
     if (id.isEmpty()) {
-      ifMatch.check("the cache of data set " + name, dataset.lastViewDrop(), dataset.version());
+      String target = "the cache of data set " + name;
+      ifMatch.require(target, new Versioned.Dataset(name).path());
+      ifMatch.check(target, dataset.lastViewDrop(), dataset.version());
       workingState.put(dataset.withoutViews(workingState.issueVersion()));
     }
     chosen.forEach(workingState::remove);

@@ -108,6 +108,7 @@ class LateCopiesTest extends QueryScenario {
     assertFalse(cached.isEmpty());
 
     assertRefused(PRECONDITION_FAILED, ask(dropViews("drawn"), copy.withRequestId("drawn")));
+    assertRefused(Refusal.Kind.PRECONDITION_REQUIRED, ask(dropViews("bare"), origin(ADA, "bare")));
     cluster.pass(Duration.ofMinutes(33).toMillis());
     assertRefused(PRECONDITION_FAILED, ask(dropViews("views"), copy));
     assertEquals(cached, cluster.state().all(CachedIndex.class));
@@ -163,6 +164,7 @@ class LateCopiesTest extends QueryScenario {
     List<LeaderRequest> changes =
         List.of(
             drop("sky", "all"),
+            dropViews("views"),
             new LeaderRequest.Drop(ADA, "one", "sky", Optional.of("edge")),
             new LeaderRequest.Submit(ADA, replacement("replace")),
             limit(1000),
@@ -177,8 +179,6 @@ class LateCopiesTest extends QueryScenario {
 
   @Test
   void whatDestroysNothingNeedsNoVersion() {
-    assertActs(
-        new LeaderRequest.DropViews(ADA, "views", "sky", Optional.empty()), origin(ADA, "views"));
     assertActs(new LeaderRequest.Submit(ADA, saving("save", "sky", REACH)), origin(ADA, "save"));
   }
 
