@@ -28,6 +28,7 @@ public record ClusterReport(
   public boolean degraded() {
     return underReplicated > 0
         || copies.possible() < copies.wanted()
+        || !copies.warnings().isEmpty()
         || coordination.voting() < coordination.coordinators()
         || (redundant && coordinatorsHosts().stream().distinct().count() == 1);
   }

@@ -13,6 +13,7 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.ReplicaSet;
 
 /**
  * Decides which tables need more than two copies: those that a data set names, and those that a
@@ -54,7 +55,21 @@ public final class ReplicationPolicy {
     return new ClusterReport.Copies(
         wanted,
         (int) Math.min(wanted, placed),
-        Stream.concat(fullDisk().stream(), lostAnswers().stream()).toList());
+        Stream.of(oneRack(), fullDisk(), lostAnswers()).flatMap(Optional::stream).toList());
+  }
+
+  /** Copies on too few hosts are reported as such. */
+  private Optional<String> oneRack() {
+    ClusterView view = state.view();
+    return view.placement().stream()
+        .map(ReplicaSet::allHolders)
+        .filter(holders -> view.spansDomains() && view.domains(holders) == 1 && view.hosts(holders.stream()) > 1)
+        .findFirst()
+        .flatMap(holders -> view.findLive(holders.getFirst()))
+        .map(owner ->
+            ("some data has every copy in %s, since no node of another rack is up and has room;"
+                    + " start one, or drain the nodes that will not return")
+                .formatted(owner.failureDomain()));
   }
 
   private Optional<String> fullDisk() {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
@@ -100,7 +101,7 @@ final class FullDiskExclusions {
         new Exclusion(workingState.millis(), state.counters().nextQuery(), forRoom);
     if (excluded.putIfAbsent(node, exclusion) != null) {
       return false;
-    } else if (areOthersEnough(state.view()) && areFew(state.view())) {
+    } else if (areOthersEnough(state.view()) && areFew(state.view()) && areTwoRacksLeft()) {
       return true;
     }
     excluded.remove(node);
@@ -150,6 +151,14 @@ final class FullDiskExclusions {
   private boolean areFew(ClusterView view) {
     long hosts = view.hosts(view.liveIds().stream());
     return view.hosts(excluded.keySet().stream()) <= Math.max(1, hosts / MOST_EXCLUDED_DIVISOR);
+  }
+
+  /** Otherwise the copies would move into one rack, and be lost with it. */
+  private boolean areTwoRacksLeft() {
+    Stream<Member> others =
+        state.members().stream()
+            .filter(member -> !member.draining() && !excluded.containsKey(member.id()));
+    return !state.view().spansDomains() || Member.domains(others) > 1;
   }
 
   private boolean areOthersEnough(ClusterView view) {

@@ -17,6 +17,7 @@ public final class ClusterView {
   private final Map<NodeId, Member> byId = new HashMap<>();
   private final List<ReplicaSet> placement;
   private final int irreplaceableCopies;
+  private final boolean spansDomains;
 
   public ClusterView(Epoch epoch, List<Member> members, List<ReplicaSet> placement) {
     this.epoch = epoch;
@@ -25,8 +26,9 @@ public final class ClusterView {
     this.placement = placement;
     this.coordinators = members.stream().filter(Member::coordinator).map(Member::id).toList();
     live.forEach(member -> byId.put(member.id(), member));
-    long hosts =
-        members.stream().filter(each -> !each.draining()).map(Member::host).distinct().count();
+    List<Member> staying = members.stream().filter(each -> !each.draining()).toList();
+    spansDomains = Member.domains(staying.stream()) > 1;
+    long hosts = staying.stream().map(Member::host).distinct().count();
     irreplaceableCopies = Math.clamp(hosts, copies(), wantedCopies(live));
   }
 
@@ -96,12 +98,14 @@ public final class ClusterView {
         && domains(some) >= Math.min(wanted, domains(all));
   }
 
-  private long domains(List<NodeId> nodes) {
-    return nodes.stream()
-        .flatMap(node -> findLive(node).stream())
-        .map(Member::failureDomain)
-        .distinct()
-        .count();
+  /** In how many racks the live ones among these nodes are. */
+  public long domains(List<NodeId> nodes) {
+    return Member.domains(nodes.stream().flatMap(node -> findLive(node).stream()));
+  }
+
+  /** Whether the members that are to stay, live or not, are in more than one rack. */
+  public boolean spansDomains() {
+    return spansDomains;
   }
 
   /** A number that changes when one of the partition's holders restarts, or is replaced. */

@@ -1,5 +1,6 @@
 package org.accrete.control.state;
 
+import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Tag;
 
@@ -58,6 +59,10 @@ public record Member(
   /** What may be lost at once with this node: its rack, or its host if it has no rack. */
   public String failureDomain() {
     return identity.rack().isEmpty() ? "host " + host() : "rack " + identity.rack();
+  }
+
+  public static long domains(Stream<Member> members) {
+    return members.map(Member::failureDomain).distinct().count();
   }
 
   @Override

@@ -100,6 +100,9 @@ final class LeaderFixture implements Consensus {
   /** What every node says of its disk. */
   DiskUsage disk = DiskUsage.UNLIMITED;
 
+  /** The nodes that say otherwise. */
+  final Map<NodeId, DiskUsage> unusualDisks = new HashMap<>();
+
   /** Of each part that is loaded or written. */
   long partBytes = 100;
 
@@ -499,7 +502,7 @@ final class LeaderFixture implements Consensus {
               Set.copyOf(unavailable),
               uncheckpointed.stream()
                   .collect(Collectors.toMap(partition -> partition, _ -> oldestUncheckpointed)),
-              disk,
+              unusualDisks.getOrDefault(node, disk),
               Map.of()));
     }
   }

@@ -8,11 +8,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.Members;
@@ -20,6 +22,8 @@ import org.accrete.control.state.QueryOutcome;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.storage.DiskUsage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which tables get a third copy, and what the status says until they have it. */
 class ReplicationTest extends QueryScenario {
@@ -90,12 +94,49 @@ class ReplicationTest extends QueryScenario {
   }
 
   @Test
+  void aRackThatIsDownLeavesTheClusterDegradedUntilItIsDrained() {
+    putTheLastNodesInASecondRack(1);
+    assertFalse(status().degraded());
+
+    cluster.kill(3);
+    cluster.pass(10_000);
+    assertEquals(0, status().underReplicated());
+    assertTrue(status().degraded());
+    assertTrue(status().warnings().getFirst().contains("every copy in rack first"));
+
+    cluster.ask(
+        new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true), LeaderReply.Done.class);
+    cluster.pass(10_000);
+    assertFalse(status().degraded(), status()::toString);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aSmallDiskGivesUpItsCopiesOnlyIfTwoRacksAreLeft(int nodesInItsRack) {
+    putTheLastNodesInASecondRack(nodesInItsRack);
+    cluster.unusualDisks.put(Members.id(3), new DiskUsage(1 << 20, 0, Optional.of("it is full")));
+    cluster.pass(30_000);
+
+    assertEquals(nodesInItsRack == 1, status().nodes().getLast().held() > 0);
+    ClusterView view = cluster.state().view();
+    view.placement().forEach(each -> assertEquals(2, view.domains(each.holders())));
+  }
+
+  @Test
   void anAnswerThatHasLostBothCopiesIsNamed() {
     long query = submit(ADA, request(REACH));
     finish(query);
     cluster.unavailable.addAll(cluster.state().get(QueryOutcome.class, query).answers().values());
 
     assertTrue(status().warnings().getFirst().contains("these queries: " + query + "."));
+  }
+
+  private void putTheLastNodesInASecondRack(int count) {
+    cluster.restartOnly(
+        IntStream.range(0, 4)
+            .mapToObj(n -> Members.identity(n, "host" + n, 1, n < 4 - count ? "first" : "second", 3))
+            .toList());
+    cluster.pass(30_000);
   }
 
   private static QueryRequest saving() {

@@ -31,7 +31,7 @@ public final class Members {
         .toList();
   }
 
-  private static NodeIdentity identity(int n, String host, int workers, String rack, int copies) {
+  public static NodeIdentity identity(int n, String host, int workers, String rack, int copies) {
     return new NodeIdentity(id(n), host, workers, 1 << 30, n, n, "data", rack, copies, "");
   }
 
