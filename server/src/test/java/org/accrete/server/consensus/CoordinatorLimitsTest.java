@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
@@ -102,6 +103,7 @@ class CoordinatorLimitsTest {
   private static void assertGoesOnOnlyOnceRecovered(
       TestCoordinators group, int survivor, int... members) throws Exception {
     Thread.sleep(TEMPTATION);
+    assertEquals(Optional.empty(), group.findLeader());
     assertFalse(
         TestCoordinators.succeeds(group.consensus(survivor).propose("lost".getBytes(UTF_8))));
     group.close();

@@ -86,6 +86,23 @@ class LogRecoveryTest {
     }
   }
 
+  @Test
+  void aDamagedLogBesideASoundSnapshotIsCopiedAgain() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      for (String entry : List.of("a", "b")) {
+        group.commit(entry);
+        group.confirmed(0);
+        group.stop(0);
+        for (Path file : group.files(0, "log_")) {
+          Files.writeString(file, "garbled " + entry);
+        }
+        group.start(0);
+        group.awaitCaughtUp();
+      }
+      assertEquals(List.of("a", "b"), group.confirmed(0).stream().distinct().toList());
+    }
+  }
+
   /** Ratis leaves them so if it writes them on a full disk. */
   @ParameterizedTest
   @ValueSource(strings = {"raft-meta", "raft-meta.conf"})

@@ -142,6 +142,10 @@ final class DiskDrills {
     List<List<Value>> edges = Objects.requireNonNull(job.inputs().get("edge"));
     long first = cluster.submit(DrillPrograms.over(edges, ".decl none(x: number) .output none"));
     cluster.finish(first);
+    require(
+        cluster,
+        "the input has its third copy",
+        cluster.copies().stored().stream().allMatch(part -> cluster.copies().hosts(part) == 3));
     // That leaves a tenth of what two of the input's three copies take.
     cluster.limitDisks(cluster.mostBytesUsed() * 16 / 15);
     cluster.expectShortage();
