@@ -148,6 +148,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [One bad bit in each copy deleted both](bug-both-copies-damaged.md) | fixed |
 | [A file whose fsync had failed counted as a copy](bug-failed-fsync.md) | fixed |
 | [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | fixed by a third copy |
+| [Every copy moved into one rack, and the status was whole](bug-copies-in-one-rack.md) | fixed |
 | [Parity on a bad page was never replaced](bug-unreadable-parity.md) | fixed |
 | [An unwritable folder was taken for a full disk](bug-unwritable-folder.md) | fixed |
 | [A node took more than `--disk`](bug-disk-limit.md) | fixed for limits of 64 GiB or more; under a smaller one a log can outgrow its margin |
