@@ -47,6 +47,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [one of each](one-of-each.md) | Mechanisms that were switched off, those that were kept, and each module's size |
 | [placement](placement.md) | How many partitions, and where their backups go |
 | [three-copies](three-copies.md) | Who keeps the third copy of input, how racks and copysets place it, and what it costs |
+| [second-reading-of-copies](second-reading-of-copies.md) | What held and what did not when the third copy, the counters and the changed fault tests were checked |
 | [storage](storage.md) | Keeping every part on two hosts |
 | [checksums](checksums.md) | Verifying what each query reads, block by block |
 | [disk space](disk-space.md) | Evicting indexes, queueing queries, and full disks without handovers |
@@ -149,6 +150,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [A file whose fsync had failed counted as a copy](bug-failed-fsync.md) | fixed |
 | [Unread rot and one lost machine lost a data set](bug-unread-rot.md) | fixed by a third copy |
 | [Every copy moved into one rack, and the status was whole](bug-copies-in-one-rack.md) | fixed |
+| [A drain waited for the end of a long stage](bug-drain-waits-for-a-cold-replica.md) | fixed |
 | [Parity on a bad page was never replaced](bug-unreadable-parity.md) | fixed |
 | [An unwritable folder was taken for a full disk](bug-unwritable-folder.md) | fixed |
 | [A node took more than `--disk`](bug-disk-limit.md) | fixed for limits of 64 GiB or more; under a smaller one a log can outgrow its margin |

@@ -42,7 +42,7 @@ final class OrdersBuilder {
                     each.backups(),
                     each.cold(),
                     each.successor(),
-                    each.holders().stream().anyMatch(draining::contains)))
+                    each.allHolders().stream().anyMatch(draining::contains)))
             .toList();
     view.live().forEach(member -> hosts.put(member.id(), member.host()));
     view.live().forEach(member -> domains.put(member.id(), member.failureDomain()));

@@ -10,7 +10,7 @@ import org.accrete.core.env.NodeId;
  * @param backups the backup, and any node that is about to become one;
  * @param successor the backup that is about to become the owner
  * @param cold nodes that keep only the tables that cannot be computed again, and no checkpoints
- * @param draining whether one of the holders is being drained
+ * @param draining whether any of these nodes is being drained
  */
 public record Replicas(
     NodeId owner,

@@ -191,7 +191,7 @@ final class RejoinDrills {
     NodeId node = cluster.random().pick(cluster.workers());
     cluster.advance(25 * SECOND);
     cluster.ask(service -> service.drain(Caller.OPERATOR, node, true));
-    for (int seconds = 0; holdsAnything(cluster, node); seconds++) {
+    for (int seconds = 0; cluster.state().view().holdsAnyPartition(node); seconds++) {
       cluster.assertAtMost("seconds that the drain takes", seconds, 100);
       cluster.advance(SECOND);
     }
@@ -202,11 +202,6 @@ final class RejoinDrills {
     }
     cluster.assertAtMost("stages after the build", cluster.status(query).stages().size() - 1, 0);
     cluster.finish(query);
-  }
-
-  private static boolean holdsAnything(DrillCluster cluster, NodeId node) {
-    return cluster.state().view().placement().stream()
-        .anyMatch(replicas -> replicas.holders().contains(node));
   }
 
   private static Example indexBuild(DrillCluster cluster, int rows) {

@@ -45,6 +45,10 @@ final class ThirdCopyDrills {
               DrillSettings.of(6),
               ThirdCopyDrills::threeCopiesThroughADrain),
           new Drill(
+              "COLD_REPLICA_DRAINED_IN_A_LONG_STAGE",
+              DrillSettings.slow(6).withRacks(RACKS),
+              ThirdCopyDrills::drainedInALongStage),
+          new Drill(
               "THREE_COPIES_THROUGH_REPARTITIONING",
               DrillSettings.of(3).withPartitionsFollowingSize().withRacks(RACKS),
               ThirdCopyDrills::threeCopiesThroughRepartitioning));
@@ -110,6 +114,24 @@ final class ThirdCopyDrills {
     loadAndSettle(cluster, 1);
     cluster.inject(FaultType.DRAIN, cluster.random().pick(cluster.workers()), 30 * SECOND);
     requireThreeCopiesForAMinute(cluster);
+  }
+
+  /** Some moves change only backups, and the node stays their cold replica until they are made. */
+  static void drainedInALongStage(DrillCluster cluster) {
+    long query = cluster.submit(paths(cluster, 300));
+    NodeId node = cluster.random().pick(cluster.nodes());
+    cluster.advance(25 * SECOND);
+    for (int host = 0; host < 3; host++) {
+      cluster.inject(FaultType.NEW_HOST, node, 0);
+    }
+    cluster.advance(SECOND);
+    cluster.ask(service -> service.drain(Caller.OPERATOR, node, true));
+    for (int seconds = 0; cluster.state().view().holdsAnyPartition(node); seconds++) {
+      cluster.assertAtMost("seconds that the drain takes", seconds, 100);
+      cluster.advance(SECOND);
+    }
+    cluster.assertAtMost("queries that ended first", cluster.status(query).state().ended() ? 1 : 0, 0);
+    cluster.finish(query);
   }
 
   static void threeCopiesThroughRepartitioning(DrillCluster cluster) {
