@@ -63,7 +63,8 @@ public final class ReplicationPolicy {
     ClusterView view = state.view();
     return view.placement().stream()
         .map(ReplicaSet::allHolders)
-        .filter(holders -> view.spansDomains() && view.domains(holders) == 1 && view.hosts(holders.stream()) > 1)
+        .filter(holders ->
+            view.spansDomains() && view.domains(holders) == 1 && view.hosts(holders.stream()) > 1)
         .findFirst()
         .flatMap(holders -> view.findLive(holders.getFirst()))
         .map(owner ->

@@ -134,7 +134,8 @@ class ReplicationTest extends QueryScenario {
   private void putTheLastNodesInASecondRack(int count) {
     cluster.restartOnly(
         IntStream.range(0, 4)
-            .mapToObj(n -> Members.identity(n, "host" + n, 1, n < 4 - count ? "first" : "second", 3))
+            .mapToObj(
+                n -> Members.identity(n, "host" + n, 1, n < 4 - count ? "first" : "second", 3))
             .toList());
     cluster.pass(30_000);
   }

@@ -130,7 +130,8 @@ final class ThirdCopyDrills {
       cluster.assertAtMost("seconds that the drain takes", seconds, 100);
       cluster.advance(SECOND);
     }
-    cluster.assertAtMost("queries that ended first", cluster.status(query).state().ended() ? 1 : 0, 0);
+    cluster.assertAtMost(
+        "queries that ended first", cluster.status(query).state().ended() ? 1 : 0, 0);
     cluster.finish(query);
   }
 
