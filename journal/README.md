@@ -299,7 +299,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a crash in components slowed the later stages, unreported](bug-restored-parents-are-worse.md) | fixed |
 | [small queries reported over a minute lost after every node had been killed](bug-invented-outage.md) | partly fixed |
 | [`lost_seconds` left out an outage if a wall clock was far off](bug-outage-left-out.md) | fixed, unless the former leader's clock was wrong and no longer shows it |
-| [with racks, a drain can wait for a long stage to end](bug-drain-waits-for-a-long-stage.md) | open, no test |
+| [with racks, a drain can wait for a long stage to end](bug-drain-waits-for-a-long-stage.md) | fixed |
 | [a node that is back can own nothing for over 100 seconds](bug-partitions-return-late.md) | partly fixed |
 | [the loss of a node sent a query back to the queue](bug-lost-node-requeues-a-query.md) | fixed |
 | [a new leader gave up a long recursion](bug-new-leader-replans.md) | fixed |

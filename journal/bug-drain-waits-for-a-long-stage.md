@@ -1,6 +1,6 @@
 # With racks, a drain can wait for a long stage to end
 
-**Open.** It breaks P55, and loses nothing.
+**Fixed.** It broke P55, and lost nothing. [Another entry](bug-drain-waits-for-a-cold-replica.md) has the cause, the fix and the drill.
 
 **How it showed.** In [an outside check](check-of-the-safe-defaults.md), a seventh host joined six in three racks, and another was drained. After 21 s the drained node owned nothing, but still held two partitions,
 and the status said that two were moving. That stayed so for 130 s, with no fault, until the check gave up. One stage ran throughout: a recursion that derives one fact at a time.
@@ -16,6 +16,6 @@ and the status said that two were moving. That stayed so for 130 s, with no faul
 
 Each row is one run, so these do not show that a cluster without racks is safe from it.
 
-**Cause.** Not traced. The wait outlasts the minute after which `HandoverPolicy` pays any price, so `HandoverScheduler.isReady` is probably false for the last moves as long as the stage runs.
+**The first guess.** The wait outlasts the minute after which `HandoverPolicy` pays any price, so `HandoverScheduler.isReady` is probably false for the last moves as long as the stage runs.
 
-**Test.** None yet. It should be a drill like `DRAIN_IN_AN_INDEX_BUILD`, with racks.
+**After the fix,** two runs with racks on `30676107` took 2 and 11 s, and 16 and 11 s.
