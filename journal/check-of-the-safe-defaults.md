@@ -67,3 +67,5 @@ Five were not run: two that take half an hour, two on promise 4, and one on drai
 | `REQUEST_AFTER_START_ON_OLD_DISKS` has no waiver | We took this for an easing, and had the old coordinators serve before the workers returned. Neither version caught the flaw `ANOTHER_CLUSTER_IS_ANSWERED` in six seeds, so the drill stayed. `REQUEST_AFTER_WRONG_START` is that flaw's catcher |
 
 The other changed unit tests of the coordinators and of late requests were not read.
+
+Two more of the reproductions passed after this was written, which makes 56, with three not run.
