@@ -50,3 +50,9 @@ A small question on a recorded simulation has two more stages, of about 15 ms ea
 - `ex-situ` took a star to be born outside any halo if `member` lacked the snapshot of its birth.
 
 **Tests.** `LibraryAnswers.theSnapshotsNumbersDoNotMatterIfTheyAreListed`, `broken-assumptions.csv` and `test_simulation_record.py`.
+
+## Small generated universes had gaps
+
+`FaultRunTest` later failed because `lineage` refused a generated universe of a few haloes. The generator's halo finder misses one halo in 25, and had missed all of snapshot 785. Generated data has no record of its snapshots, so that looked like a missing one.
+The generator now misses no halo in a snapshot that would otherwise be empty (`SmallUniverseTest`). Every universe without such a snapshot has the same rows as before.
+Giving generated data a record would have changed no rows at all, but it would not reach files that `generate -D` writes.

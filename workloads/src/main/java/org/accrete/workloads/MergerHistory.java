@@ -109,6 +109,13 @@ final class MergerHistory {
         && losses.below(position(snapshot, halo), LOST_ONE_IN) == 0;
   }
 
+  /** Whether the halo finder misses every halo, as it may in a universe of very few. */
+  boolean losesAll(int snapshot) {
+    return IntStream.range(0, cells)
+        .filter(cell -> mergesAt(cell) > snapshot)
+        .allMatch(halo -> lost(snapshot, halo));
+  }
+
   long position(int snapshot, int cell) {
     return (long) snapshot * cells + cell;
   }

@@ -1,8 +1,10 @@
 package org.accrete.workloads;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.workloads.direct.OutputDigest;
@@ -26,11 +28,15 @@ final class ParticleMembership {
   private final StatelessRandom visits;
   private final StatelessRandom ids;
 
+  /** Snapshots that would be empty lose no halo, since `lineage` would take them for missing. */
+  private final BitSet spared = new BitSet();
+
   ParticleMembership(GeneratorSpec spec) {
     history = new MergerHistory(spec, ROWS_PER_CELL);
     infalls = spec.random("infalls");
     visits = spec.random("visits");
     ids = spec.random("particles");
+    IntStream.range(0, history.snapshots).filter(history::losesAll).forEach(spared::set);
   }
 
   List<RowSource> sources() {
@@ -76,7 +82,7 @@ final class ParticleMembership {
       return NO_HALO;
     }
     int halo = haloes[cellOf(particle, (int) (particle / PARTICLES_PER_CELL), snapshot)];
-    return history.lost(snapshot, halo) ? NO_HALO : halo;
+    return history.lost(snapshot, halo) && !spared.get(snapshot) ? NO_HALO : halo;
   }
 
   /** The particle's own cell, or one up to 256 away, near ones more often. */

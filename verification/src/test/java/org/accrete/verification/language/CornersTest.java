@@ -28,9 +28,11 @@ final class CornersTest {
   @Test
   void answersAreThoseWorkedByHand(@TempDir Path out) throws IOException {
     ByteArrayOutputStream said = new ByteArrayOutputStream();
+    ByteArrayOutputStream notes = new ByteArrayOutputStream();
     PrintStream stream = new PrintStream(said, true, UTF_8);
-    int exit = Accrete.run(stream, stream, "run", PROGRAM.toString(), "-D=" + out, "-j=2", "-qw");
-    assertEquals(0, exit, said.toString(UTF_8));
+    PrintStream errors = new PrintStream(notes, true, UTF_8);
+    int exit = Accrete.run(stream, errors, "run", PROGRAM.toString(), "-D=" + out, "-j=2", "-qw");
+    assertEquals(0, exit, notes.toString(UTF_8));
     assertEquals(
         comments("# (.*)").stream().map(size -> size.group(1)).toList(),
         rows(said.toString(UTF_8).lines()));
