@@ -28,8 +28,9 @@ There the refusal says what to do in words, and offers no command.
 ## Relations of earlier releases
 
 They have no recipe, and trees are the very case that matters. When a simulation's snapshots are appended, `UnrecordedSaves` marks as stale each older relation that a query seems to have made.
-The evidence is its table, which has a key or a route only if a stage wrote it. A clustered load looks the same, and is marked too. Beside other appends a clustered neighbour is as likely as a saved one. They mark only what is certain:
-a table whose key has several columns, or one that a query still on record saved. A save that was running during the upgrade gets its inputs from the tables that it was reading.
+The evidence is its table, which has a key or a route only if a stage wrote it. A clustered load looks the same, and is marked too. At first other appends marked only what was certain, since a clustered neighbour is as likely there as a saved one,
+and a marked load had to be loaded again. That left saved relations stale in silence. Now every append marks them, as does a load after a drop, and a wrong guess costs one command: an append of no rows confirms a relation.
+What the earlier release read from another data set, or put into a backup, left no trace, so no design can follow it. A save that was running during the upgrade gets its inputs from the tables that it was reading.
 
 One wrong guess was to ask for the table's derivation. On a folder of the old release that found `halo`, by its route, but missed two small outputs that had been gathered into one part: those tables have no derivation.
 Another was to pass over empty tables. The trees of a run's first snapshots are empty, and went on giving empty answers after an append.

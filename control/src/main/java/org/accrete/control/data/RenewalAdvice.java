@@ -54,8 +54,8 @@ final class RenewalAdvice {
     } else if (recipe.request().program().isEmpty()) {
       remarks.add(
           ("%s has no recipe, because an earlier release stored it. If a query saved it, run that"
-               + " again with --save-as %s --replace. If it was loaded, drop it and load it again,"
-               + " from its files or from the Parquet files of a backup.")
+                  + " again with --save-as %s --replace. If it was loaded, or you know that"
+                  + " it is up to date, say so by appending an empty file to it.")
               .formatted(name, relation.dataset()));
     } else if (needsFormerName(relation.dataset(), recipe)) {
       remarks.add(

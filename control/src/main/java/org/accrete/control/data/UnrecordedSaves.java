@@ -26,34 +26,31 @@ import org.accrete.core.rows.RelationSchema;
 
 /**
  * Relations that were saved in a folder of format 3 or earlier, which kept no recipes. Any append
- * to their data set may have outdated them, so it makes them stale.
+ * to their data set may have outdated them, so it makes them stale. So does a load after a drop.
  *
- * <p>A clustered load leaves a table like that of some saves. Beside a simulation such a table is
- * most likely its trees, and is taken for saved. Elsewhere it is not, unless its query is still on
- * record.
+ * <p>A clustered load leaves a table like that of some saves, so it is taken for saved too. Its
+ * owner corrects that by appending no rows to it.
  */
 final class UnrecordedSaves {
   private UnrecordedSaves() {}
 
   /** Follows a load's commit. Gives those relations a recipe that has no program. */
-  static void outdate(WorkingState workingState, DatasetEntry dataset, LoadRequest load) {
+  static void outdate(WorkingState workingState, DatasetEntry loadedInto, LoadRequest load) {
     Catalogue state = workingState.state();
-    List<Recipe.Input> grown =
-        dataset.relations().stream()
-            .filter(stored -> stored.version() == dataset.version() && stored.created() == 0)
-            .map(stored -> new Recipe.Input(dataset.name(), stored.name(), 0))
-            .toList();
     Set<String> loaded =
         load.relations().stream().map(RelationSchema::relation).collect(toCollection(TreeSet::new));
+    DatasetEntry dataset = confirm(workingState, loadedInto, loaded);
+    List<Recipe.Input> grown =
+        dataset.relations().stream()
+            .filter(stored -> stored.version() == dataset.version())
+            .filter(stored -> stored.created() == 0 || dataset.lastDrop() > 0)
+            .map(stored -> new Recipe.Input(dataset.name(), stored.name(), 0))
+            .toList();
     if (grown.isEmpty()) {
       return;
     }
     Set<Long> answers = savedAnswers(state);
-    Predicate<Table> isAnswer =
-        table ->
-            table.key().size() > 1
-                || answers.contains(table.id())
-                || (load.simulation().isPresent() && wasComputed(table));
+    Predicate<Table> isAnswer = table -> wasComputed(table) || answers.contains(table.id());
     Predicate<DatasetEntry.StoredRelation> isSaved =
         stored ->
             stored.version() == 0
@@ -76,6 +73,31 @@ final class UnrecordedSaves {
                 .map(each -> isSaved.test(each) ? each.createdAt(version) : each)
                 .toList(),
             version));
+  }
+
+  /** Takes the presumed recipe from each relation to which the load has added no rows. */
+  private static DatasetEntry confirm(
+      WorkingState workingState, DatasetEntry dataset, Set<String> loaded) {
+    Predicate<DatasetEntry.StoredRelation> isConfirmed =
+        stored ->
+            loaded.contains(stored.name())
+                && stored.version() < dataset.version()
+                && workingState
+                    .state()
+                    .recipe(stored.created())
+                    .filter(recipe -> recipe.request().program().isEmpty())
+                    .isPresent();
+    if (dataset.relations().stream().noneMatch(isConfirmed)) {
+      return dataset;
+    }
+    DatasetEntry confirmed =
+        dataset.with(
+            dataset.relations().stream()
+                .map(each -> isConfirmed.test(each) ? each.withoutRecipe() : each)
+                .toList(),
+            dataset.version());
+    workingState.put(confirmed);
+    return confirmed;
   }
 
   /** A small answer is gathered in one part, so it has no route, but it keeps its key. */

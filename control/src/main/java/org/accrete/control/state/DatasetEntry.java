@@ -47,6 +47,10 @@ public record DatasetEntry(
       return schema.relation();
     }
 
+    public StoredRelation withoutRecipe() {
+      return new StoredRelation(schema, tables, 0, version);
+    }
+
     public StoredRelation createdAt(long next) {
       return new StoredRelation(schema, tables, next, next);
     }

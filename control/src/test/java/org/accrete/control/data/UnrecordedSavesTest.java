@@ -1,7 +1,6 @@
 package org.accrete.control.data;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +23,6 @@ import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.table.Statistics;
-import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** A data set of format 3, whose relations all have version 0, is appended to. */
@@ -43,16 +41,31 @@ class UnrecordedSavesTest {
   }
 
   @Test
-  void otherAppendsSpareWhatMayBeAClusteredLoad() {
-    assertEquals(List.of("pairs", "on-record"), staleAfter(Optional.empty()));
+  void otherAppendsMakeEverySavedRelationStale() {
+    assertEquals(
+        List.of("trees", "gathered", "empty", "pairs", "on-record"), staleAfter(Optional.empty()));
   }
 
   @Test
-  void otherAppendsMakeEverySavedRelationStale() {
-    ExpectedFailure.of(
-        "recipes.md",
-        "trees are still read",
-        () -> assertTrue(staleAfter(Optional.empty()).contains("trees"), "trees are still read"));
+  void soDoesAnInputThatIsDroppedAndLoadedAgain() {
+    store("trees", new Route.Hashed(List.of(0)), List.of(0), 0);
+    DatasetEntry box =
+        DatasetEntry.empty("box", "ada", 0).without("edge", workingState.issueVersion());
+    long version = workingState.issueVersion();
+    store("edge", new Route.Anywhere(), List.of(), 0);
+    relations.add(relations.removeLast().createdAt(version));
+    assertEquals(
+        List.of("trees"), staleAfterLoad(box.with(relations, version), 1, Optional.empty()));
+  }
+
+  @Test
+  void anAppendOfNoRowsConfirmsThatOneRelationIsUpToDate() {
+    staleAfter(Optional.empty());
+    DatasetEntry box = workingState.state().find(DatasetEntry.class, "box").orElseThrow();
+    assertEquals(
+        List.of("gathered", "empty", "pairs", "on-record"),
+        staleAfterLoad(
+            box.with(box.relations(), workingState.issueVersion()), 2, Optional.empty()));
   }
 
   @Test
@@ -85,9 +98,13 @@ class UnrecordedSavesTest {
     Map<String, Long> answers = Map.of("on-record", relations.getLast().tables().getFirst());
     workingState.put(saving(Map.of()));
     workingState.put(new QueryOutcome(1, QueryState.COMPLETE, "", 0, answers, 1, List.of()));
-    DatasetEntry box = DatasetEntry.empty("box", "ada", 0).with(relations, version);
+    return staleAfterLoad(DatasetEntry.empty("box", "ada", 0).with(relations, version), 0, origin);
+  }
+
+  private List<String> staleAfterLoad(
+      DatasetEntry box, int relation, Optional<SimulationLoad> origin) {
     workingState.put(box);
-    List<RelationSchema> appended = List.of(relations.getFirst().schema());
+    List<RelationSchema> appended = List.of(relations.get(relation).schema());
 
     UnrecordedSaves.outdate(
         workingState, box, new LoadRequest("id", "box", appended, true, List.of(), false, origin));
