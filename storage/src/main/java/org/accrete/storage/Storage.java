@@ -3,6 +3,7 @@ package org.accrete.storage;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +19,7 @@ import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.DurablePart;
+import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Part;
 import org.accrete.storage.download.PartLease;
@@ -29,6 +31,8 @@ import org.accrete.storage.manifest.Manifest;
 import org.accrete.storage.manifest.ReplicaReport;
 import org.accrete.storage.message.StorageFrame;
 import org.accrete.storage.message.StorageIo;
+import org.accrete.storage.upload.DraftFile;
+import org.accrete.storage.upload.UploadRequest;
 
 /** One node's table files, and its share in keeping each on two hosts. Safe for any thread. */
 public final class Storage implements PartStorage {
@@ -63,7 +67,7 @@ public final class Storage implements PartStorage {
     checkpoints =
         new DiskCheckpoints(
             disk, monitor::write, monitor::hasJustRefusedAPart, backgroundSync, build);
-    files = new PartFiles(disk, monitor, backgroundSync);
+    files = new PartFiles(disk, monitor, backgroundSync, scheduler.nanos());
     local = new LocalParts(io, files);
     agent = new StorageAgent(io, files, local, monitor, backgroundSync, memory, tuning);
     io.start(agent);
@@ -139,11 +143,29 @@ public final class Storage implements PartStorage {
   /** Works from any node: the part goes to its partition's replicas, be this node one or not. */
   @Override
   public CompletableFuture<DurablePart> publish(Part part, MemorySegment bytes) {
-    if (bytes.byteSize() != part.bytes()) {
-      throw new IllegalArgumentException(part + " cannot be " + bytes.byteSize() + " bytes long");
-    }
+    return upload(new UploadRequest(part, bytes, Optional.empty(), Optional.empty(), List.of()));
+  }
+
+  @Override
+  public PartDraft newDraft() {
+    return new DraftFile(io.self(), files, this::upload);
+  }
+
+  @Override
+  public CompletableFuture<DurablePart> copyTo(List<NodeId> nodes, Part part, MemorySegment bytes) {
+    return upload(new UploadRequest(part, bytes, Optional.empty(), Optional.of(nodes), List.of()));
+  }
+
+  @Override
+  public CompletableFuture<Optional<MemorySegment>> openLocal(Part part) {
+    CompletableFuture<Optional<MemorySegment>> outcome = new CompletableFuture<>();
+    io.post(() -> agent.openLocal(part, outcome));
+    return outcome;
+  }
+
+  private CompletableFuture<DurablePart> upload(UploadRequest request) {
     CompletableFuture<DurablePart> outcome = new CompletableFuture<>();
-    io.post(() -> agent.publish(part, bytes, outcome));
+    io.post(() -> agent.upload(request, outcome));
     return outcome;
   }
 

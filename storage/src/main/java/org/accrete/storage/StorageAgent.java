@@ -1,6 +1,7 @@
 package org.accrete.storage;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.core.env.Agent;
@@ -29,6 +30,7 @@ import org.accrete.storage.message.StorageMessage;
 import org.accrete.storage.upload.ChunkServer;
 import org.accrete.storage.upload.PartUpload;
 import org.accrete.storage.upload.PartUploads;
+import org.accrete.storage.upload.UploadRequest;
 
 /**
  * The one thread that owns a node's storage state: it routes each event, then moves everything on.
@@ -136,8 +138,12 @@ final class StorageAgent implements Agent {
     scrubber.suspect(part);
   }
 
-  void publish(Part part, MemorySegment bytes, CompletableFuture<DurablePart> outcome) {
-    uploads.add(new PartUpload(io, view, part, bytes, outcome));
+  void upload(UploadRequest request, CompletableFuture<DurablePart> outcome) {
+    uploads.add(new PartUpload(io, view, request, outcome));
+  }
+
+  void openLocal(Part part, CompletableFuture<Optional<MemorySegment>> outcome) {
+    reads.addLocal(part, outcome);
   }
 
   void read(Part part, CompletableFuture<PartLease> outcome) {
@@ -149,7 +155,7 @@ final class StorageAgent implements Agent {
       return;
     }
     switch (frame.message()) {
-      case StorageMessage.Offer(Part part) -> fetcher.offered(from, part, frame.payload());
+      case StorageMessage.Offer(Part part, _) -> fetcher.offered(from, part, frame.payload());
       case StorageMessage.Stored(Part part) ->
           uploads.of(part).forEach(each -> each.storedAt(from));
       case StorageMessage.Refused(Part part, String reason) ->

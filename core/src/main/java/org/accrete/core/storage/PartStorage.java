@@ -1,8 +1,10 @@
 package org.accrete.core.storage;
 
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
 
 /** The seam to table files. Safe for any thread, and never blocks for long. */
@@ -19,11 +21,24 @@ public interface PartStorage {
 
   /**
    * Writes a part here and at its partition's backups. The future completes once it is fsynced on
-   * two hosts (one, if the cluster only ever had one; an index is written, and fsynced later),
-   * however the backups change meanwhile. It fails if a disk goes on refusing or the table is no
-   * longer wanted. Until then the bytes must stay valid; afterwards they are not touched.
+   * two hosts (one, if the cluster only ever had one), however the backups change meanwhile. A
+   * table that is to have no copies is only written at the owner. It fails if a disk goes on
+   * refusing or the table is no longer wanted. Until then the bytes must stay valid; afterwards
+   * they are not touched.
    */
   CompletableFuture<DurablePart> publish(Part part, MemorySegment bytes);
+
+  /** Begins a part that is too large to hold in memory. It does not touch the disk yet. */
+  PartDraft newDraft();
+
+  /**
+   * Has these nodes fsync a copy of a part that was {@linkplain PartDraft#keepLocally kept
+   * locally}. A node that is down is not waited for. Cancelling the future stops the copying.
+   */
+  CompletableFuture<DurablePart> copyTo(List<NodeId> nodes, Part part, MemorySegment bytes);
+
+  /** As {@link #open}, but gives nothing if this node has no good copy, and fetches none. */
+  CompletableFuture<Optional<MemorySegment>> openLocal(Part part);
 
   /** The disk has refused something other than a part. The leader will hear of it. */
   void diskRefused(String reason);

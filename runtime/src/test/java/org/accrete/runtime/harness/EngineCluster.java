@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -130,6 +131,11 @@ final class EngineCluster {
     if (receiver != null) {
       inTransit.add(labels, () -> receiver.engine.receive(from, traffic, frame));
     }
+  }
+
+  /** Empty while the node is down. */
+  Optional<FakeCheckpointStorage> disk(NodeId id) {
+    return Optional.ofNullable(nodes.get(id)).map(node -> node.disk);
   }
 
   private void boot(NodeId id, FakeCheckpointStorage disk) {

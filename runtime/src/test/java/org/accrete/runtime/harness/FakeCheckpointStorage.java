@@ -1,6 +1,7 @@
 package org.accrete.runtime.harness;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -10,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.accrete.core.storage.CheckpointStorage;
+import org.accrete.core.table.Part;
 
 /** One node's checkpoints. They outlive a restart. */
 final class FakeCheckpointStorage implements CheckpointStorage {
@@ -18,6 +21,7 @@ final class FakeCheckpointStorage implements CheckpointStorage {
 
   private final Set<Stream> cutShort = new HashSet<>();
 
+  final Map<Part, MemorySegment> runs = new LinkedHashMap<>();
   boolean isFull;
 
   /** As a power cut does. Such a stream takes no more chunks. */

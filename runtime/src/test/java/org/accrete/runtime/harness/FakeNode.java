@@ -1,6 +1,7 @@
 package org.accrete.runtime.harness;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
@@ -11,12 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.storage.DurablePart;
+import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Checksums;
 import org.accrete.core.table.Part;
@@ -141,6 +144,54 @@ final class FakeNode implements Scheduler, Network, PartStorage {
           }
         });
     return written;
+  }
+
+  @Override
+  public PartDraft newDraft() {
+    ByteSink contents = new ByteSink();
+    return new PartDraft() {
+      @Override
+      public void append(MemorySegment bytes) {
+        contents.put(bytes.toArray(ValueLayout.JAVA_BYTE));
+      }
+
+      @Override
+      public CompletableFuture<DurablePart> publish(Part part, List<Part> mergedFrom) {
+        return FakeNode.this.publish(part, whole());
+      }
+
+      @Override
+      public CompletableFuture<MemorySegment> keepLocally(Part part) {
+        disk.runs.put(part, whole());
+        return CompletableFuture.completedFuture(disk.runs.get(part));
+      }
+
+      private MemorySegment whole() {
+        return Arena.ofAuto()
+            .allocate(contents.size(), Long.BYTES)
+            .copyFrom(MemorySegment.ofArray(contents.take()));
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public CompletableFuture<DurablePart> copyTo(List<NodeId> nodes, Part part, MemorySegment bytes) {
+    CompletableFuture<DurablePart> copied = new CompletableFuture<>();
+    cluster.inTransit.add(
+        List.of(label(id), "runs"),
+        () -> {
+          nodes.forEach(node -> cluster.disk(node).ifPresent(other -> other.runs.put(part, bytes)));
+          copied.complete(new DurablePart(part, nodes));
+        });
+    return copied;
+  }
+
+  @Override
+  public CompletableFuture<Optional<MemorySegment>> openLocal(Part part) {
+    return CompletableFuture.completedFuture(Optional.ofNullable(disk.runs.get(part)));
   }
 
   @Override

@@ -14,6 +14,7 @@ import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.plan.Route;
@@ -21,6 +22,7 @@ import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Store;
 import org.accrete.core.storage.DurablePart;
+import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Part;
 import org.accrete.runtime.operator.FragmentedPlan;
@@ -93,6 +95,22 @@ class SmallResultCollectorTest {
     @Override
     public Optional<MemorySegment> open(Part part) {
       return Optional.empty();
+    }
+
+    @Override
+    public PartDraft newDraft() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<DurablePart> copyTo(
+        List<NodeId> nodes, Part part, MemorySegment bytes) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Optional<MemorySegment>> openLocal(Part part) {
+      throw new UnsupportedOperationException();
     }
 
     @Override

@@ -15,6 +15,7 @@ import org.accrete.storage.download.Download.Priority;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
 import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.manifest.Protection;
 import org.accrete.storage.message.StorageIo;
 import org.accrete.storage.message.StorageMessage;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +121,7 @@ public final class PartFetcher {
 
   private final class FetchRequest implements DownloadSink {
     final Part part;
-    final boolean needsFsync;
+    final Protection protection;
 
     /** Whether it is for a cold replica's new copy, and for no reader. Read by disk calls. */
     volatile boolean canWait;
@@ -136,7 +137,7 @@ public final class PartFetcher {
 
     FetchRequest(Part part) {
       this.part = part;
-      needsFsync = view.needsFsync(part);
+      protection = view.protection(part);
     }
 
     /** Says whether the request is over. */
@@ -202,7 +203,7 @@ public final class PartFetcher {
 
     @Override
     public void seal() throws IOException {
-      files.finish(part, needsFsync);
+      files.finish(part, protection);
     }
 
     @Override

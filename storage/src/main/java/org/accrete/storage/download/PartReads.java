@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.MemoryExhausted;
@@ -29,6 +31,9 @@ public final class PartReads {
   /** Bounded by the readers, who each wait for a few parts at a time. */
   private final List<Read> reads = new ArrayList<>();
 
+  /** Each says whether it is over. */
+  private final List<BooleanSupplier> localReads = new ArrayList<>();
+
   public PartReads(LocalParts local, DownloadScheduler downloads, Memory memory) {
     this.local = local;
     this.downloads = downloads;
@@ -39,8 +44,22 @@ public final class PartReads {
     reads.add(new Read(part, outcome));
   }
 
+  /** Gives this node's own copy, once that is checked and mapped, or nothing. */
+  public void addLocal(Part part, CompletableFuture<Optional<MemorySegment>> outcome) {
+    localReads.add(() -> {
+      Optional<MemorySegment> mapping = local.mapping(part);
+      if (mapping.isPresent() || !local.has(part)) {
+        outcome.complete(mapping);
+      } else {
+        local.map(part);
+      }
+      return outcome.isDone();
+    });
+  }
+
   public void advance() {
     reads.removeIf(Read::advance);
+    localReads.removeIf(BooleanSupplier::getAsBoolean);
   }
 
   private final class Read implements DownloadSink {

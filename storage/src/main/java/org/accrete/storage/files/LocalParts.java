@@ -22,7 +22,7 @@ import org.accrete.storage.message.StorageIo;
  * The state of each part's file on this node.
  *
  * <p>Invariant: a part is {@linkplain #isVerified verified} only if this process has both seen its
- * bytes match its name and fsynced it (but see {@link ManifestView#needsFsync}), and only such a
+ * bytes match its name and fsynced it (but see {@link ManifestView#protection}), and only such a
  * part is mapped for readers. That says nothing of rot since, which readers and the {@link
  * Scrubber} find.
  *
@@ -202,6 +202,11 @@ public final class LocalParts {
     forget(part);
     claimed.remove(part);
     copies.put(part, new Copy(State.VERIFIED, io.nanos()));
+  }
+
+  /** Lets readers use a mapping of the installed file, which had this revision. */
+  public void adoptMapping(Part part, MemorySegment bytes, long revision) {
+    keepMapping(part, new Mapping(bytes, revision));
   }
 
   /** Deletes the draft that the caller claimed, and any parity that a vanished file has left. */

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.accrete.core.env.Disk;
 import org.accrete.core.table.BlockMender;
 import org.accrete.core.table.Part;
+import org.accrete.storage.manifest.Protection;
 import org.accrete.storage.message.Chunking;
 
 /**
@@ -43,8 +45,12 @@ public final class PartFiles {
   private final Disk disk;
   private final DiskMonitor monitor;
   private final BackgroundSync backgroundSync;
+  private final String unnamedPrefix;
+  private final AtomicLong unnamedDrafts = new AtomicLong();
 
-  public PartFiles(Disk disk, DiskMonitor monitor, BackgroundSync backgroundSync) {
+  /** The {@code process} tells this process's drafts from those that an earlier one left. */
+  public PartFiles(Disk disk, DiskMonitor monitor, BackgroundSync backgroundSync, long process) {
+    unnamedPrefix = FOLDER + "/unnamed-" + Long.toHexString(process) + "-";
     this.backgroundSync = backgroundSync;
     this.monitor = monitor;
     this.disk = disk;
@@ -68,7 +74,7 @@ public final class PartFiles {
   void deleteLeftovers() throws IOException {
     Set<String> parities = new TreeSet<>(disk.list(PARITY_FOLDER));
     for (String name : disk.list(FOLDER)) {
-      if (name.endsWith(DRAFT)) {
+      if (name.endsWith(DRAFT) && !name.startsWith(unnamedPrefix)) {
         deleteLeftover(name);
       } else {
         parities.remove(parityOf(name));
@@ -77,12 +83,34 @@ public final class PartFiles {
     parities.forEach(this::deleteLeftover);
   }
 
-  private void deleteLeftover(String name) {
+  /** Deletes a file that nothing needs, if the disk allows. */
+  public void deleteLeftover(String name) {
     try {
       disk.delete(name);
     } catch (IOException refused) {
       // It only takes room, and the next process will find it.
     }
+  }
+
+  /** A name for the draft of a part whose length and checksum are not known yet. */
+  public String newUnnamed() {
+    return unnamedPrefix + unnamedDrafts.getAndIncrement() + DRAFT;
+  }
+
+  public void writeUnnamed(String name, long position, MemorySegment bytes) throws IOException {
+    monitor.writePart(name, position, bytes);
+  }
+
+  public MemorySegment mapUnnamed(String name, Part part) throws IOException {
+    MemorySegment bytes = disk.map(name);
+    expect(bytes.byteSize() == part.bytes());
+    return bytes;
+  }
+
+  /** Makes an unnamed draft the part's draft. */
+  public void adopt(String unnamed, Part part) throws IOException {
+    deleteDraft(part);
+    disk.rename(unnamed, draft(part));
   }
 
   /** Writes to the part's draft. Writing at the start begins a new one. */
@@ -108,20 +136,25 @@ public final class PartFiles {
    * Makes the draft the part's file. If nobody is to wait for its fsync, that comes later. Nobody
    * waits for that of its parity, which is made again after a power cut.
    */
-  public void finish(Part part, boolean needsFsync) throws IOException {
-    expect(writeParity(part, draft(part), parityOf(draft(part)), monitor::writePart));
-    if (revision(part) != UNKNOWN_REVISION) {
-      // The files that they replace may be all that a power cut would leave of the part.
+  public void finish(Part part, Protection protection) throws IOException {
+    // The files that these replace may be all that a power cut would leave of the part.
+    boolean replaces = revision(part) != UNKNOWN_REVISION;
+    if (replaces) {
       disk.sync(draft(part));
-      disk.sync(parityOf(draft(part)));
     }
-    disk.rename(parityOf(draft(part)), parityOf(name(part)));
-    backgroundSync.syncLater(parityOf(name(part)));
+    if (protection == Protection.FSYNC_AND_PARITY) {
+      expect(writeParity(part, draft(part), parityOf(draft(part)), monitor::writePart));
+      if (replaces) {
+        disk.sync(parityOf(draft(part)));
+      }
+      disk.rename(parityOf(draft(part)), parityOf(name(part)));
+      backgroundSync.syncLater(parityOf(name(part)));
+    }
     disk.rename(draft(part), name(part));
-    if (needsFsync) {
-      sync(part);
-    } else {
+    if (protection == Protection.NONE) {
       backgroundSync.syncLater(name(part));
+    } else {
+      sync(part);
     }
   }
 
@@ -233,7 +266,7 @@ public final class PartFiles {
   }
 
   /** As {@link Disk#revision}, with one number for all files that cannot be looked at. */
-  long revision(Part part) {
+  public long revision(Part part) {
     try {
       return disk.revision(name(part));
     } catch (IOException gone) {
@@ -254,9 +287,7 @@ public final class PartFiles {
 
   /** Reads nothing: each reader verifies the blocks that it uses. */
   MemorySegment map(Part part) throws IOException {
-    MemorySegment bytes = disk.map(name(part));
-    expect(bytes.byteSize() == part.bytes());
-    return bytes;
+    return mapUnnamed(name(part), part);
   }
 
   private boolean matches(Part part, String name, Access reader) throws IOException {

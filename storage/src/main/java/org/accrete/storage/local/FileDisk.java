@@ -170,7 +170,7 @@ public final class FileDisk implements Disk {
     } catch (IOException e) {
       throw noted(e, to);
     }
-    unmapper.deleted(to);
+    unmapper.renamed(from, to);
     Long replaced = sizes.put(to, Objects.requireNonNullElse(sizes.remove(from), 0L));
     resized(Objects.requireNonNullElse(replaced, 0L), 0);
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -49,6 +50,11 @@ final class Unmapper {
     deleted(name);
     long bytes = Math.max(LEAST_BYTES_PER_MAPPING, segment.byteSize());
     live.put(name, new Mapping(new WeakReference<>(segment.scope()), bytes));
+  }
+
+  synchronized void renamed(String from, String to) {
+    deleted(to);
+    Optional.ofNullable(live.remove(from)).ifPresent(mapping -> live.put(to, mapping));
   }
 
   synchronized void deleted(String name) {

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.Replicas;
+import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
 
 /** Answers questions about the latest manifest. */
@@ -106,9 +107,12 @@ public final class ManifestView {
                     .collect(Collectors.toCollection(LinkedHashSet::new)));
   }
 
-  /** A client can make a staged block again, so nobody waits for that to reach the disk. */
-  public boolean needsFsync(Part part) {
-    return !isStaged(part);
+  public Protection protection(Part part) {
+    if (TemporaryRuns.contains(part)) {
+      // Only a backup's copy is ever restored.
+      return owns(partitionOf(part)) ? Protection.NONE : Protection.FSYNC;
+    }
+    return isStaged(part) ? Protection.NONE : Protection.FSYNC_AND_PARITY;
   }
 
   /** Whether this node keeps the part, as its partition's owner or backup. */

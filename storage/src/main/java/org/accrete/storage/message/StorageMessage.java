@@ -5,8 +5,11 @@ import org.accrete.core.table.Part;
 
 /** What nodes say to each other about parts. Any of it may be lost, late or said again. */
 public sealed interface StorageMessage {
-  /** Keep this part; ask me for its chunks. A small part may be the frame's payload. */
-  record Offer(Part part) implements StorageMessage {}
+  /**
+   * Keep this part: merge those runs if you have them, or else ask me for its chunks. A small part
+   * may be the frame's payload.
+   */
+  record Offer(Part part, List<Part> mergedFrom) implements StorageMessage {}
 
   /** The offered part is fsynced here. */
   record Stored(Part part) implements StorageMessage {}

@@ -19,6 +19,7 @@ import org.accrete.core.table.Checksums;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
 import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.manifest.Protection;
 import org.accrete.storage.message.StorageFrame;
 import org.accrete.storage.message.StorageIo;
 import org.accrete.storage.message.StorageMessage;
@@ -44,10 +45,12 @@ public final class PartUpload {
   private final ManifestView view;
   private final Part part;
   private final MemorySegment bytes;
+  private final UploadRequest request;
   private final CompletableFuture<DurablePart> outcome;
   private final Set<NodeId> holders = new LinkedHashSet<>();
   private final Map<NodeId, Refusal> refusals = new LinkedHashMap<>();
   private final Map<NodeId, Long> offeredNanos = new HashMap<>();
+  private Optional<String> file;
   private int readers;
   private boolean ending;
   private boolean rechecking;
@@ -56,13 +59,14 @@ public final class PartUpload {
   public PartUpload(
       StorageIo io,
       ManifestView view,
-      Part part,
-      MemorySegment bytes,
+      UploadRequest request,
       CompletableFuture<DurablePart> outcome) {
     this.io = io;
     this.view = view;
-    this.part = part;
-    this.bytes = bytes;
+    this.request = request;
+    part = request.part();
+    bytes = request.bytes();
+    file = request.file();
     this.outcome = outcome;
   }
 
@@ -70,8 +74,15 @@ public final class PartUpload {
     return part;
   }
 
-  boolean needsFsync() {
-    return view.needsFsync(part);
+  Protection protection() {
+    return view.protection(part);
+  }
+
+  /** The request's file, for the first caller only, who must rename or delete it. */
+  Optional<String> takeFile() {
+    Optional<String> taken = file;
+    file = Optional.empty();
+    return taken;
   }
 
   public void storedAt(NodeId node) {
@@ -119,17 +130,12 @@ public final class PartUpload {
   /** Reminds the replicas that have not answered, and says whether the upload is over. */
   boolean advance(Consumer<PartUpload> keepHere) {
     // A node that left may come back with an empty disk.
-    holders.removeIf(node -> !view.isUp(node));
-    List<NodeId> replicas = view.requiredReplicas(view.partitionOf(part));
-    if (view.isStaged(part)) {
-      replicas = replicas.stream().limit(1).toList();
-    }
+    holders.removeIf(node -> !isReachable(node));
+    List<NodeId> replicas = targets();
     refusals.keySet().retainAll(replicas);
     Optional<Exception> failure =
         damaged ? Optional.of(new CorruptBlock(part, 0)) : failure().map(IOException::new);
-    boolean durable =
-        holders.containsAll(replicas)
-            && (view.isStaged(part) ? !replicas.isEmpty() : view.spanEnoughHosts(replicas));
+    boolean durable = holders.containsAll(replicas) && areEnough(replicas);
     ending = durable || failure.isPresent();
     if (!ending) {
       for (NodeId replica : replicas) {
@@ -142,7 +148,7 @@ public final class PartUpload {
         }
       }
     } else if (readers == 0) {
-      if (failure.isEmpty()) {
+      if (failure.isEmpty() && request.targets().isEmpty()) {
         view.coldReplicas(part).forEach(cold -> io.send(cold, new StorageMessage.Announce(part)));
       }
       DurablePart stored = new DurablePart(part, replicas);
@@ -152,8 +158,25 @@ public final class PartUpload {
     return false;
   }
 
+  private List<NodeId> targets() {
+    if (request.targets().isPresent()) {
+      return request.targets().get().stream().filter(this::isReachable).toList();
+    }
+    List<NodeId> replicas = view.requiredReplicas(view.partitionOf(part));
+    return view.isStaged(part) ? replicas.stream().limit(1).toList() : replicas;
+  }
+
+  private boolean isReachable(NodeId node) {
+    return view.isUp(node) || (request.targets().isPresent() && node.equals(io.self()));
+  }
+
+  private boolean areEnough(List<NodeId> replicas) {
+    return request.targets().isPresent()
+        || (view.isStaged(part) ? !replicas.isEmpty() : view.spanEnoughHosts(replicas));
+  }
+
   private Optional<String> failure() {
-    if (view.isDead(part)) {
+    if (view.isDead(part) || outcome.isCancelled()) {
       return Optional.of("table " + part.table() + " is no longer wanted");
     }
     return refusals.entrySet().stream()
@@ -173,7 +196,9 @@ public final class PartUpload {
       Long last = offeredNanos.put(replica, io.nanos());
       boolean inline = last == null && part.bytes() <= io.chunking().chunkBytes() / INLINE_DIVISOR;
       StorageFrame frame =
-          StorageFrame.of(new StorageMessage.Offer(part), inline ? (int) part.bytes() : 0);
+          StorageFrame.of(
+              new StorageMessage.Offer(part, request.mergedFrom()),
+              inline ? (int) part.bytes() : 0);
       frame.payload().copyFrom(bytes.asSlice(0, frame.payload().byteSize()));
       io.send(replica, frame);
     }

@@ -5,12 +5,14 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.zip.CRC32C;
 import org.accrete.core.table.Part;
 import org.accrete.storage.download.PartFetcher;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
+import org.accrete.storage.manifest.Protection;
 import org.accrete.storage.message.StorageIo;
 
 /**
@@ -49,13 +51,25 @@ public final class PartUploads {
   }
 
   public void advance() {
-    underWay.removeIf(upload -> upload.advance(this::storeLocally));
+    underWay.removeIf(this::advance);
     while (underWay.size() < MAX_UNDER_WAY && !waiting.isEmpty()) {
       PartUpload next = waiting.remove();
-      if (!next.advance(this::storeLocally)) {
+      if (!advance(next)) {
         underWay.add(next);
       }
     }
+  }
+
+  /** Says whether the upload is over. */
+  private boolean advance(PartUpload upload) {
+    boolean over = upload.advance(this::storeLocally);
+    if (over) {
+      upload
+          .takeFile()
+          .ifPresent(
+              unused -> io.runBlocking(() -> files.deleteLeftover(unused), () -> {}, _ -> {}));
+    }
+    return over;
   }
 
   private void storeLocally(PartUpload upload) {
@@ -74,16 +88,27 @@ public final class PartUploads {
 
   private void write(PartUpload upload, MemorySegment bytes) {
     Part part = upload.part();
-    boolean needsFsync = upload.needsFsync();
+    Protection protection = upload.protection();
+    Optional<String> file = upload.takeFile();
     local.claim(part);
-    io.runBlocking(
+    io.callBlocking(
         () -> {
-          copyVerified(part, bytes);
-          files.finish(part, needsFsync);
+          if (file.isPresent()) {
+            adopt(file.get(), part);
+          } else {
+            copyVerified(part, bytes);
+          }
+          files.finish(part, protection);
+          return files.revision(part);
         },
-        () -> {
+        revision -> {
           upload.release();
-          fetcher.install(part);
+          if (file.isPresent()) {
+            local.install(part);
+            local.adoptMapping(part, bytes, revision);
+          } else {
+            fetcher.install(part);
+          }
           upload.storedAt(io.self());
         },
         failure -> {
@@ -94,6 +119,15 @@ public final class PartUploads {
           }
           upload.refusedAt(io.self(), String.valueOf(failure.getMessage()));
         });
+  }
+
+  private void adopt(String file, Part part) throws IOException {
+    try {
+      files.adopt(file, part);
+    } catch (IOException refused) {
+      files.deleteLeftover(file);
+      throw refused;
+    }
   }
 
   /**

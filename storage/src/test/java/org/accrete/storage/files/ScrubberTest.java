@@ -45,7 +45,8 @@ class ScrubberTest implements Scheduler {
         new PartFiles(
             disk,
             new DiskMonitor(io(), disk),
-            new BackgroundSync(disk, this::nanos, Runnable::run));
+            new BackgroundSync(disk, this::nanos, Runnable::run),
+            0);
     local = new LocalParts(deletions, files);
     scrubber = new Scrubber(listings, files, local, Integer.MAX_VALUE);
     readTheFolder();

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.accrete.core.env.Disk;
@@ -75,8 +76,10 @@ public final class SimulatedDisk implements Disk {
   @Override
   public void rename(String from, String to) throws IOException {
     byte[] contents = contents(from);
+    List<MemorySegment> views = mapped.get(from);
     delete(from);
     delete(to);
+    Optional.ofNullable(views).ifPresent(each -> mapped.put(to, each));
     files.put(to, contents);
     if (Arrays.equals(synced.remove(from), contents)) {
       synced.put(to, contents);
