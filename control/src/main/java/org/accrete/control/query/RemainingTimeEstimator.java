@@ -45,7 +45,7 @@ final class RemainingTimeEstimator {
     if (samples.size() > MOST_SAMPLES) {
       samples.removeFirst();
     }
-    boolean isDeep = running.plan().recovery() == StagePlan.Recovery.CHECKPOINT;
+    boolean isDeep = running.plan().depth() == StagePlan.Depth.DEEP;
     seconds =
         scansWait || (isDeep && !sealing) ? Optional.empty() : extrapolate(samples.getFirst(), now);
   }

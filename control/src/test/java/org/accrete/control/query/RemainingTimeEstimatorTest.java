@@ -49,7 +49,7 @@ final class RemainingTimeEstimatorTest {
 
   @Test
   void aDeepRecursionHasAnEstimateOnlyWhileItSeals() {
-    RunningStage deep = stage(1, StagePlan.Recovery.CHECKPOINT);
+    RunningStage deep = stage(1, StagePlan.Depth.DEEP);
     timeLeft.observe(deep, progress(1, 1000), 0);
     timeLeft.observe(deep, progress(1, 500), 5_000);
     assertEquals(Optional.empty(), timeLeft.secondsOf(deep));
@@ -68,6 +68,7 @@ final class RemainingTimeEstimatorTest {
             List.of(table),
             List.of(),
             List.of(scan, scan),
+            StagePlan.Depth.SHALLOW,
             StagePlan.Recovery.RECOMPUTE,
             Map.of());
     RunningStage scans = stage(1, plan);
@@ -87,11 +88,20 @@ final class RemainingTimeEstimatorTest {
   }
 
   private static RunningStage stage(long id) {
-    return stage(id, StagePlan.Recovery.RECOMPUTE);
+    return stage(id, StagePlan.Depth.SHALLOW);
   }
 
-  private static RunningStage stage(long id, StagePlan.Recovery recovery) {
-    return stage(id, new StagePlan("scan", List.of(), List.of(), List.of(), recovery, Map.of()));
+  private static RunningStage stage(long id, StagePlan.Depth depth) {
+    return stage(
+        id,
+        new StagePlan(
+            "scan",
+            List.of(),
+            List.of(),
+            List.of(),
+            depth,
+            StagePlan.Recovery.RECOMPUTE,
+            Map.of()));
   }
 
   private static RunningStage stage(long id, StagePlan plan) {

@@ -54,6 +54,12 @@ class RepeatedStagesTest {
             List.of(),
             Optional.of(seal));
     return new StagePlan(
-        name, List.of(), List.of(store), List.of(), StagePlan.Recovery.RECOMPUTE, Map.of());
+        name,
+        List.of(),
+        List.of(store),
+        List.of(),
+        StagePlan.Depth.SHALLOW,
+        StagePlan.Recovery.RECOMPUTE,
+        Map.of());
   }
 }

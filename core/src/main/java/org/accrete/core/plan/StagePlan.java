@@ -19,22 +19,30 @@ public record StagePlan(
     List<Table> inputs,
     List<Store> stores,
     List<Pipeline> pipelines,
+    Depth depth,
     Recovery recovery,
     Map<Long, Long> bases) {
+  /** How many steps of the stage wait for each other, which decides the order of firing. */
+  public enum Depth {
+    /**
+     * A few dozen at most, whatever the data. No fact improves often, so facts fire as they came.
+     */
+    SHALLOW,
+    /** It is a recursion of unknown depth, whose best facts fire first. */
+    DEEP
+  }
+
   /** How the stage prepares for the loss of a node. */
   public enum Recovery {
-    /**
-     * It has few steps that wait for each other, so while it is young, doing lost work again costs
-     * less than saving it.
-     */
+    /** While it is young, doing lost work again costs less than saving it. */
     RECOMPUTE,
 
-    /** It is a recursion of unknown depth, and is checkpointed from the start. */
+    /** It is checkpointed from the start. */
     CHECKPOINT
   }
 
   public StagePlan(String title, List<Table> inputs, List<Store> stores, List<Pipeline> pipelines) {
-    this(title, inputs, stores, pipelines, Recovery.CHECKPOINT, Map.of());
+    this(title, inputs, stores, pipelines, Depth.DEEP, Recovery.CHECKPOINT, Map.of());
   }
 
   /** The tables that a step reads when it names this one. The last is the table itself. */
@@ -43,7 +51,7 @@ public record StagePlan(
   }
 
   public StagePlan withTitle(String newTitle) {
-    return new StagePlan(newTitle, inputs, stores, pipelines, recovery, bases);
+    return new StagePlan(newTitle, inputs, stores, pipelines, depth, recovery, bases);
   }
 
   public boolean recursive() {

@@ -167,7 +167,7 @@ public final class FragmentedPlan {
    * quicker to fire in the order in which they lie than best first.
    */
   public boolean isShallow() {
-    return plan.recovery() == StagePlan.Recovery.RECOMPUTE;
+    return plan.depth() == StagePlan.Depth.SHALLOW;
   }
 
   /** Whether the order in which facts fire decides how many of them there are. */

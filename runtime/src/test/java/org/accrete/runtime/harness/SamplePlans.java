@@ -111,6 +111,7 @@ final class SamplePlans {
         List.of(edge),
         store("reversed", 2, Merge.COLLECT, new Seal.Cached(List.of(edge.id()))),
         List.of(pipeline(new Source.Scan(edge.id(), false, into(X, Y)), emit(Y, X))),
+        StagePlan.Depth.SHALLOW,
         StagePlan.Recovery.RECOMPUTE,
         Map.of());
   }
@@ -127,6 +128,7 @@ final class SamplePlans {
         List.of(
             pipeline(new Source.Scan(links.id(), false, into(Z, X, Y)), emit(X, Y)),
             pipeline(new Source.Fired(0, into(X, Y)), emit(X, Y))),
+        StagePlan.Depth.SHALLOW,
         StagePlan.Recovery.RECOMPUTE,
         Map.of());
   }

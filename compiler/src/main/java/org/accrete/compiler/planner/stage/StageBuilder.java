@@ -191,6 +191,7 @@ public final class StageBuilder {
         List.copyOf(inputs.values()),
         List.copyOf(stores),
         List.copyOf(pipelines),
+        isDeep ? StagePlan.Depth.DEEP : StagePlan.Depth.SHALLOW,
         isDeep ? StagePlan.Recovery.CHECKPOINT : StagePlan.Recovery.RECOMPUTE,
         new TreeMap<>(bases));
   }
