@@ -86,7 +86,7 @@ final class OrdersBuilder {
 
   private static StageOrder order(Catalogue state, RunningStage stage) {
     Map<Long, List<Part>> inputs = new LinkedHashMap<>();
-    stage.inputs().forEach(table -> inputs.put(table, state.parts(table)));
+    stage.plan().inputs().forEach(table -> inputs.put(table.id(), state.parts(table)));
     return new StageOrder(
         stage.id(),
         stage.analyst(),

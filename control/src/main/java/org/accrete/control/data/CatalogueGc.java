@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
@@ -83,9 +84,8 @@ public final class CatalogueGc {
     removeIf(RecipeEntry.class, entry -> !recipes.contains(entry.recipe().version()));
 
     Set<Long> wanted = referencedTables();
-    removeIf(
-        CachedIndex.class,
-        cachedIndex -> !cachedIndex.sources().stream().allMatch(state::hasTable));
+    Set<Long> sources = wanted.stream().map(state::sourceOf).collect(Collectors.toSet());
+    removeIf(CachedIndex.class, cachedIndex -> !sources.containsAll(cachedIndex.sources()));
     state.all(CachedIndex.class).stream()
         .sorted(Comparator.comparingLong(CachedIndex::table).reversed())
         .skip(MOST_CACHED_INDEXES)

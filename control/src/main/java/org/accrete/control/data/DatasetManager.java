@@ -67,7 +67,10 @@ public final class DatasetManager {
     diskShares = new DiskShares(workingState, replicaTracker);
     this.workingState = workingState;
     this.state = workingState.state();
-    state.all(DatasetEntry.class).forEach(each -> each.relations().forEach(this::restoreIfEmpty));
+    for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
+      dataset.relations().forEach(this::restoreIfEmpty);
+      dataset.relations().forEach(this::recordSpans);
+    }
     budget = new DatasetBudget(workingState);
   }
 
@@ -83,6 +86,17 @@ public final class DatasetManager {
             new Table(id, types, new Route.Anywhere(), List.of(), Statistics.EMPTY), List.of());
         workingState.logAfterCommit(
             "the empty table of " + relation.schema().relation() + " was put back");
+      }
+    }
+  }
+
+  /** Formats up to 4 did not record which version brought which table. */
+  private void recordSpans(DatasetEntry.StoredRelation relation) {
+    for (long id : relation.tables()) {
+      if (state.table(id).span().isEmpty()) {
+        var span =
+            new Table.Span(relation.tables().getFirst(), relation.created(), relation.version());
+        workingState.put(new TableDescription(state.table(id).spanning(span)));
       }
     }
   }
@@ -250,12 +264,15 @@ public final class DatasetManager {
   /** A table with no rows changes no version, so it makes nothing stale. */
   private DatasetEntry.StoredRelation extend(
       String owner, DatasetEntry.StoredRelation old, long table, long version) {
+    if (!old.tables().isEmpty() && state.table(table).statistics().rows() == 0) {
+      return old;
+    }
     List<Long> more = Stream.concat(old.tables().stream(), Stream.of(table)).toList();
+    var span = new Table.Span(state.sourceOf(more.getFirst()), version, version);
+    workingState.put(new TableDescription(state.table(table).spanning(span)));
     chargeFor(owner, table, more);
     budget.charge(owner, old.tables().isEmpty() ? Footprint.of(old.schema()) : 0);
-    boolean hasRows = state.table(table).statistics().rows() > 0;
-    return new DatasetEntry.StoredRelation(
-        old.schema(), more, old.created(), hasRows ? version : old.version());
+    return new DatasetEntry.StoredRelation(old.schema(), more, old.created(), version);
   }
 
   /** Drops one relation, or else all. A data set goes with its last one. */
@@ -351,7 +368,7 @@ public final class DatasetManager {
   private DatasetStatus.View status(CachedIndex cached, DatasetEntry dataset) {
     List<String> relations =
         dataset.relations().stream()
-            .filter(stored -> !Collections.disjoint(stored.tables(), cached.sources()))
+            .filter(stored -> cached.sources().contains(state.sourceOf(stored.tables().getFirst())))
             .map(stored -> stored.schema().relation())
             .toList();
     Table table = state.table(cached.table());
@@ -395,8 +412,9 @@ public final class DatasetManager {
   }
 
   private List<CachedIndex> keptFrom(List<Long> tables) {
+    Set<Long> sources = tables.stream().map(state::sourceOf).collect(Collectors.toSet());
     return state.all(CachedIndex.class).stream()
-        .filter(cachedIndex -> !Collections.disjoint(cachedIndex.sources(), tables))
+        .filter(cachedIndex -> !Collections.disjoint(cachedIndex.sources(), sources))
         .toList();
   }
 

@@ -99,7 +99,7 @@ final class ActiveQuery {
       return List.of();
     }
     return switch (pendingPlan.next().resultNow()) {
-      case NextAction.Run next -> next.stage().inputs().stream().map(Table::id).toList();
+      case NextAction.Run next -> Table.segmentsOf(next.stage().inputs());
       case NextAction.Done done -> done.answers().values().stream().map(Table::id).toList();
       case NextAction.Fail _ -> List.of();
     };

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Collectors;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
@@ -60,7 +59,7 @@ final class IndexCache {
 
   /** The query is starting this stage. */
   void use(ActiveQuery run, StagePlan plan) {
-    Set<Long> inputs = plan.inputs().stream().map(Table::id).collect(Collectors.toSet());
+    Set<Long> inputs = Set.copyOf(Table.segmentsOf(plan.inputs()));
     List<CachedIndex> cached = state.all(CachedIndex.class);
     if (usedAtMillis.size() > 2 * cached.size()) {
       usedAtMillis.keySet().removeIf(name -> state.find(CachedIndex.class, name).isEmpty());

@@ -100,7 +100,7 @@ final class LostTableHandler {
 
   private void keepIfNotDerivable(Collection<ActiveQuery> runs, Set<Long> lost) {
     for (CachedIndex cachedIndex : state.all(CachedIndex.class)) {
-      if (lost.contains(cachedIndex.table()) && isAnyAway(cachedIndex.sources())) {
+      if (lost.contains(cachedIndex.table()) && isAnyAway(state.segmentsUnder(cachedIndex))) {
         lost.remove(cachedIndex.table());
       }
     }

@@ -320,7 +320,7 @@ final class QueryScheduler {
   }
 
   private boolean exist(Collection<Table> tables) {
-    return tables.stream().allMatch(table -> state.hasTable(table.id()));
+    return Table.segmentsOf(tables).stream().allMatch(state::hasTable);
   }
 
   private void start(ActiveQuery run, NextAction.Run next, PlanningContext planned) {

@@ -39,19 +39,21 @@ final class ScanCounts {
                 .filter(rule ->
                     indexes.stream()
                         .map(plan.pipelines()::get)
-                        .allMatch(each -> scansGivenRows(each, run) && answers(each, rule, plan)))
+                        .allMatch(
+                            each -> scansGivenRows(each, run, plan) && answers(each, rule, plan)))
                 .ifPresent(_ ->
                     byRule.put(
                         number,
                         indexes.stream().map(stats::get).mapToLong(PipelineStats::derived).sum())));
   }
 
-  private static boolean scansGivenRows(Pipeline pipeline, ActiveQuery run) {
+  private static boolean scansGivenRows(Pipeline pipeline, ActiveQuery run, StagePlan plan) {
     return switch (pipeline.source()) {
       case Source.Scan scan ->
           !scan.keysOnly()
-              && run.submission.stored().values().stream()
-                  .anyMatch(tables -> tables.contains(scan.table()));
+              && plan.inputs().stream()
+                  .filter(input -> input.id() == scan.table())
+                  .anyMatch(input -> run.submission.storedTables().containsAll(input.segments()));
       case Source.Literal literal -> !literal.bindings().isEmpty();
       case Source.Fired _, Source.LocalComponents _ -> false;
     };

@@ -133,8 +133,7 @@ final class StageLifecycle {
 
   /** Those that the stage reads or that its plan rests on, unless they have gone since. */
   private Map<String, Long> cachedTablesOf(NextAction.Run next, PlanningContext planned) {
-    Set<Long> used = new HashSet<>();
-    next.stage().inputs().forEach(table -> used.add(table.id()));
+    Set<Long> used = new HashSet<>(Table.segmentsOf(next.stage().inputs()));
     next.cachedTables().forEach(name -> used.add(planned.table(name).id()));
     Map<String, Long> cached = new TreeMap<>();
     planned
@@ -249,8 +248,7 @@ final class StageLifecycle {
 
   /** The table as those need it who do not plan: they are spared up to a megabyte. */
   static Table withoutSample(Table table) {
-    return new Table(
-        table.id(), table.types(), table.route(), table.key(), brief(table.statistics()));
+    return table.summarized(brief(table.statistics()));
   }
 
   static Statistics brief(Statistics full) {

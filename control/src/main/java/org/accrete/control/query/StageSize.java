@@ -90,7 +90,7 @@ record StageSize(StateEstimate expected, long leastBytes) {
     }
     List<Integer> columns = scan.bindings().stream().map(Binding::column).distinct().toList();
     long rows = columns.stream().mapToLong(statistics::distinct).max().orElse(0);
-    long storedBytes = state.parts(table.id()).stream().mapToLong(Part::bytes).sum();
+    long storedBytes = state.parts(table).stream().mapToLong(Part::bytes).sum();
     double unreadBytes =
         IntStream.range(0, table.types().size())
             .filter(column -> !columns.contains(column))

@@ -169,6 +169,29 @@ public final class Catalogue {
     return get(TableParts.class, table).parts();
   }
 
+  /** The runs of all its segments, oldest first. */
+  public List<Part> parts(Table table) {
+    return table.united().isEmpty()
+        ? parts(table.id())
+        : table.united().stream().flatMap(segment -> parts(segment).stream()).toList();
+  }
+
+  /** What a {@link CachedIndex} that is made of this table has among its sources. */
+  public long sourceOf(long table) {
+    return find(TableDescription.class, table)
+        .flatMap(found -> found.table().span())
+        .map(Table.Span::relation)
+        .orElse(table);
+  }
+
+  /** The tables that now hold the relations of which a cached table is made. */
+  public List<Long> segmentsUnder(CachedIndex cached) {
+    return all(DatasetEntry.class).stream()
+        .flatMap(dataset -> dataset.tables().stream())
+        .filter(table -> cached.sources().contains(sourceOf(table)))
+        .toList();
+  }
+
   public Table table(long table) {
     return get(TableDescription.class, table).table();
   }

@@ -122,7 +122,7 @@ public record RunningStage(
   }
 
   public List<Long> inputs() {
-    return plan.inputs().stream().map(Table::id).toList();
+    return Table.segmentsOf(plan.inputs());
   }
 
   /** The tables that it may be writing. */

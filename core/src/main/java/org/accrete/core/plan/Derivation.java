@@ -1,6 +1,7 @@
 package org.accrete.core.plan;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * How a stage made a table. A table's name is only a key to find it by: whatever else the planner
@@ -20,8 +21,19 @@ public sealed interface Derivation {
    * The table holds some columns of the relation, routed and keyed to be probed.
    *
    * @param columns for each of the table's columns, the relation's
-   * @param isIncrement whether it has only the rows that were appended since an earlier index
+   * @param state present if a later query may add to it an index of the rows appended since
    */
-  record ByIndexing(String relation, boolean cached, List<Integer> columns, boolean isIncrement)
+  record ByIndexing(String relation, boolean cached, List<Integer> columns, Optional<State> state)
       implements Derivation {}
+
+  /**
+   * Some columns of stored relations, as they were at one version.
+   *
+   * @param series the same at every version, until one of the relations is replaced
+   */
+  record State(String series, long version) {
+    public boolean precedes(State other) {
+      return series.equals(other.series) && version < other.version;
+    }
+  }
 }

@@ -1,21 +1,28 @@
 package org.accrete.core.plan;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.Type;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.wire.Tag;
 
 /**
- * Immutable rows on two hosts' disks, as the planner sees them: loaded input, an index, or what a
- * stage sealed. Only loaded tables may hold a row twice in one partition.
+ * Immutable rows on disk, as the planner sees them: input, an index, or what a stage sealed.
  *
- * @param id never used again, so it also names this version of the contents
- * @param key the columns by which a partition can be probed; empty for loaded tables
+ * <p>A stored relation is a few tables, its <i>segments</i>, which its versions share. Plans read
+ * their {@link #union}. A partition has a run of each, and two runs may hold the same row.
+ *
+ * @param id never used again, so it also names these very runs
+ * @param key the columns by which a partition can be probed; empty for a load's blocks
  * @param derivation how a stage made it. It means nothing once the table belongs to a data set or
  *     an answer, which outlive the build that wrote it.
  * @param zerosNormalized false for a table of format 3 or earlier, which may hold -0.0
+ * @param span present if it is a segment of a stored relation
+ * @param united the ids of the tables of which it is the union, if it is one
+ * @param inRuns false for a table of format 4 or earlier, whose files can only be scanned
  */
 public record Table(
     @Tag(1) long id,
@@ -24,23 +31,89 @@ public record Table(
     @Tag(4) List<Integer> key,
     @Tag(5) Statistics statistics,
     @Tag(value = 6, buildSpecific = true) Optional<Derivation> derivation,
-    @Tag(7) boolean zerosNormalized) {
+    @Tag(7) boolean zerosNormalized,
+    @Tag(8) Optional<Span> span,
+    @Tag(9) List<Long> united,
+    @Tag(10) boolean inRuns) {
+
+  /**
+   * The rows that a stored relation gained in a range of its data set's versions, both ends
+   * included. Compaction gives rows new tables, and joins their spans.
+   *
+   * @param relation the id of the relation's first table, which names it until it is replaced
+   */
+  public record Span(@Tag(1) long relation, @Tag(2) long firstVersion, @Tag(3) long lastVersion) {
+    /** From the start of this span to the end of a later one. */
+    public Span through(Span later) {
+      return new Span(relation, firstVersion, later.lastVersion);
+    }
+  }
+
   /** A table that no stage made. */
   public Table(long id, List<Type> types, Route route, List<Integer> key, Statistics statistics) {
-    this(id, types, route, key, statistics, Optional.empty(), true);
+    this(
+        id,
+        types,
+        route,
+        key,
+        statistics,
+        Optional.empty(),
+        true,
+        Optional.empty(),
+        List.of(),
+        true);
   }
 
   /** The table that a store becomes when it is sealed. */
   public static Table sealed(long id, Store store, Statistics statistics) {
     Seal seal = store.seal().orElseThrow();
-    return new Table(
-        id,
-        store.sealedTypes(),
-        store.route(),
-        seal.key(),
-        statistics,
-        Optional.of(seal.derivation()),
-        true);
+    return new Table(id, store.sealedTypes(), store.route(), seal.key(), statistics)
+        .madeBy(seal.derivation());
+  }
+
+  /**
+   * Several tables read as one, oldest first. It has their layout if they all have the same. Its id
+   * is negative, and names it only within plans: the catalogue knows its {@link #segments}.
+   */
+  public static Table union(List<Table> tables) {
+    Table first = tables.getFirst();
+    if (tables.size() == 1) {
+      return first;
+    }
+    List<Long> ids = segmentsOf(tables);
+    long hash = ids.stream().reduce(Hashing.SEED, Hashing::extend);
+    Table union =
+        new Table(
+            Long.MIN_VALUE + (hash >>> 2),
+            first.types,
+            first.route,
+            first.key,
+            tables.reversed().stream()
+                .map(Table::statistics)
+                .reduce(Statistics::plus)
+                .orElseThrow(),
+            Optional.empty(),
+            tables.stream().allMatch(Table::zerosNormalized),
+            Optional.empty(),
+            ids,
+            tables.stream().allMatch(Table::inRuns));
+    return !first.key.isEmpty() && tables.stream().allMatch(first::hasLayoutOf)
+        ? union
+        : union.asLoaded();
+  }
+
+  /** The ids under which the catalogue lists its runs, oldest first. */
+  public List<Long> segments() {
+    return united.isEmpty() ? List.of(id) : united;
+  }
+
+  /** The {@link #segments} of all these tables, each once. */
+  public static List<Long> segmentsOf(Collection<Table> tables) {
+    return tables.stream().flatMap(table -> table.segments().stream()).distinct().toList();
+  }
+
+  public boolean hasLayoutOf(Table other) {
+    return route.equals(other.route) && key.equals(other.key);
   }
 
   /** Whether any query may use it, though one query derived it. */
@@ -48,15 +121,54 @@ public record Table(
     return derivation.filter(Derivation::cached).isPresent();
   }
 
-  /** The same rows, without the promise that each lies where the route would send it. */
-  public Table unrouted() {
-    return new Table(id, types, new Route.Anywhere(), key, statistics, derivation, zerosNormalized);
+  public Table madeBy(Derivation how) {
+    return new Table(
+        id, types, route, key, statistics, Optional.of(how), zerosNormalized, span, united, inRuns);
   }
 
-  /** The same rows, as if they had been loaded: they can only be scanned, and may repeat. */
+  /** The same rows, as a segment of a stored relation. */
+  public Table spanning(Span versions) {
+    return new Table(
+        id,
+        types,
+        route,
+        key,
+        statistics,
+        Optional.empty(),
+        zerosNormalized,
+        Optional.of(versions),
+        united,
+        inRuns);
+  }
+
+  /** The same rows, without the promise that each lies where the route would send it. */
+  public Table unrouted() {
+    return new Table(
+        id,
+        types,
+        new Route.Anywhere(),
+        key,
+        statistics,
+        derivation,
+        zerosNormalized,
+        span,
+        united,
+        inRuns);
+  }
+
+  /** The same rows, as if they were a load's blocks: they can only be scanned, and may repeat. */
   public Table asLoaded() {
     return new Table(
-        id, types, new Route.Anywhere(), List.of(), statistics, Optional.empty(), zerosNormalized);
+        id,
+        types,
+        new Route.Anywhere(),
+        List.of(),
+        statistics,
+        Optional.empty(),
+        zerosNormalized,
+        span,
+        united,
+        inRuns);
   }
 
   /** If so, it must be read {@link #asLoaded}: a scan turns -0.0 into 0.0, but a probe does not. */
@@ -69,9 +181,19 @@ public record Table(
             .anyMatch(column -> bounds.isEmpty() || bounds.get(column).admit(negativeZero));
   }
 
+  public Table with(Statistics known) {
+    return new Table(
+        id, types, route, key, known, derivation, zerosNormalized, span, united, inRuns);
+  }
+
   /** With a sample of at most so many bytes. */
   public Table withSampleOf(long bytes) {
+    return with(statistics.withSampleOf(bytes));
+  }
+
+  /** With these statistics, and nothing else that only the planner needs. */
+  public Table summarized(Statistics brief) {
     return new Table(
-        id, types, route, key, statistics.withSampleOf(bytes), derivation, zerosNormalized);
+        id, types, route, key, brief, Optional.empty(), zerosNormalized, span, united, inRuns);
   }
 }

@@ -74,7 +74,9 @@ final class InterpretedQuery {
     }
     Table table =
         register(InterpretedTable.of(tables.size(), types, new Route.Anywhere(), List.of(), parts));
-    stored.computeIfAbsent(relation, _ -> new ArrayList<>()).add(table);
+    List<Table> segments = stored.computeIfAbsent(relation, _ -> new ArrayList<>());
+    long first = segments.isEmpty() ? table.id() : segments.getFirst().id();
+    segments.add(table.spanning(new Table.Span(first, table.id(), table.id())));
   }
 
   void supply(String relation, List<Type> types, List<List<Value>> rows) {

@@ -5,10 +5,11 @@ import static java.util.stream.Collectors.toList;
 import static org.accrete.verification.reference.StageInterpreter.pick;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.compiler.program.Literal.Aggregate.Function;
 import org.accrete.core.columns.SymbolDictionary;
@@ -33,6 +34,24 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
           new Table(id, types, route, key, image.statistics()),
           parts.stream().map(part -> grouped(part, key)).toList());
     }
+  }
+
+  /** The rows of a table's segments. Runs that have a key are merged, so a repeated row is one. */
+  static InterpretedTable union(Table table, Map<Long, InterpretedTable> all) {
+    List<InterpretedTable> segments = table.segments().stream().map(all::get).toList();
+    if (segments.size() == 1) {
+      return segments.getFirst();
+    }
+    List<Map<List<Value>, List<List<Value>>>> merged = new ArrayList<>();
+    for (int partition = 0; partition < segments.getFirst().partitions.size(); partition++) {
+      Collection<List<Value>> rows =
+          table.key().isEmpty() ? new ArrayList<>() : new LinkedHashSet<>();
+      for (InterpretedTable segment : segments) {
+        rows.addAll(segment.scan(partition, false));
+      }
+      merged.add(grouped(List.copyOf(rows), table.key()));
+    }
+    return new InterpretedTable(table, merged);
   }
 
   /** These rows together with those of an earlier index. */
@@ -64,16 +83,7 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
   }
 
   InterpretedTable madeBy(Derivation derivation) {
-    return new InterpretedTable(
-        new Table(
-            table.id(),
-            table.types(),
-            table.route(),
-            table.key(),
-            table.statistics(),
-            Optional.of(derivation),
-            true),
-        partitions);
+    return new InterpretedTable(table.madeBy(derivation), partitions);
   }
 
   /** A part is not reduced at all here: it is the values themselves, numbered. */

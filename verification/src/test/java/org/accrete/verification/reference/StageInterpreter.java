@@ -58,7 +58,7 @@ final class StageInterpreter {
     this.partitions = partitions;
     this.random = random;
     tables = new HashMap<>();
-    plan.inputs().forEach(input -> tables.put(input.id(), all.get(input.id())));
+    plan.inputs().forEach(input -> tables.put(input.id(), InterpretedTable.union(input, all)));
     plan.bases()
         .forEach((increment, base) -> tables.put(increment, table(increment).on(table(base))));
   }

@@ -28,7 +28,6 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store.Merge;
-import org.accrete.core.plan.Table;
 import org.accrete.core.query.Cancellation;
 
 /**
@@ -118,9 +117,8 @@ public final class ProgramLowering {
   private void addInput(Relation relation, Stratum stratum, List<Fact> facts) {
     List<RelationSource> sources = new ArrayList<>();
     if (relation.isInput()) {
-      for (Table table : context.stored().getOrDefault(relation.name(), List.of())) {
-        sources.add(RelationSource.OfTable.loaded(table));
-      }
+      sources.addAll(
+          RelationSource.OfTable.stored(context.stored().getOrDefault(relation.name(), List.of())));
     }
     for (RowBlock block : context.supplied().getOrDefault(relation.name(), List.of())) {
       sources.add(RelationSource.OfBlock.whole(block));

@@ -52,8 +52,7 @@ final class GivenRows {
       Map<String, List<RowBlock>> supplied,
       List<Table> indexes) {
     this.indexes = indexes;
-    stored.forEach((name, tables) ->
-        tables.forEach(table -> sourcesOf(name).add(RelationSource.OfTable.loaded(table))));
+    stored.forEach((name, tables) -> sourcesOf(name).addAll(RelationSource.OfTable.stored(tables)));
     supplied.forEach((name, blocks) ->
         blocks.forEach(block -> sourcesOf(name).add(RelationSource.OfBlock.whole(block))));
     Map<String, List<Fact>> facts = program.facts().stream().collect(groupingBy(Fact::relation));

@@ -19,8 +19,8 @@ import org.accrete.core.table.Statistics;
  * @param base if present, {@code table} has only the rows that were appended since this was built
  */
 public record Index(RelationStats stats, List<Integer> columns, Table table, Optional<Base> base) {
-  /** An index of the relation as it was before some appends, which had so many row sources. */
-  public record Base(Table table, int rowSources) {}
+  /** An index of the relation as it was before some appends, at that version. */
+  public record Base(Table table, long version) {}
 
   private static final long UNBUILT = -1;
 
@@ -29,15 +29,18 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
   }
 
   /**
-   * This index of an earlier state of the relation, and another like it for what has been added.
+   * An index of an earlier version of the relation, and another like it for what has been added.
    */
-  Index extendedTo(RelationStats whole) {
-    Statistics size = Statistics.counted(whole.rows() - stats.rows());
+  static Index extending(Base base, RelationStats stats, List<Integer> columns) {
+    Table earlier = base.table();
+    Statistics size =
+        Statistics.counted(
+            stats.since(base.version()).stream().mapToLong(RelationSource::rows).sum());
     return new Index(
-        whole,
+        stats,
         columns,
-        new Table(UNBUILT, table.types(), table.route(), table.key(), size),
-        Optional.of(new Base(table, stats.rowSources().size())));
+        new Table(UNBUILT, earlier.types(), earlier.route(), earlier.key(), size),
+        Optional.of(base));
   }
 
   Index builtAs(Table built) {
@@ -57,9 +60,13 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
         stats, columns, new Table(UNBUILT, types, route.apply(inTable), inTable.apply(key), size));
   }
 
-  /** What its table will record of it. */
+  /** What its table will record of it. An increment is no index of the whole relation. */
   public Derivation derivation() {
-    return new Derivation.ByIndexing(stats.identity(), stats.isShared(), columns, base.isPresent());
+    return new Derivation.ByIndexing(
+        base.isEmpty() ? stats.identity() : name(),
+        stats.isShared(),
+        columns,
+        stats.state().filter(_ -> base.isEmpty()));
   }
 
   public String name() {
@@ -77,7 +84,7 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
 
   /** The rows that go into its own table. */
   public List<RelationSource> ownRowSources() {
-    return stats.rowSources().stream().skip(base.map(Base::rowSources).orElse(0)).toList();
+    return base.map(earlier -> stats.since(earlier.version())).orElse(stats.rowSources());
   }
 
   public boolean isBuilt() {

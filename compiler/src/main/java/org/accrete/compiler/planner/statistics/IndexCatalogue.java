@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Lists;
@@ -174,12 +173,12 @@ public final class IndexCatalogue {
 
   private List<Index> find(RelationStats stats) {
     List<Index> found = findWhole(stats);
-    for (Index earlier : findOfEarlierStates(stats)) {
+    for (Index extended : findOfEarlierStates(stats)) {
       if (found.stream()
           .noneMatch(index ->
-              index.key().equals(earlier.key())
-                  && index.columns().containsAll(earlier.columns()))) {
-        Index extended = earlier.extendedTo(stats);
+              index.key().equals(extended.key())
+                  && index.columns().containsAll(extended.columns()))) {
+
         Table built = context.sealed().get(extended.name());
         found.add(built == null ? extended : extended.builtAs(built));
       }
@@ -193,36 +192,28 @@ public final class IndexCatalogue {
     return found;
   }
 
-  /**
-   * Large indexes that lack only a few appended rows, the latest first. Table ids rise with time,
-   * so an index can only have been built from the tables with lower ids than its own. A clustered
-   * first table is its own index.
-   */
+  /** Large indexes that lack only a few appended rows, each extended by those; the latest first. */
   private List<Index> findOfEarlierStates(RelationStats stats) {
-    List<Long> ids = stats.tables().stream().map(Table::id).toList();
-    if (!stats.isShared() || ids.size() < 2) {
+    Optional<Derivation.State> now = stats.state();
+    if (now.isEmpty()) {
       return List.of();
     }
+    List<Index> found = new ArrayList<>();
     long ratio = context.thresholds().requiredRatio(BASE_TO_APPENDED);
-    Stream<Integer> indexed =
-        context.sealed().values().stream()
-            .filter(Table::isCached)
-            .map(each -> (int) ids.stream().takeWhile(id -> id < each.id()).count());
-    boolean isClustered = !stats.tables().getFirst().key().isEmpty();
-    return Stream.concat(indexed, isClustered ? Stream.of(1) : Stream.empty())
-        .filter(count -> count > 0 && count < ids.size())
-        .distinct()
-        .sorted(Comparator.reverseOrder())
-        .map(count ->
-            new RelationStats(
-                stats.name(), stats.types(), stats.rowSources().subList(0, count), context))
-        .filter(earlier ->
-            earlier.rows() > largeRows()
-                && earlier.rows() >= ratio * (stats.rows() - earlier.rows()))
-        .flatMap(earlier -> findWhole(earlier).stream())
-        .filter(index ->
-            !index.columns().contains(-1) && !(index.table().route() instanceof Route.Everywhere))
-        .toList();
+    for (Table table : context.sealed().values()) {
+      if (table.derivation().orElse(null) instanceof Derivation.ByIndexing made
+          && made.state().filter(then -> then.precedes(now.get())).isPresent()
+          && !(table.route() instanceof Route.Everywhere)) {
+        Index.Base base = new Index.Base(table, made.state().orElseThrow().version());
+        Index extended = Index.extending(base, stats, made.columns());
+        long added = extended.table().statistics().rows();
+        if (stats.rows() - added > largeRows() && stats.rows() - added >= ratio * added) {
+          found.add(extended);
+        }
+      }
+    }
+    found.sort(Comparator.comparingLong(index -> -index.base().orElseThrow().table().id()));
+    return found;
   }
 
   private List<Index> findWhole(RelationStats stats) {
@@ -241,7 +232,6 @@ public final class IndexCatalogue {
         .sealed()
         .forEach((name, table) -> {
           if (table.derivation().orElse(null) instanceof Derivation.ByIndexing made
-              && !made.isIncrement()
               && made.relation().equals(identity)) {
             byName.put(name, new Index(stats, made.columns(), table));
           }

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.columns.RowBlock;
@@ -45,16 +47,57 @@ public sealed interface RelationSource {
   /**
    * What a table is to every query, if it is part of a data set or made of that alone.
    *
-   * @param sources the ids of the data set's tables
+   * @param sources the stored relations that it is made of, each named as by a {@link Table.Span}
+   * @param segments the tables that it unites, if it is a stored relation that records its versions
    */
-  record Shared(String identity, List<Long> sources) {}
+  record Shared(String identity, List<Long> sources, List<Table> segments) {
+    public Shared(String identity, List<Long> sources) {
+      this(identity, sources, List.of());
+    }
+  }
 
   record OfTable(Table table, List<Integer> columns, Optional<Shared> shared)
       implements RelationSource {
-    public static OfTable loaded(Table table) {
-      return whole(
-          table.mayHoldNegativeZero() ? table.asLoaded() : table,
-          Optional.of(new Shared(Long.toString(table.id()), List.of(table.id()))));
+    /** One source for each stored relation that has some of these tables as its segments. */
+    public static List<OfTable> stored(List<Table> tables) {
+      Map<Long, List<Table>> byRelation = new LinkedHashMap<>();
+      for (Table table : tables) {
+        long relation = table.span().map(Table.Span::relation).orElse(table.id());
+        byRelation
+            .computeIfAbsent(relation, _ -> new ArrayList<>())
+            .add(table.inRuns() ? table : table.asLoaded());
+      }
+      return byRelation.entrySet().stream()
+          .map(each -> stored(each.getKey(), each.getValue()))
+          .toList();
+    }
+
+    /** Its identity names no segment, so compaction leaves its cached views valid. */
+    private static OfTable stored(long relation, List<Table> segments) {
+      Shared shared =
+          segments
+              .getLast()
+              .span()
+              .map(last ->
+                  new Shared(relation + "@" + last.lastVersion(), List.of(relation), segments))
+              .orElse(new Shared(Long.toString(relation), List.of(relation)));
+      return whole(Table.union(segments), Optional.of(shared));
+    }
+
+    /** Its segments, if it is a stored relation that records its versions. */
+    List<Table> segments() {
+      return shared.map(Shared::segments).orElse(List.of());
+    }
+
+    /** All the rows that were appended after that version, and perhaps some earlier ones. */
+    Optional<OfTable> since(long version) {
+      List<Table> later =
+          segments().stream()
+              .filter(each -> each.span().orElseThrow().lastVersion() > version)
+              .toList();
+      return later.isEmpty()
+          ? Optional.empty()
+          : Optional.of(new OfTable(Table.union(later), columns, Optional.empty()));
     }
 
     public static OfTable whole(Table table, Optional<Shared> shared) {

@@ -15,6 +15,7 @@ import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Statistics;
@@ -176,7 +177,7 @@ public final class RelationStats {
         .toList();
   }
 
-  /** The ids of the data set's tables that a shared relation is made of. */
+  /** The stored relations that a shared relation is made of. */
   public List<Long> sources() {
     return Lists.ofKind(RelationSource.OfTable.class, rowSources).stream()
         .flatMap(source -> source.shared().orElseThrow().sources().stream())
@@ -191,6 +192,30 @@ public final class RelationStats {
       identity = isShared() ? sharedIdentity(rowSources) : name;
     }
     return identity;
+  }
+
+  /** Present if all its rows are those of stored relations that record their versions. */
+  Optional<Derivation.State> state() {
+    List<RelationSource.OfTable> stored = Lists.ofKind(RelationSource.OfTable.class, rowSources);
+    if (!isShared() || stored.stream().anyMatch(source -> source.segments().isEmpty())) {
+      return Optional.empty();
+    }
+    List<String> series = new ArrayList<>();
+    long version = 0;
+    for (RelationSource.OfTable source : stored) {
+      Table.Span last = source.segments().getLast().span().orElseThrow();
+      series.add(last.relation() + "(" + Lists.commas(source.columns()) + ")");
+      version = Math.max(version, last.lastVersion());
+    }
+    return Optional.of(
+        new Derivation.State(cachedName(series.stream().sorted().collect(joining("+"))), version));
+  }
+
+  /** Of a relation that has a {@link #state}: at least the rows that it lacked at that version. */
+  List<RelationSource> since(long version) {
+    return Lists.ofKind(RelationSource.OfTable.class, rowSources).stream()
+        .<RelationSource>flatMap(source -> source.since(version).stream())
+        .toList();
   }
 
   /** The identity of a relation that has just these shared tables. */
