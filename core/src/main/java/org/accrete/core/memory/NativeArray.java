@@ -74,6 +74,11 @@ public final class NativeArray implements AutoCloseable {
     return block.touch((long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES);
   }
 
+  /** The same for one long. */
+  public int touch(int index) {
+    return block.touch((long) Objects.checkIndex(index, longs) * Long.BYTES);
+  }
+
   private long offsetOf(int index, int count) {
     return (long) Objects.checkFromIndexSize(index, count, longs) * Long.BYTES;
   }

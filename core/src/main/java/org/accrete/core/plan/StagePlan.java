@@ -54,6 +54,10 @@ public record StagePlan(
     return new StagePlan(newTitle, inputs, stores, pipelines, depth, recovery, bases);
   }
 
+  public StagePlan withRecovery(Recovery other) {
+    return new StagePlan(title, inputs, stores, pipelines, depth, other, bases);
+  }
+
   public boolean recursive() {
     return pipelines.stream().anyMatch(pipeline -> pipeline.source() instanceof Source.Fired);
   }

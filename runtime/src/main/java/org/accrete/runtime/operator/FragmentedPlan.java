@@ -1,7 +1,6 @@
 package org.accrete.runtime.operator;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,15 +10,14 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.KeyedProbe;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
-import org.accrete.core.plan.Table;
 import org.accrete.runtime.exchange.Channel;
 
 /**
@@ -40,6 +38,7 @@ public final class FragmentedPlan {
 
   private final StagePlan plan;
   private final Set<Long> probedTables;
+  private final List<Optional<KeyedProbe>> keyedProbes = new ArrayList<>();
   private final List<Channel> channels = new ArrayList<>();
   private final Map<Integer, PlanFragment> fragmentsByExchange = new LinkedHashMap<>();
   private final List<FiringSource> firingSources = new ArrayList<>();
@@ -48,6 +47,7 @@ public final class FragmentedPlan {
     this.plan = plan;
     probedTables = probedBy(plan);
     for (Store store : plan.stores()) {
+      keyedProbes.add(KeyedProbe.of(plan, channels.size()));
       channels.add(new Channel(store.types(), store.route(), store.merge()));
     }
     for (int number = 0; number < plan.pipelines().size(); number++) {
@@ -185,51 +185,9 @@ public final class FragmentedPlan {
         .anyMatch(firingSource -> firesStore(firingSource.source(), store));
   }
 
-  /**
-   * An index in which the facts of a {@code min} or {@code max} store are looked up by their whole
-   * key, in their own partition.
-   *
-   * @param storeColumns for each of the index's key columns in turn, the store's column
-   */
-  public record KeyedProbe(Table table, List<Integer> storeColumns) {}
-
-  /**
-   * Empty too if rules search the store, or it has symbols, since those need its rows in memory.
-   */
-  public Optional<KeyedProbe> keyedProbe(int number) {
-    Store store = plan.stores().get(number);
-    if (!channels.get(number).improves()
-        || !store.lookups().isEmpty()
-        || store.types().contains(Type.SYMBOL)) {
-      return Optional.empty();
-    }
-    return firingSources.stream()
-        .filter(each -> firesStore(each.source(), number))
-        .flatMap(each -> each.fragments().stream())
-        .flatMap(fragment ->
-            fragment.steps().stream()
-                .flatMap(step ->
-                    step instanceof Step.Probe probe
-                        ? Stream.of(keyedProbe(fragment, probe))
-                        : Stream.empty()))
-        .filter(probe ->
-            probe.storeColumns().stream()
-                .sorted()
-                .toList()
-                .equals(IntStream.range(0, store.types().size() - 1).boxed().toList()))
-        .findFirst();
-  }
-
-  /** A key register that the fact did not fill gives the column -1. */
-  private KeyedProbe keyedProbe(PlanFragment fragment, Step.Probe probe) {
-    Map<Integer, Integer> columnByRegister = new HashMap<>();
-    fragment.entry().forEach(binding -> columnByRegister.put(binding.register(), binding.column()));
-    return new KeyedProbe(
-        plan.inputs().stream()
-            .filter(table -> table.id() == plan.layers(probe.table()).getFirst())
-            .findAny()
-            .orElseThrow(),
-        probe.key().stream().map(register -> columnByRegister.getOrDefault(register, -1)).toList());
+  /** The index beside which the store keeps its facts, if there is one. */
+  public Optional<KeyedProbe> keyedProbe(int store) {
+    return keyedProbes.get(store);
   }
 
   private FiringSource firingSourceOf(Source source) {

@@ -15,6 +15,7 @@ import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Hub;
+import org.accrete.core.plan.KeyedProbe;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Store;
@@ -24,10 +25,10 @@ import org.accrete.runtime.operator.PartitionContext;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.state.Backlog;
 import org.accrete.runtime.state.Checkpointed;
-import org.accrete.runtime.state.DenseKeys;
 import org.accrete.runtime.state.FactSource;
 import org.accrete.runtime.state.FiringMarks;
 import org.accrete.runtime.state.HeavyHitterSketch;
+import org.accrete.runtime.state.IndexKeys;
 import org.accrete.runtime.state.PendingFacts;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.accrete.runtime.state.SequentialPending;
@@ -83,9 +84,8 @@ public final class Partition implements PartitionContext, AutoCloseable {
     probedTables = new ProbedTables(backlogMemory);
     uniqueFixpoint = fragmentedPlan.plan().hasUniqueFixpoint();
     for (Store store : fragmentedPlan.plan().stores()) {
-      Optional<DenseKeys> dense =
-          fragmentedPlan.keyedProbe(stores.size()).flatMap(probe -> denseKeys(probe));
-      StoreState state = StoreState.of(store, fragmentedPlan.fires(stores.size()), dense, scratch);
+      Optional<IndexKeys> index = fragmentedPlan.keyedProbe(stores.size()).flatMap(this::indexKeys);
+      StoreState state = StoreState.of(store, fragmentedPlan.fires(stores.size()), index, scratch);
       sketches.add(
           HeavyHitterSketch.of(store, fragmentedPlan.fires(stores.size()), scratch.vectorRows()));
       stores.add(state);
@@ -107,9 +107,8 @@ public final class Partition implements PartitionContext, AutoCloseable {
     }
   }
 
-  private Optional<DenseKeys> denseKeys(FragmentedPlan.KeyedProbe probe) {
-    return Optional.ofNullable(index(probe.table().id()))
-        .map(file -> new DenseKeys(file, probe.storeColumns(), probe.table().key()));
+  private Optional<IndexKeys> indexKeys(KeyedProbe probe) {
+    return Optional.ofNullable(index(probe.table().id())).map(file -> new IndexKeys(file, probe));
   }
 
   private FactSource factSource(

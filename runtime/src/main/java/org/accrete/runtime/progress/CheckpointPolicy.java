@@ -13,7 +13,8 @@ import org.accrete.runtime.port.StageOrder;
  * <p>No stage goes without them once it has run for a third of the 60 seconds that a crash may
  * cost. A lost host, or one large group, can leave a single backup with all the work to do again. A
  * stage of one pass, such as an index build, sends its rows again only to the lost partitions, so
- * it bears a few faults while it is young. Any other stage bears none.
+ * it bears a few faults while it is young. So does a deep recursion, whose survivors sweep their
+ * facts once. Any other stage bears none.
  */
 final class CheckpointPolicy {
   /** In generations, as is the next. The state of a younger pass cannot be judged yet. */
@@ -29,6 +30,7 @@ final class CheckpointPolicy {
 
   private final RuntimeLimits limits;
   private final boolean isOnePass;
+  private final int mostRecomputations;
   private final int nodes;
   private final long startNanos;
   private boolean checkpoints;
@@ -37,6 +39,8 @@ final class CheckpointPolicy {
   CheckpointPolicy(ClusterOrders orders, StagePlan plan, RuntimeLimits limits, long startNanos) {
     this.limits = limits;
     isOnePass = new FragmentedPlan(plan).isOnePass();
+    mostRecomputations =
+        isOnePass || plan.depth() == StagePlan.Depth.DEEP ? MOST_RECOMPUTATIONS : 0;
     nodes = orders.members().size();
     this.startNanos = startNanos;
   }
@@ -51,7 +55,7 @@ final class CheckpointPolicy {
     double chunksPerNode = (double) stateBytes / nodes / limits.checkpointChunkBytes();
     checkpoints |=
         age > YOUNG_STAGE
-            || recoveries > (isOnePass ? MOST_RECOMPUTATIONS : 0)
+            || recoveries > mostRecomputations
             || (isOnePass && age > YOUNG_PASS && chunksPerNode < CHEAP_CHUNKS * age);
   }
 }

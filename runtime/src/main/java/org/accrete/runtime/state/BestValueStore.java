@@ -1,35 +1,21 @@
 package org.accrete.runtime.state;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
-import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.Type;
-import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Store;
+import org.jspecify.annotations.Nullable;
 
-/**
- * One fact for each key, whose last column only improves.
- *
- * <p>A checkpoint is written while merging goes on, so it may show a fact as it was after the
- * checkpoint began. That is safe: the later value is as sound, and it comes with its own stamp.
- */
-final class BestValueStore implements StoreState {
-  private final List<Type> types;
-  private final List<Type> savedTypes;
+/** One fact for each key, whose last column only improves. */
+final class BestValueStore extends KeyedStore {
   private final int valueColumn;
   private final Store.Merge merge;
   private final ValueRanking ranking;
   private final boolean symbolic;
-  private final boolean fires;
-  private final ScratchBuffers scratch;
-  private final KeyedFacts facts;
-  private final DirtyBitmap dirty;
-  private final FiringQueue firingQueue;
 
   BestValueStore(List<Type> types, Store.Merge merge, boolean fires, ScratchBuffers scratch) {
     this(types, merge, fires, Optional.empty(), scratch);
@@ -39,22 +25,30 @@ final class BestValueStore implements StoreState {
       List<Type> types,
       Store.Merge merge,
       boolean fires,
-      Optional<DenseKeys> dense,
+      Optional<IndexKeys> index,
       ScratchBuffers scratch) {
-    this.types = types;
+    super(
+        types,
+        types.size() - 1,
+        firingRanks(types.getLast(), merge, scratch),
+        fires,
+        index,
+        scratch);
     this.merge = merge;
-    this.fires = fires;
-    this.scratch = scratch;
-    savedTypes = new ArrayList<>(types);
-    savedTypes.add(Type.NUMBER);
     valueColumn = types.size() - 1;
     symbolic = types.getLast() == Type.SYMBOL;
-    ranking = ValueRanking.of(symbolic ? Type.UNSIGNED : types.getLast(), merge);
-    facts = new KeyedFacts(types, dense, scratch);
-    dirty = new DirtyBitmap(scratch.memory);
-    LongUnaryOperator ranks =
-        symbolic ? id -> ranking.rank(scratch.symbols.prefix(id)) : ranking::rank;
-    firingQueue = new FiringQueue(facts, merge == Store.Merge.COUNT ? null : ranks, dirty, scratch);
+    ranking = ValueRanking.of(types.getLast(), merge);
+  }
+
+  private static @Nullable LongUnaryOperator firingRanks(
+      Type type, Store.Merge merge, ScratchBuffers scratch) {
+    if (merge == Store.Merge.COUNT) {
+      return null;
+    } else if (type != Type.SYMBOL) {
+      return ValueRanking.of(type, merge)::rank;
+    }
+    ValueRanking ofPrefixes = ValueRanking.of(Type.UNSIGNED, merge);
+    return id -> ofPrefixes.rank(scratch.symbols.prefix(id));
   }
 
   @Override
@@ -62,17 +56,12 @@ final class BestValueStore implements StoreState {
     int[] found = scratch.rows;
     int[] chosen = scratch.chosen;
     long[] values = columns[valueColumn];
-    int added = findOrAdd(columns, count);
-    if (facts.isDense()) {
-      firingQueue.prefetch(found, chosen, added);
-    }
+    int added = facts.findOrAdd(columns, count, scratch.rows);
     for (int i = 0; i < added; i++) {
       improve(found[chosen[i]], values[chosen[i]]);
     }
     int promising = choosePromising(values, count);
-    if (fires) {
-      firingQueue.prefetch(found, chosen, promising);
-    }
+    facts.prefetchStamps(found, chosen, promising);
     for (int i = 0; i < promising; i++) {
       int row = found[chosen[i]];
       long old = facts.value(row);
@@ -101,7 +90,7 @@ final class BestValueStore implements StoreState {
 
   /** Adds one to each key's value. A row that has never been written to holds zero. */
   void increment(long[][] keys, int count) {
-    findOrAdd(keys, count);
+    facts.findOrAdd(keys, count, scratch.rows);
     for (int i = 0; i < count; i++) {
       improve(scratch.rows[i], facts.value(scratch.rows[i]) + 1);
     }
@@ -109,7 +98,7 @@ final class BestValueStore implements StoreState {
 
   /** Adds an amount, which may be zero, to each key's value. */
   void add(long[][] keys, long[] amounts, int count) {
-    findOrAdd(keys, count);
+    facts.findOrAdd(keys, count, scratch.rows);
     for (int i = 0; i < count; i++) {
       if (amounts[i] > 0) {
         improve(scratch.rows[i], facts.value(scratch.rows[i]) + amounts[i]);
@@ -120,7 +109,7 @@ final class BestValueStore implements StoreState {
   /** Merges positive counts, and replaces each by how much it raised its key's. */
   void raise(long[][] columns, int count) {
     long[] values = columns[valueColumn];
-    findOrAdd(columns, count);
+    facts.findOrAdd(columns, count, scratch.rows);
     for (int i = 0; i < count; i++) {
       long rise = Math.max(0, values[i] - facts.value(scratch.rows[i]));
       if (rise > 0) {
@@ -128,15 +117,6 @@ final class BestValueStore implements StoreState {
       }
       values[i] = rise;
     }
-  }
-
-  private int findOrAdd(long[][] keys, int count) {
-    int added = facts.findOrAdd(keys, count, scratch.rows);
-    dirty.reserve(facts.numbers());
-    if (fires) {
-      firingQueue.reserve();
-    }
-    return added;
   }
 
   private boolean isBetter(long value, long present) {
@@ -149,7 +129,7 @@ final class BestValueStore implements StoreState {
 
   private void set(int row, long value) {
     facts.setValue(row, value);
-    dirty.mark(row);
+    facts.changed(row);
   }
 
   private void improve(int row, long value) {
@@ -159,81 +139,23 @@ final class BestValueStore implements StoreState {
     }
   }
 
-  @Override
-  public RowList facts() {
-    return facts.list();
-  }
-
-  @Override
-  public PendingFacts pending() {
-    return firingQueue;
-  }
-
-  @Override
-  public void beginCheckpoint() {
-    dirty.beginPass(facts.numbers());
-  }
-
-  @Override
-  public boolean save(ByteSink out) {
-    int[] changed = scratch.rows;
-    int count = dirty.take(changed);
-    if (count == 0) {
-      return false;
-    }
-    out.putInt(count);
-    for (int column = 0; column < types.size(); column++) {
-      facts.gather(column, changed, count, scratch.values);
-      scratch.packValues(out, types.get(column), count);
-    }
-    for (int i = 0; i < count; i++) {
-      scratch.values[i] = fires ? firingQueue.get(changed[i]) : 0;
-    }
-    scratch.packValues(out, Type.NUMBER, count);
-    return true;
-  }
-
-  @Override
-  public void markAllDirty() {
-    for (int fact = 0; fact < facts.numbers(); fact++) {
-      if (facts.exists(fact)) {
-        dirty.mark(fact);
-      }
-    }
-  }
-
   /**
    * Counts are not taken from a checkpoint: only their stamps, where the witnesses bear them out.
    */
   @Override
   public void restore(ByteBuffer section) {
+    if (merge != Store.Merge.COUNT) {
+      super.restore(section);
+      return;
+    }
     int count = section.getInt();
     long[][] columns = unpackSaved(section, count);
     int[] found = scratch.rows;
-    if (merge == Store.Merge.COUNT) {
-      facts.find(columns, count, found);
-    } else {
-      findOrAdd(columns, count);
-      for (int i = 0; i < count; i++) {
-        facts.setValue(found[i], columns[valueColumn][i]);
-      }
-    }
+    facts.find(columns, count, found);
     for (int i = 0; fires && i < count; i++) {
       if (found[i] >= 0 && facts.value(found[i]) == columns[valueColumn][i]) {
-        firingQueue.restore(found[i], (int) columns[valueColumn + 1][i]);
+        firingQueue.restore(found[i], columns[valueColumn + 1][i]);
       }
     }
-  }
-
-  /** The facts of a section, and then their stamps. */
-  long[][] unpackSaved(ByteBuffer section, int count) {
-    return scratch.unpack(section, savedTypes, count);
-  }
-
-  @Override
-  public void close() {
-    facts.close();
-    dirty.close();
-    firingQueue.close();
   }
 }

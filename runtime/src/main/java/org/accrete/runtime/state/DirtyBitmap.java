@@ -1,5 +1,6 @@
 package org.accrete.runtime.state;
 
+import java.util.function.IntPredicate;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
 
@@ -21,6 +22,26 @@ final class DirtyBitmap implements AutoCloseable {
   void mark(int fact) {
     bits.set(fact >>> 6, bits.get(fact >>> 6) | 1L << fact);
     any = true;
+  }
+
+  /** Marks exactly those of the first {@code facts} facts that pass the test. */
+  void markWhere(int facts, IntPredicate test) {
+    bits.reserve(Math.ceilDiv(facts, Long.SIZE));
+    for (int first = 0; first < facts; first += Long.SIZE) {
+      long word = 0;
+      for (int fact = first; fact < Math.min(facts, first + Long.SIZE); fact++) {
+        word |= (test.test(fact) ? 1L : 0) << fact;
+      }
+      bits.set(first >>> 6, word);
+      any |= word != 0;
+    }
+  }
+
+  /** A pass that is under way starts again, over this many facts. */
+  void restartPass(int facts) {
+    if (next < end) {
+      beginPass(facts);
+    }
   }
 
   /** Starts one pass over the first {@code facts} facts, unless none has changed since the last. */

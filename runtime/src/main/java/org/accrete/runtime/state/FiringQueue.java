@@ -1,37 +1,49 @@
 package org.accrete.runtime.state;
 
 import java.util.function.LongUnaryOperator;
-import org.accrete.core.memory.NativeArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which of a {@link BestValueStore}'s facts are pending, and when the others were fired.
  *
  * <p>A fact that improves while it is pending stays one pending fact, and only its latest value
- * fires. The two marks for unfired facts are later than any generation, so a rewind treats a firing
+ * fires. The marks for unfired facts are later than any generation, so a rewind treats a firing
  * that was cut short like any other that must be done again. Facts whose rank is beyond the horizon
  * stay pending until it reaches them.
+ *
+ * <p>After a loss, most fired facts have consequences that only the restored partitions lack. A
+ * rewind marks those facts, and a <em>sweep</em> fires them again for those partitions alone. It
+ * goes in the order in which they lie, so it reads an index sequentially and waits for no message.
+ * Invariant: every partition that was never restored has all consequences of a marked fact. That
+ * stays true in any later epoch, so the mark is saved with the stamp, and stays until the value
+ * improves.
  */
 public final class FiringQueue implements PendingFacts, AutoCloseable {
   private static final int PENDING = Integer.MAX_VALUE;
   private static final int FIRING = PENDING - 1;
 
+  /** A bit of the stamp: only restored partitions can lack the fact's consequences. */
+  private static final int FOR_RESTORED = Integer.MIN_VALUE;
+
+  private static final int TO_SWEEP = PENDING | FOR_RESTORED;
+
   private final KeyedFacts facts;
   private final @Nullable LongUnaryOperator ranking;
-  private final DirtyBitmap dirty;
   private final ScratchBuffers scratch;
-  private final NativeArray stamps;
   private final BestFirstQueue queue;
   private int[] taken = new int[0];
   private int takenCount;
   private long pending;
   private long firing;
+  private long toSweep;
+  private int sweptPlaces;
+  private boolean takenBySweep;
 
   /** No fact was fired later. After a restore it is unknown. */
   private int latest;
 
   private boolean byAge;
-  private long denseArrivals;
+  private long arrivals;
   private long horizon = Long.MAX_VALUE;
   private long nearest = Long.MAX_VALUE;
   private long furthest = Long.MIN_VALUE;
@@ -39,27 +51,12 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   private long supersededLately;
 
   /** With no ranking, facts fire in no particular order. */
-  FiringQueue(
-      KeyedFacts facts,
-      @Nullable LongUnaryOperator ranking,
-      DirtyBitmap dirty,
-      ScratchBuffers scratch) {
+  FiringQueue(KeyedFacts facts, @Nullable LongUnaryOperator ranking, ScratchBuffers scratch) {
+
     this.facts = facts;
     this.ranking = ranking;
-    this.dirty = dirty;
     this.scratch = scratch;
-    stamps = new NativeArray(scratch.memory);
     queue = new BestFirstQueue(scratch.memory);
-  }
-
-  /** Makes room for the facts that have just been added. */
-  void reserve() {
-    stamps.reserveInts(facts.numbers());
-  }
-
-  /** Overlaps the cache misses that the chosen facts would meet if they {@link #improved}. */
-  void prefetch(int[] found, int[] chosen, int count) {
-    stamps.prefetchInts(found, chosen, count);
   }
 
   /** The fact has a better value than this one, though perhaps of the same rank. */
@@ -68,7 +65,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
       improved(fact);
       return;
     }
-    boolean wasPending = stamps.getInt(fact) == PENDING;
+    boolean wasPending = facts.stamp(fact) == PENDING;
     long oldRank = rankOf(oldValue);
     supersededLately += !wasPending && oldRank <= horizon ? 1 : 0;
     if (!wasPending || oldRank != rank(fact)) {
@@ -104,16 +101,17 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   @Override
   public boolean isDue() {
-    return pending > 0 && queue.leastRank() <= horizon;
+    return toSweep > 0 || (pending > 0 && queue.leastRank() <= horizon);
   }
 
   /** The fact is new, or has a better rank. */
   void improved(int fact) {
-    int stamp = stamps.getInt(fact);
+    int stamp = facts.stamp(fact);
     if (stamp != PENDING) {
-      stamps.setInt(fact, PENDING);
+      facts.setStamp(fact, PENDING);
       pending++;
-      firing -= stamp == FIRING ? 1 : 0;
+      firing -= isFiring(stamp) ? 1 : 0;
+      toSweep -= stamp == TO_SWEEP ? 1 : 0;
     } else if (ranking == null || byAge) {
       return;
     }
@@ -123,24 +121,26 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     }
   }
 
-  int get(int fact) {
-    return stamps.getInt(fact);
+  /** A stamp as checkpoints hold it. The marks become small negative numbers, which pack well. */
+  static long toSaved(int stamp) {
+    return Integer.rotateLeft(stamp, 1);
   }
 
   /** Sets a stamp from a checkpoint. A {@link #rewind} must follow before anything fires. */
-  void restore(int fact, int stamp) {
-    stamps.setInt(fact, stamp);
+  void restore(int fact, long saved) {
+    facts.setStamp(fact, Integer.rotateRight((int) saved, 1));
     latest = PENDING;
   }
 
   @Override
   public long count() {
-    return pending;
+    return pending + toSweep;
   }
 
+  /** A sweep goes first, so that restored partitions have their best values before they fire. */
   @Override
   public long priority() {
-    return ranking == null ? -pending : queue.leastRank();
+    return toSweep > 0 ? Long.MIN_VALUE : ranking == null ? -pending : queue.leastRank();
   }
 
   @Override
@@ -149,25 +149,62 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
       taken = new int[scratch.vectorRows];
     }
     takenCount = 0;
-    while (takenCount == 0 && isDue()) {
-      int entries = queue.take(limit, horizon, taken, scratch.values);
-      facts.gather(facts.width() - 1, taken, entries, scratch.hashes);
-      for (int i = 0; i < entries; i++) {
-        if (!isStale(taken[i], scratch.values[i])) {
-          stamps.setInt(taken[i], FIRING);
-          taken[takenCount++] = taken[i];
-          nearest = Math.min(nearest, scratch.values[i]);
-          furthest = Math.max(furthest, scratch.values[i]);
-        }
-      }
+    takenBySweep = toSweep > 0;
+    if (takenBySweep) {
+      sweep(limit);
+    } else {
+      takeBest(limit);
     }
-    pending -= takenCount;
     firing += takenCount;
-    firedLately += takenCount;
     for (int column = 0; column < facts.width(); column++) {
       facts.gather(column, taken, takenCount, columns[column]);
     }
     return takenCount;
+  }
+
+  private void takeBest(int limit) {
+    long[] ranks = scratch.values;
+    long[] values = scratch.hashes;
+    while (takenCount == 0 && isDue()) {
+      int entries = queue.take(limit, horizon, taken, ranks);
+      if (ranking != null) {
+        facts.gather(facts.keyWidth(), taken, entries, values);
+      }
+      for (int i = 0; i < entries; i++) {
+        if (byAge ? facts.stamp(taken[i]) == PENDING : rankOf(values[i]) == ranks[i]) {
+          facts.setStamp(taken[i], FIRING);
+          taken[takenCount++] = taken[i];
+          nearest = Math.min(nearest, ranks[i]);
+          furthest = Math.max(furthest, ranks[i]);
+        }
+      }
+    }
+    pending -= takenCount;
+    firedLately += takenCount;
+  }
+
+  /**
+   * Facts change places as their table grows, so the sweep goes round until it has met them all.
+   */
+  private void sweep(int limit) {
+    int[] listed = scratch.chosen;
+    while (takenCount < toSweep && takenCount < limit - limit / 8) {
+      sweptPlaces = sweptPlaces < facts.places() ? sweptPlaces : 0;
+      int places = Math.min(limit - takenCount, facts.places() - sweptPlaces);
+      for (int i = 0, count = facts.list(sweptPlaces, places, listed); i < count; i++) {
+        if (facts.stamp(listed[i]) == TO_SWEEP) {
+          facts.setStamp(listed[i], FIRING | FOR_RESTORED);
+          taken[takenCount++] = listed[i];
+        }
+      }
+      sweptPlaces += places;
+    }
+    toSweep -= takenCount;
+  }
+
+  @Override
+  public boolean takenOnlyForRestored() {
+    return takenBySweep;
   }
 
   /** The number of a fact that was last taken. */
@@ -188,7 +225,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   /** Only between firings, when a fact that is marked as firing can only have been deferred. */
   public void resume(int fact) {
-    if (stamps.getInt(fact) == FIRING) {
+    if (isFiring(facts.stamp(fact))) {
       improved(fact);
     }
   }
@@ -204,9 +241,10 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   @Override
   public void fired(int generation) {
     for (int i = 0; i < takenCount; i++) {
-      if (stamps.getInt(taken[i]) == FIRING) {
-        stamps.setInt(taken[i], generation);
-        dirty.mark(taken[i]);
+      int stamp = facts.stamp(taken[i]);
+      if (isFiring(stamp)) {
+        facts.setStamp(taken[i], generation | (stamp & FOR_RESTORED));
+        facts.changed(taken[i]);
         firing--;
       }
     }
@@ -228,30 +266,51 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     firing = 0;
     queue.close();
     pending = 0;
+    toSweep = 0;
+    sweptPlaces = 0;
     long again = 0;
-    for (int fact = 0; fact < facts.numbers(); fact++) {
-      int stamp = stamps.getInt(fact);
-      if (stamp > point) {
-        if (stamp != PENDING) {
-          stamps.setInt(fact, PENDING);
-          dirty.mark(fact);
-          again++;
-        }
-        queue.add(rank(fact), fact);
-        pending++;
-      } else {
-        latest = Math.max(latest, stamp);
+    int[] listed = scratch.chosen;
+    for (int from = 0; from < facts.places(); from += listed.length) {
+      int count = facts.list(from, Math.min(listed.length, facts.places() - from), listed);
+      for (int i = 0; i < count; i++) {
+        again += rewindFact(listed[i], point, ahead) ? 1 : 0;
       }
     }
     return again;
   }
 
+  /** Says whether that undid a firing. */
+  private boolean rewindFact(int fact, int point, int ahead) {
+    int stamp = facts.stamp(fact);
+    int generation = stamp & ~FOR_RESTORED;
+    if (generation <= point) {
+      latest = Math.max(latest, generation);
+      return false;
+    }
+    int mark = generation <= ahead ? TO_SWEEP : PENDING | stamp;
+    if (mark == PENDING) {
+      queue.add(rank(fact), fact);
+      pending++;
+    } else {
+      toSweep++;
+    }
+    if (mark != stamp) {
+      facts.setStamp(fact, mark);
+      facts.changed(fact);
+    }
+    return mark != stamp;
+  }
+
+  private static boolean isFiring(int stamp) {
+    return (stamp & ~FOR_RESTORED) == FIRING;
+  }
+
   private long rank(int fact) {
     if (!byAge) {
-      return rankOf(facts.value(fact));
+      return ranking == null ? 0 : ranking.applyAsLong(facts.value(fact));
     }
-    // Facts are numbered as they come, except dense ones, which just queue behind the others.
-    return facts.isDense(fact) ? facts.numbers() + denseArrivals++ : fact;
+    // Only hashed facts are numbered as they come. Beside an index they queue as they improve.
+    return facts.indexedKeys() > 0 ? arrivals++ : fact;
   }
 
   private long rankOf(long value) {
@@ -260,12 +319,12 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   /** Values only improve, so of a pending fact's entries by value exactly one has its rank. */
   private boolean isStale(int fact, long rank) {
-    return byAge ? stamps.getInt(fact) != PENDING : rank(fact) != rank;
+    return byAge ? facts.stamp(fact) != PENDING : rank(fact) != rank;
   }
 
   @Override
   public void close() {
-    stamps.close();
+
     queue.close();
   }
 }

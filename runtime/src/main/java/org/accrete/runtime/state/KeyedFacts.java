@@ -1,140 +1,121 @@
 package org.accrete.runtime.state;
 
-import java.util.List;
+import static java.util.Objects.requireNonNull;
+
 import java.util.Optional;
 import org.accrete.core.columns.SelectionVectors;
-import org.accrete.core.columns.Type;
+import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
-import org.accrete.core.table.TableFile;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Facts of a key and a value, each with a number that never changes.
+ * Facts of a key, a stamp and perhaps a value, each with a number that never changes.
  *
- * <p>They start in a hash table, at 25 to 35 bytes each. If memory fills as they come to cover an
- * index with the same key, later ones are {@link DenseFacts} beside that index; only keys that it
- * lacks still go to the hash table. The numbers are those of the facts hashed before that switch,
- * then one for each key of the index, and then those of the facts hashed since.
+ * <p>If an index has the same key, then that index is the hash table and holds the keys. A fact's
+ * number is its key's group in the index, and the rest of it is in {@link FactSlots}. Keys that the
+ * index lacks, such as the leaves of a graph, are hashed, and numbered after all of the index's.
  */
 final class KeyedFacts implements AutoCloseable {
-  private static final int INDEX_KEYS_PER_FACT = 16;
-
-  private final List<Type> types;
-  private final int valueColumn;
+  private final int keyWidth;
   private final ScratchBuffers scratch;
+  private final @Nullable IndexKeys indexKeys;
+  private final int indexed;
+  private FactSlots slots;
+
+  /** By slot. It is kept only once a checkpoint has been asked for. */
+  private final DirtyBitmap dirtySlots;
+
+  private boolean tracksChanges;
+
   private final Rows rows;
-  private final RowHashIndex index;
-  private final Optional<DenseKeys> denseKeys;
-  private @Nullable DenseFacts dense;
+  private final RowHashIndex hashIndex;
+  private final boolean stamped;
+  private final NativeArray rowStamps;
+  private final DirtyBitmap dirtyRows;
 
-  /** The range of numbers that is dense. Until the switch it is empty, and after all others. */
-  private int denseStart = Integer.MAX_VALUE;
-
-  private int denseCount;
-  private int[] groups = {};
   private int[] subset = {};
   private int[] subsetRows = {};
   private long[][] subsetKeys = {};
 
-  KeyedFacts(List<Type> types, Optional<DenseKeys> denseKeys, ScratchBuffers scratch) {
-    this.types = types;
-    this.denseKeys = denseKeys;
+  /** A fact has a value if it is wider than its key. Only facts that fire need be stamped. */
+  KeyedFacts(
+      int width, int keyWidth, boolean stamped, Optional<IndexKeys> index, ScratchBuffers scratch) {
+    this.keyWidth = keyWidth;
+    this.stamped = stamped;
     this.scratch = scratch;
-    valueColumn = types.size() - 1;
-    rows = new Rows(scratch.memory, types.size());
-    index = new RowHashIndex(rows, valueColumn, scratch);
+    indexKeys =
+        index.filter(keys -> keys.count() > 0 && keys.count() <= Rows.MAX_ROWS).orElse(null);
+    indexed = indexKeys == null ? 0 : indexKeys.count();
+    slots = new FactSlots(scratch.memory, indexed);
+    dirtySlots = new DirtyBitmap(scratch.memory);
+    rows = new Rows(scratch.memory, width);
+    hashIndex = new RowHashIndex(rows, keyWidth, scratch);
+    rowStamps = new NativeArray(scratch.memory);
+    dirtyRows = new DirtyBitmap(scratch.memory);
   }
 
   int width() {
-    return types.size();
+    return rows.width();
   }
 
-  /** Every fact's number is below this. */
-  int numbers() {
-    return rows.size() + denseCount;
+  int keyWidth() {
+    return keyWidth;
   }
 
-  boolean isDense() {
-    return dense != null;
+  /** The numbers below this are the index's groups. */
+  int indexedKeys() {
+    return indexed;
   }
 
-  boolean exists(int fact) {
-    return dense == null || !isDense(fact) || dense.contains(fact - denseStart);
-  }
-
-  /** As {@link RowHashIndex#find}. Only for facts that have no {@link DenseKeys}. */
+  /** As {@link RowHashIndex#find}. Only for facts that have no index. */
   void find(long[][] keys, int count, int[] found) {
-    index.find(keys, count, found);
+    hashIndex.find(keys, count, found);
   }
 
   /** As {@link RowHashIndex#findOrAdd}, but new facts are in no particular order. */
   int findOrAdd(long[][] keys, int count, int[] found) {
-    if (dense == null && denseKeys.isPresent() && isWorthSwitching(denseKeys.get())) {
-      switchTo(denseKeys.get());
+    if (indexKeys == null) {
+      return findOrAddRows(keys, count, found);
     }
-    return dense == null
-        ? index.findOrAdd(keys, count, found)
-        : findOrAdd(dense, keys, count, found);
+    indexKeys.find(keys, count, scratch.hashes, found);
+    int added = addUnindexed(keys, count, found);
+    return added + addIndexed(found, count, added);
   }
 
   /**
-   * The hash table is quicker. So it stays while it has under a vector of vectors (a million
-   * facts), while memory is ample, and once it has half of the index's keys and could only double.
+   * Makes facts of those numbers that are the index's groups. Says how many are new, and lists
+   * their places in {@code scratch.chosen} from {@code start} on.
    */
-  private boolean isWorthSwitching(DenseKeys indexKeys) {
-    int keys = indexKeys.file().groups();
-    long fewest =
-        Math.max((long) scratch.vectorRows * scratch.vectorRows, keys / INDEX_KEYS_PER_FACT);
-    return rows.size() >= fewest
-        && rows.size() < keys / 2
-        && !scratch.memory.pager().isKnownToBeAmple();
-  }
-
-  private void switchTo(DenseKeys indexKeys) {
-    DenseFacts fresh = new DenseFacts(indexKeys, types, scratch);
-    dense = fresh;
-    fresh.allocate();
-    denseStart = rows.size();
-    denseCount = fresh.capacity();
-    groups = new int[scratch.vectorRows];
-    subset = new int[scratch.vectorRows];
-    subsetRows = new int[scratch.vectorRows];
-    subsetKeys = new long[valueColumn][scratch.vectorRows];
-  }
-
-  private int findOrAdd(DenseFacts beside, long[][] keys, int count, int[] found) {
-    index.find(keys, count, found);
-    beside.locate(keys, count, groups);
-    int unindexed = 0;
+  int addIndexed(int[] facts, int count, int start) {
+    makeRoom(count);
+    int[] groups = groupsOrZero(facts, count);
+    FactSlots beside = slots;
+    beside.prefetch(groups, count);
+    int[] chosen = scratch.chosen;
+    int end = start;
     for (int i = 0; i < count; i++) {
-      subset[unindexed] = i;
-      unindexed += (found[i] & groups[i]) >>> 31;
-    }
-    int added = unindexed == 0 ? 0 : addToHashTable(keys, unindexed, found);
-
-    for (int i = 0; i < count; i++) {
-      if (found[i] != RowHashIndex.ABSENT) {
-        found[i] += found[i] < denseStart ? 0 : denseCount;
-      } else {
-        found[i] = denseStart + groups[i];
-        if (!beside.contains(groups[i])) {
-          beside.add(groups[i]);
-          scratch.chosen[added++] = i;
-        }
+      if (facts[i] < indexed && beside.add(facts[i])) {
+        chosen[end++] = i;
       }
     }
-    return added;
+    return end - start;
   }
 
-  /** Adds the {@link #subset} of keys that are neither in the hash table nor in the index. */
-  private int addToHashTable(long[][] keys, int count, int[] found) {
-    for (int column = 0; column < valueColumn; column++) {
-      SelectionVectors.gather(keys[column], subset, count, subsetKeys[column]);
-    }
-    int added = index.findOrAdd(subsetKeys, count, subsetRows);
+  private int addUnindexed(long[][] keys, int count, int[] found) {
+    reserveSubset(count);
+    int missing = 0;
     for (int i = 0; i < count; i++) {
-      found[subset[i]] = subsetRows[i];
+      subset[missing] = i;
+      missing += found[i] >>> 31;
+    }
+    if (missing == 0) {
+      return 0;
+    }
+    SelectionVectors.gather(keys, subset, missing, subsetKeys);
+    int added = findOrAddRows(subsetKeys, missing, subsetRows);
+    for (int i = 0; i < missing; i++) {
+      found[subset[i]] = indexed + subsetRows[i];
     }
     for (int i = 0; i < added; i++) {
       scratch.chosen[i] = subset[scratch.chosen[i]];
@@ -142,121 +123,172 @@ final class KeyedFacts implements AutoCloseable {
     return added;
   }
 
+  private int findOrAddRows(long[][] keys, int count, int[] found) {
+    int added = hashIndex.findOrAdd(keys, count, found);
+    dirtyRows.reserve(rows.size());
+    rowStamps.reserveInts(stamped ? rows.size() : 0);
+    return added;
+  }
+
+  /** Growing moves every fact, so a checkpoint that is under way then saves them all. */
+  private void makeRoom(int more) {
+    if (slots.hasRoomFor(more)) {
+      return;
+    }
+    FactSlots grown = slots.grown(more);
+    slots.close();
+    slots = grown;
+    if (tracksChanges) {
+      markAllSlots();
+      dirtySlots.restartPass(slots.capacity());
+    }
+  }
+
+  private void reserveSubset(int count) {
+    if (subset.length < count) {
+      int length = Math.max(count, Math.min(4 * count, scratch.vectorRows));
+      subset = new int[length];
+      subsetRows = new int[length];
+      subsetKeys = new long[keyWidth][length];
+    }
+  }
+
+  private int[] groupsOrZero(int[] facts, int count) {
+    reserveSubset(count);
+    for (int i = 0; i < count; i++) {
+      subset[i] = facts[i] & ((facts[i] - indexed) >> 31);
+    }
+    return subset;
+  }
+
+  boolean exists(int fact) {
+    return fact >= indexed || (slots.size() > 0 && slots.isUsed(slots.slotOf(fact)));
+  }
+
   long value(int fact) {
-    return dense != null && isDense(fact)
-        ? dense.value(fact - denseStart)
-        : rows.get(row(fact), valueColumn);
+    return fact < indexed ? slots.value(slots.slotOf(fact)) : rows.get(fact - indexed, keyWidth);
   }
 
   void setValue(int fact, long value) {
-    if (dense != null && isDense(fact)) {
-      dense.setValue(fact - denseStart, value);
+    if (fact < indexed) {
+      slots.setValue(slots.slotOf(fact), value);
     } else {
-      rows.set(row(fact), valueColumn, value);
+      rows.set(fact - indexed, keyWidth, value);
+    }
+  }
+
+  int stamp(int fact) {
+    return fact < indexed ? slots.stamp(slots.slotOf(fact)) : rowStamps.getInt(fact - indexed);
+  }
+
+  void setStamp(int fact, int stamp) {
+    if (fact < indexed) {
+      slots.setStamp(slots.slotOf(fact), stamp);
+    } else {
+      rowStamps.setInt(fact - indexed, stamp);
+    }
+  }
+
+  /** Overlaps the cache misses of the chosen facts' stamps. A slot's came with its value. */
+  void prefetchStamps(int[] facts, int[] chosen, int count) {
+    if (stamped && indexed == 0) {
+      rowStamps.prefetchInts(facts, chosen, count);
     }
   }
 
   /** Reads one column of the facts named. */
   void gather(int column, int[] facts, int count, long[] out) {
-    if (dense == null) {
+    if (indexKeys == null) {
       rows.gather(column, facts, count, out);
-      return;
-    }
-    for (int i = 0; i < count; i++) {
-      groups[i] = isDense(facts[i]) ? facts[i] - denseStart : 0;
-    }
-    dense.gather(dense.index(), column, groups, count, out);
-    for (int i = 0; i < count; i++) {
-      if (!isDense(facts[i])) {
-        out[i] = rows.get(row(facts[i]), column);
+    } else if (column < keyWidth) {
+      indexKeys.gather(column, groupsOrZero(facts, count), count, out);
+      for (int i = 0; rows.size() > 0 && i < count; i++) {
+        if (facts[i] >= indexed) {
+          out[i] = rows.get(facts[i] - indexed, column);
+        }
+      }
+    } else {
+      slots.prefetch(groupsOrZero(facts, count), count);
+      for (int i = 0; i < count; i++) {
+        out[i] = value(facts[i]);
       }
     }
   }
 
+  /** Each fact has one of so many places, until a fact is added. Many places may be empty. */
+  int places() {
+    return slots.capacity() + rows.size();
+  }
+
+  /** Lists the facts in {@code count} places from this one on, and says how many there are. */
+  int list(int from, int count, int[] facts) {
+    int firstRow = slots.capacity();
+    int listed = slots.list(from, Math.min(from + count, firstRow), facts, 0);
+    for (int place = Math.max(from, firstRow); place < from + count; place++) {
+      facts[listed++] = indexed + place - firstRow;
+    }
+    return listed;
+  }
+
   /** All the facts, for one thread to read while they do not change. */
-  RowList list() {
-    return dense == null ? rows : new AllFacts(rows, dense);
+  RowList all() {
+    return indexed == 0
+        ? rows
+        : new IndexedFactList(requireNonNull(indexKeys), keyWidth, slots, rows);
   }
 
-  boolean isDense(int fact) {
-    return Integer.compareUnsigned(fact - denseStart, denseCount) < 0;
+  /** The next checkpoint must save the fact. */
+  void changed(int fact) {
+    if (fact >= indexed) {
+      dirtyRows.mark(fact - indexed);
+    } else if (tracksChanges) {
+      dirtySlots.mark(slots.slotOf(fact));
+    }
   }
 
-  private int row(int fact) {
-    return fact < denseStart ? fact : fact - denseCount;
+  void allChanged() {
+    markAllSlots();
+    for (int row = 0; row < rows.size(); row++) {
+      dirtyRows.mark(row);
+    }
+  }
+
+  private void markAllSlots() {
+    tracksChanges = true;
+    dirtySlots.markWhere(slots.capacity(), slots::isUsed);
+  }
+
+  /** Starts a pass over at least the facts that have changed so far. */
+  void beginChanges() {
+    if (!tracksChanges) {
+      markAllSlots();
+    }
+    dirtySlots.beginPass(slots.capacity());
+    dirtyRows.beginPass(rows.size());
+  }
+
+  /** Gives the pass's next facts, which are all indexed or all hashed; none once it is over. */
+  int takeChanges(int[] facts) {
+    int count = dirtySlots.take(facts);
+    for (int i = 0; i < count; i++) {
+      facts[i] = slots.keyOf(facts[i]);
+    }
+    if (count == 0) {
+      count = dirtyRows.take(facts);
+      for (int i = 0; i < count; i++) {
+        facts[i] += indexed;
+      }
+    }
+    return count;
   }
 
   @Override
   public void close() {
+    slots.close();
+    dirtySlots.close();
     rows.close();
-    index.close();
-    if (dense != null) {
-      dense.close();
-    }
-  }
-
-  /** The hashed facts and then the dense ones. It is quick to read in order. */
-  private static final class AllFacts implements RowList {
-    private final Rows hashed;
-    private final DenseFacts dense;
-
-    private @Nullable TableFile reader;
-
-    /** The dense facts that were last read, and how many come before them. */
-    private int[] block = {};
-
-    private int before;
-
-    AllFacts(Rows hashed, DenseFacts dense) {
-      this.hashed = hashed;
-      this.dense = dense;
-    }
-
-    @Override
-    public int size() {
-      return hashed.size() + dense.size();
-    }
-
-    @Override
-    public int width() {
-      return hashed.width();
-    }
-
-    @Override
-    public long bytes() {
-      // What they would take as rows, which is what a checkpoint of them is compared with.
-      return (long) size() * width() * Long.BYTES;
-    }
-
-    @Override
-    public void read(int column, int firstRow, int count, long[] out) {
-      int fromHashed = Math.clamp(hashed.size() - firstRow, 0, count);
-      if (fromHashed < count) {
-        seek(firstRow + fromHashed - hashed.size(), count - fromHashed);
-        reader = reader == null ? dense.index().reopen() : reader;
-        dense.gather(reader, column, block, block.length, out);
-        System.arraycopy(out, 0, out, fromHashed, block.length);
-      }
-      if (fromHashed > 0) {
-        hashed.read(column, firstRow, fromHashed, out);
-      }
-    }
-
-    private void seek(int first, int count) {
-      if (first == before && count == block.length) {
-        return;
-      }
-      boolean isAhead = block.length > 0 && first >= before + block.length;
-      int next = isAhead ? block[block.length - 1] + 1 : 0;
-      for (int passed = isAhead ? before + block.length : 0; passed < first; passed++) {
-        next = dense.next(next) + 1;
-      }
-      block = new int[count];
-      before = first;
-      for (int i = 0; i < count; i++) {
-        block[i] = dense.next(next);
-        next = block[i] + 1;
-      }
-    }
+    hashIndex.close();
+    rowStamps.close();
+    dirtyRows.close();
   }
 }

@@ -11,7 +11,7 @@ import org.accrete.core.plan.Store;
  * arrive twice, late or out of order.
  */
 public sealed interface StoreState extends Checkpointed, AutoCloseable
-    permits SuffixStore, UnionFindStore, BestValueStore, DerivedCounts {
+    permits SuffixStore, UnionFindStore, KeyedStore, DerivedCounts {
   /** An empty store. If it {@code fires}, it tracks which of its facts are pending. */
   static StoreState of(Store.Merge merge, List<Type> types, boolean fires, ScratchBuffers scratch) {
     return switch (merge) {
@@ -27,9 +27,11 @@ public sealed interface StoreState extends Checkpointed, AutoCloseable
    * An empty store as planned. Rows that are merely collected are sorted into runs for their seal.
    */
   static StoreState of(
-      Store store, boolean fires, Optional<DenseKeys> dense, ScratchBuffers scratch) {
-    if (dense.isPresent()) {
-      return new BestValueStore(store.types(), store.merge(), fires, dense, scratch);
+      Store store, boolean fires, Optional<IndexKeys> index, ScratchBuffers scratch) {
+    if (index.isPresent()) {
+      return store.merge() == Store.Merge.SET
+          ? new KeySetStore(store.types(), index.get(), scratch)
+          : new BestValueStore(store.types(), store.merge(), fires, index, scratch);
     }
     boolean onlySealed = !fires && store.lookups().isEmpty() && store.seal().isPresent();
     return store.merge() == Store.Merge.COLLECT && onlySealed

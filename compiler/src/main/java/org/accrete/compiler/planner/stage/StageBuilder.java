@@ -22,6 +22,7 @@ import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Derivation;
+import org.accrete.core.plan.KeyedProbe;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Source;
@@ -181,19 +182,25 @@ public final class StageBuilder {
             .map(Store::name)
             .distinct()
             .collect(joining(", "));
-    boolean isDeep =
-        pipelines.stream()
-            .anyMatch(each ->
-                each.source() instanceof Source.Fired fired
-                    && !shallowStores.contains(fired.store()));
-    return new StagePlan(
-        title,
-        List.copyOf(inputs.values()),
-        List.copyOf(stores),
-        List.copyOf(pipelines),
-        isDeep ? StagePlan.Depth.DEEP : StagePlan.Depth.SHALLOW,
-        isDeep ? StagePlan.Recovery.CHECKPOINT : StagePlan.Recovery.RECOMPUTE,
-        new TreeMap<>(bases));
+    List<Integer> deepStores =
+        Lists.ofKind(Source.Fired.class, pipelines.stream().map(Pipeline::source).toList()).stream()
+            .map(Source.Fired::store)
+            .filter(store -> !shallowStores.contains(store))
+            .distinct()
+            .toList();
+    StagePlan plan =
+        new StagePlan(
+            title,
+            List.copyOf(inputs.values()),
+            List.copyOf(stores),
+            List.copyOf(pipelines),
+            deepStores.isEmpty() ? StagePlan.Depth.SHALLOW : StagePlan.Depth.DEEP,
+            StagePlan.Recovery.RECOMPUTE,
+            new TreeMap<>(bases));
+    // State that lies beside an index is recomputed by one sweep, however deep the recursion is.
+    return deepStores.stream().allMatch(store -> KeyedProbe.allowsSweep(plan, store))
+        ? plan
+        : plan.withRecovery(StagePlan.Recovery.CHECKPOINT);
   }
 
   public StateEstimate state() {

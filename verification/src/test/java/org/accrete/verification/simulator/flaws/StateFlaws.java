@@ -16,7 +16,7 @@ final class StateFlaws {
           new Flaw(
               "PENDING_AGAIN_NOT_CHECKPOINTED",
               test("StoreStateTest", "aRewindReachesTheBackup"),
-              edit("FiringQueue", "dirty.mark(fact);", "")),
+              edit("FiringQueue", "facts.changed(fact);", "")),
           new Flaw(
               "A_RESUMED_JOIN_READS_NEW_VALUES",
               test("StoreJoinTest", "aResumedJoinGivesTheRestOfItsVectorAsIfNothingHadImproved"),
@@ -88,8 +88,19 @@ final class StateFlaws {
               transcript("memory-dense-state-restored"),
               edit(
                   "KeyedFacts",
-                  "!isDense(fact) || dense.contains(fact - denseStart)",
-                  "!isDense(fact)")));
+                  "void allChanged() { markAllSlots();",
+                  "void allChanged() { tracksChanges = true;"
+                      + " dirtySlots.reserve(slots.capacity());")),
+          new Flaw(
+              "A_CHECKPOINT_MISSES_FACTS_THAT_MOVE",
+              test(
+                  "IndexedFactsTest",
+                  "aCheckpointDuringWhichTheFactsMoveStillHoldsAllThatCameBeforeIt"),
+              edit("KeyedFacts", "dirtySlots.restartPass(slots.capacity());", "")),
+          new Flaw(
+              "A_LATER_REWIND_ENDS_A_SWEEP",
+              test("IndexedFactsTest", "aSweepThatWasCutShortGoesOnAfterARestoreAndALaterRewind"),
+              edit("FiringQueue", "generation <= point", "stamp <= point")));
 
   private StateFlaws() {}
 }

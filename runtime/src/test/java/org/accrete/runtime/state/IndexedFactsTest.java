@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.SymbolDictionary;
@@ -15,16 +16,21 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.Rows;
+import org.accrete.core.plan.KeyedProbe;
+import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Store.Merge;
+import org.accrete.core.plan.Table;
 import org.accrete.core.table.RowGrouper;
+import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.table.TableImage;
 import org.accrete.core.table.TableWriter;
 import org.accrete.runtime.memory.MemoryAccount;
+import org.accrete.runtime.port.Rewind;
 import org.junit.jupiter.api.Test;
 
 /** A store with a key of two columns, beside an index that has them in the other order. */
-class DenseFactsTest {
+class IndexedFactsTest {
   private static final int VECTOR = 8;
   private static final int INDEXED = 100;
   private static final List<Type> TYPES = List.of(Type.NUMBER, Type.NUMBER, Type.NUMBER);
@@ -56,10 +62,7 @@ class DenseFactsTest {
 
     StoreState backup = store(new NativeMemory(), Optional.of(index()));
     store.markAllDirty();
-    store.beginCheckpoint();
-    for (ByteSink out = new ByteSink(); store.save(out); ) {
-      backup.restore(ColumnCodec.reader(out.take()));
-    }
+    checkpoint(store, backup);
     backup.pending().rewind(1, 1);
     assertEquals(least, facts(backup));
     assertEquals(late, fireAll(backup, 3));
@@ -70,9 +73,93 @@ class DenseFactsTest {
     assertTrue(2 * bytesForEveryKey(Optional.of(index())) < bytesForEveryKey(Optional.empty()));
   }
 
-  private long bytesForEveryKey(Optional<DenseKeys> dense) {
+  @Test
+  void aFewFactsTakeNoMemoryForTheOtherKeysEvenWhenCheckpointed() {
     MemoryAccount memory = new MemoryAccount(new NativeMemory());
-    StoreState store = store(memory, dense);
+    StoreState store = store(memory, Optional.of(index()));
+    mergeSome(store, 2, 1_000);
+    fireAll(store, 1);
+    checkpoint(store, store(new NativeMemory(), Optional.of(index())));
+
+    assertTrue(memory.bytes() < INDEXED * INDEXED / 4, memory.bytes() + " bytes");
+  }
+
+  @Test
+  void aCheckpointHoldsNoKeysThatTheIndexHas() {
+    StoreState store = store(new NativeMemory(), Optional.of(index()));
+    for (int key = 0; key < INDEXED * INDEXED; key++) {
+      store.merge(new long[][] {{key / INDEXED}, {2L * (key % INDEXED)}, {5}}, 1);
+    }
+    fireAll(store, 1);
+    int headersOfASection = 2 * Integer.BYTES + 3 * (2 + Long.BYTES);
+
+    long bytes = checkpoint(store, store(new NativeMemory(), Optional.of(index())));
+
+    assertEquals(INDEXED * INDEXED / VECTOR * (headersOfASection + VECTOR), bytes);
+  }
+
+  @Test
+  void aCheckpointDuringWhichTheFactsMoveStillHoldsAllThatCameBeforeIt() {
+    for (int vectors = 4; vectors < 80; vectors += 5) {
+      least.clear();
+      StoreState store = store(new NativeMemory(), Optional.of(index()));
+      StoreState backup = store(new NativeMemory(), Optional.of(index()));
+      mergeSome(store, vectors, 1_000);
+      Set<List<Long>> before = Set.copyOf(least.keySet());
+      store.beginCheckpoint();
+      for (ByteSink out = new ByteSink(); store.save(out); mergeSome(store, 1, 1_000)) {
+        backup.restore(ColumnCodec.reader(out.take()));
+      }
+
+      assertTrue(facts(backup).keySet().containsAll(before));
+    }
+  }
+
+  @Test
+  void aSweepFiresForRestoredPartitionsOnlyWhatTheOthersAreKnownToHave() {
+    StoreState store = store(new NativeMemory(), Optional.of(index()));
+    mergeSome(store, 20, 1_000);
+    Map<List<Long>, Long> covered = fireAll(store, 1);
+    mergeSome(store, 20, 1_000);
+    fireAll(store, 2);
+    store.pending().rewind(Rewind.NOTHING, 1);
+    // The facts move to a dense array, and some of them improve, before the sweep begins.
+    mergeSome(store, 2_000, 1_000);
+    covered.entrySet().retainAll(least.entrySet());
+    Map<List<Long>, Long> others = new HashMap<>(least);
+    others.keySet().removeAll(covered.keySet());
+
+    assertEquals(Map.of(true, covered, false, others), fireByRestriction(store, 3));
+  }
+
+  @Test
+  void aSweepThatWasCutShortGoesOnAfterARestoreAndALaterRewind() {
+    StoreState store = store(new NativeMemory(), Optional.of(index()));
+    StoreState backup = store(new NativeMemory(), Optional.of(index()));
+    mergeSome(store, 500, 1_000);
+    fireAll(store, 1);
+    checkpoint(store, backup);
+    store.pending().rewind(Rewind.NOTHING, 1);
+    checkpoint(store, backup);
+    backup.pending().rewind(2, 2);
+
+    assertEquals(Map.of(true, least), fireByRestriction(backup, 3));
+  }
+
+  /** Returns its size in bytes. */
+  private static long checkpoint(StoreState store, StoreState backup) {
+    long bytes = 0;
+    store.beginCheckpoint();
+    for (ByteSink out = new ByteSink(); store.save(out); ) {
+      bytes += out.size();
+      backup.restore(ColumnCodec.reader(out.take()));
+    }
+    return bytes;
+  }
+
+  private long bytesForEveryKey(Optional<IndexKeys> index) {
+    MemoryAccount memory = new MemoryAccount(new NativeMemory());
+    StoreState store = store(memory, index);
     for (int key = 0; key < INDEXED * INDEXED; key++) {
       store.merge(new long[][] {{key / INDEXED}, {2L * (key % INDEXED)}, {key}}, 1);
       fireAll(store, 1);
@@ -80,13 +167,13 @@ class DenseFactsTest {
     return memory.bytes();
   }
 
-  private StoreState store(Memory memory, Optional<DenseKeys> dense) {
+  private StoreState store(Memory memory, Optional<IndexKeys> index) {
     return new BestValueStore(
-        TYPES, Merge.MIN, true, dense, new ScratchBuffers(memory, symbols, VECTOR));
+        TYPES, Merge.MIN, true, index, new ScratchBuffers(memory, symbols, VECTOR));
   }
 
   /** Has the keys whose second column is even, as its columns 2 and 0. */
-  private DenseKeys index() {
+  private IndexKeys index() {
     Memory memory = new NativeMemory();
     Rows rows = new Rows(memory, 3);
     for (int key = 0; key < INDEXED * INDEXED; key++) {
@@ -97,7 +184,8 @@ class DenseFactsTest {
       RowGrouper.of(rows, TYPES, key, true, memory, writer);
       TableImage image = writer.finish();
       TableFile file = TableFile.open(image.part(1, 0, 0), image.bytes(), symbols);
-      return new DenseKeys(file, List.of(1, 0), key);
+      Table table = new Table(1, TYPES, new Route.Hashed(key), key, Statistics.EMPTY);
+      return new IndexKeys(file, new KeyedProbe(table, List.of(1, 0)));
     }
   }
 
@@ -117,10 +205,19 @@ class DenseFactsTest {
 
   private static Map<List<Long>, Long> fireAll(StoreState store, int generation) {
     Map<List<Long>, Long> fired = new HashMap<>();
+    fireByRestriction(store, generation).values().forEach(fired::putAll);
+    return fired;
+  }
+
+  /** The facts that fire, by whether they do so only for restored partitions. */
+  private static Map<Boolean, Map<List<Long>, Long>> fireByRestriction(
+      StoreState store, int generation) {
+    Map<Boolean, Map<List<Long>, Long>> fired = new HashMap<>();
     long[][] rows = new long[3][VECTOR];
-    while (store.pending().count() > 0) {
-      putAll(rows, store.pending().take(VECTOR, rows), fired);
-      store.pending().fired(generation);
+    for (PendingFacts pending = store.pending(); pending.count() > 0; pending.fired(generation)) {
+      int count = pending.take(VECTOR, rows);
+      putAll(
+          rows, count, fired.computeIfAbsent(pending.takenOnlyForRestored(), _ -> new HashMap<>()));
     }
     return fired;
   }
