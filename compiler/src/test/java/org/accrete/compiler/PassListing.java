@@ -22,7 +22,6 @@ import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.TableImage;
-import org.accrete.core.table.TableWriter;
 
 /** Shows a program before and after one pass, having run the passes that come before it. */
 final class PassListing {
@@ -77,7 +76,7 @@ final class PassListing {
             .map(each -> LongStream.range(0, rows).map(each).toArray())
             .toArray(long[][]::new);
     try (TableImage image =
-        TableWriter.segment(
+        TableImage.unordered(
             new RowBlock(types, values, rows, new SymbolDictionary()), new NativeMemory())) {
       return List.of(new Table(id, types, new Route.Anywhere(), List.of(), image.statistics()));
     }

@@ -37,7 +37,7 @@ class DamagedFilesTest {
   void copiesThatAreDamagedInDifferentBlocksMendEachOther() throws IOException {
     loseParity();
     cluster.loss = 0.1;
-    disk(0).flip(part, 700, WHOLE_BYTE);
+    disk(0).flip(part, 690, WHOLE_BYTE);
     disk(1).flip(part, 2_000, WHOLE_BYTE);
     restart(0, 1);
     cluster.runFor(30);
@@ -70,7 +70,7 @@ class DamagedFilesTest {
   @Test
   void aLastCopyThatCannotBeMendedIsKeptUntilTheOtherReturns() throws IOException {
     loseParity();
-    disk(0).flip(part, 700, WHOLE_BYTE);
+    disk(0).flip(part, 690, WHOLE_BYTE);
     byte[] damaged = Files.readAllBytes(disk(0).file(part));
     cluster.node(1).kill();
     cluster.place(0, 2);
@@ -88,7 +88,7 @@ class DamagedFilesTest {
 
   @Test
   void heavyRotAndThenTheLossOfTheOtherMachine() throws IOException {
-    disk(0).flip(part, 700, WHOLE_BYTE);
+    disk(0).flip(part, 690, WHOLE_BYTE);
     cluster.node(1).kill();
     cluster.place(0, 2);
     cluster.runFor(100);
@@ -102,8 +102,8 @@ class DamagedFilesTest {
     cluster.placeWithCold(0, 1, 3);
     cluster.commit(large);
     cluster.runUntil(() -> cluster.holders(large).size() == 3);
-    disk(0).flip(large, 700, WHOLE_BYTE);
-    disk(0).flip(large, 700 + 2 * FlakyDisk.PAGE_BYTES, WHOLE_BYTE);
+    disk(0).flip(large, 690, WHOLE_BYTE);
+    disk(0).flip(large, 690 + 2 * FlakyDisk.PAGE_BYTES, WHOLE_BYTE);
     cluster.node(1).kill();
     cluster.placeWithCold(0, 2, 3);
     cluster.runFor(100);
@@ -141,7 +141,7 @@ class DamagedFilesTest {
     loseParity();
     restart(0);
     cluster.runFor(2);
-    disk(0).flip(part, 700, WHOLE_BYTE);
+    disk(0).flip(part, 690, WHOLE_BYTE);
     assertSurvivesAlone(part);
   }
 
@@ -149,7 +149,7 @@ class DamagedFilesTest {
   void theScrubberRenewsParityThatHasRotted() throws IOException {
     disk(0).write(PartFiles.parityOf(PartFiles.name(part)), 500, cluster.bytes(part).asSlice(0, 9));
     cluster.runFor(35);
-    disk(0).flip(part, 700, WHOLE_BYTE);
+    disk(0).flip(part, 690, WHOLE_BYTE);
     assertSurvivesAlone(part);
   }
 
@@ -157,7 +157,7 @@ class DamagedFilesTest {
   void andParityOnAPageThatCannotBeRead() throws IOException {
     disk(0).badPages.put(PartFiles.parityOf(PartFiles.name(part)), 0L);
     cluster.runFor(35);
-    disk(0).flip(part, 700, WHOLE_BYTE);
+    disk(0).flip(part, 690, WHOLE_BYTE);
     assertSurvivesAlone(part);
   }
 
@@ -242,7 +242,7 @@ class DamagedFilesTest {
 
     disk(0).full = false;
     cluster.runFor(35);
-    disk(0).flip(part, 700, WHOLE_BYTE);
+    disk(0).flip(part, 690, WHOLE_BYTE);
     assertSurvivesAlone(part);
   }
 

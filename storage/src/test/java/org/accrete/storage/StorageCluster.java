@@ -6,7 +6,6 @@ import static org.accrete.storage.message.StorageIo.SECOND;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,18 +24,20 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
-import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.Replicas;
-import org.accrete.core.table.BlockChecksums;
 import org.accrete.core.table.Checksums;
 import org.accrete.core.table.Part;
+import org.accrete.core.table.TableImage;
 import org.accrete.storage.manifest.Manifest;
 
 /** Storage agents on one thread and a virtual clock, over a network that loses and reorders. */
@@ -142,12 +143,11 @@ final class StorageCluster {
 
   /** A table file with a random body. */
   Part inventTable(int bodyBytes, int partition) {
-    byte[] body = new byte[bodyBytes];
-    random.nextBytes(body);
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment file = arena.allocate(BlockChecksums.fileBytes(bodyBytes));
-      BlockChecksums.write(new MemoryBlock(file.copyFrom(MemorySegment.ofArray(body))), bodyBytes);
-      return invent(file.toArray(JAVA_BYTE), partition, 0);
+    long[][] values = {random.longs(bodyBytes / Long.BYTES).toArray()};
+    RowBlock rows =
+        new RowBlock(List.of(Type.NUMBER), values, values[0].length, new SymbolDictionary());
+    try (TableImage image = TableImage.unordered(rows, new NativeMemory())) {
+      return invent(image.bytes().toArray(JAVA_BYTE), partition, 0);
     }
   }
 

@@ -40,7 +40,6 @@ import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableImage;
-import org.accrete.core.table.TableWriter;
 import org.junit.jupiter.api.Test;
 
 /** How plans follow the statistics. Whether they give right answers is checked in verification. */
@@ -458,7 +457,7 @@ final class PlannerTest {
   private Table table(long[][] columns) {
     List<Type> types = Collections.nCopies(columns.length, Type.NUMBER);
     RowBlock block = new RowBlock(types, columns, columns[0].length, new SymbolDictionary());
-    try (TableImage image = TableWriter.segment(block, new NativeMemory())) {
+    try (TableImage image = TableImage.unordered(block, new NativeMemory())) {
       return new Table(nextTable++, types, new Route.Anywhere(), List.of(), image.statistics());
     }
   }

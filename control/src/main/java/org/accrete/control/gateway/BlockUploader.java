@@ -12,7 +12,6 @@ import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.TableImage;
-import org.accrete.core.table.TableWriter;
 import org.accrete.core.usage.UsageMeter;
 
 /** Turns a client's block into a durable part of a load. The rows never pass through the leader. */
@@ -59,7 +58,7 @@ public final class BlockUploader {
     }
     long startNanos = scheduler.nanos();
     CompletableFuture<LeaderRequest> stored =
-        CompletableFuture.supplyAsync(() -> TableWriter.segment(rows, memory), scheduler::compute)
+        CompletableFuture.supplyAsync(() -> TableImage.unordered(rows, memory), scheduler::compute)
             .thenCompose(image -> publish(request, placement, image))
             .whenComplete((_, _) -> {
               blocks.decrementAndGet();

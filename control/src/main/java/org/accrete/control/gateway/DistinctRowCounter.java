@@ -16,11 +16,13 @@ import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryExhausted;
-import org.accrete.core.memory.RowList;
-import org.accrete.core.memory.Rows;
 import org.accrete.core.table.CorruptBlock;
+import org.accrete.core.table.HashRange;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.RowGrouper;
+import org.accrete.core.table.RowMerge;
+import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunSchema;
+import org.accrete.core.table.RunSorter;
 import org.accrete.core.table.TableFile;
 import org.accrete.storage.Storage;
 import org.accrete.storage.download.PartLease;
@@ -107,38 +109,35 @@ public final class DistinctRowCounter {
 
   private CompletableFuture<Long> readAndCount(DatasetStatus.Relation relation) {
     List<Type> types = relation.schema().types();
-    Rows rows = new Rows(memory, types.size());
     HeapBudget.Lease room = heap.lease();
     SymbolDictionary symbols = new SymbolDictionary(room::grow);
+    RunSorter rows =
+        new RunSorter(new RunSchema(types, List.of()), new RunContext(memory, symbols));
     CompletableFuture<Void> read = CompletableFuture.completedFuture(null);
     for (Part part : relation.uncounted()) {
       read =
           read.thenCompose(_ -> storage.read(part))
               .thenAcceptAsync(lease -> append(part, lease, symbols, rows), scheduler::compute);
     }
-    return read.thenApplyAsync(_ -> distinct(rows, types), scheduler::compute)
+    return read.thenApplyAsync(_ -> distinct(rows), scheduler::compute)
         .whenComplete((_, _) -> {
           rows.close();
           room.close();
         });
   }
 
-  private void append(Part part, PartLease lease, SymbolDictionary symbols, Rows rows) {
+  private void append(Part part, PartLease lease, SymbolDictionary symbols, RunSorter rows) {
     try (lease) {
-      TableFile file = TableFile.open(part, lease.bytes(), symbols);
-      for (int first = 0; first < file.rows(); first += RowList.BLOCK_ROWS) {
-        int count = Math.min(RowList.BLOCK_ROWS, file.rows() - first);
-        rows.append(file.read(first, count).columns(), count);
-      }
+      TableFile.open(part, lease.bytes(), symbols).cursor(HashRange.ALL).drainTo(rows);
     } catch (CorruptBlock corrupt) {
       storage.suspect(part);
       throw corrupt;
     }
   }
 
-  private long distinct(Rows rows, List<Type> types) {
+  private long distinct(RunSorter rows) {
     AtomicLong distinct = new AtomicLong();
-    RowGrouper.of(rows, types, List.of(), false, memory, (_, count) -> distinct.addAndGet(count));
+    rows.sorted(RowMerge.SET).drainTo((_, count) -> distinct.addAndGet(count));
     return distinct.get();
   }
 }

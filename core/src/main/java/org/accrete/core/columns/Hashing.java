@@ -37,6 +37,31 @@ public final class Hashing {
     }
   }
 
+  /** The hash of a key that is one number. No two numbers have the same. */
+  public static long ofOne(long value) {
+    return extend(SEED, value);
+  }
+
+  /** Undoes {@link #ofOne}. The factors are the inverses of those in {@link #extend}. */
+  public static long invert(long hash) {
+    long x = (hash ^ (hash >>> 32)) * 0xCFEE444D8B59A89BL;
+    return (x ^ (x >>> 32)) * 0xF1DE83E19937733DL ^ SEED;
+  }
+
+  /** Replaces each of some values by {@link #ofOne} of it. */
+  public static void hashEach(long[] values, int from, int to) {
+    for (int i = from; i < to; i++) {
+      values[i] = ofOne(values[i]);
+    }
+  }
+
+  /** Undoes {@link #hashEach}. */
+  public static void invertEach(long[] hashes, int from, int to) {
+    for (int i = from; i < to; i++) {
+      hashes[i] = invert(hashes[i]);
+    }
+  }
+
   /** Uses the high half of the hash, which leaves the low half to tables inside a partition. */
   public static int partition(long hash, int partitions) {
     return (int) (((hash >>> 32) * partitions) >>> 32);

@@ -64,6 +64,22 @@ public final class SelectionVectors {
     }
   }
 
+  /** Makes {@code differences[i]} non-zero if {@code values[at + i]} is not the one before it. */
+  public static void addChanges(
+      long previous, long[] values, int at, int count, long[] differences) {
+    differences[0] |= values[at] ^ previous;
+    for (int i = 1; i < count; i++) {
+      differences[i] |= values[at + i] ^ values[at + i - 1];
+    }
+  }
+
+  /** Closes up the chosen of the values from {@code at} on. The choice must be rising. */
+  public static void compact(long[] values, int at, int[] chosen, int count) {
+    for (int i = 0; i < count; i++) {
+      values[at + i] = values[at + chosen[i]];
+    }
+  }
+
   /** 1 if {@code left < right}, and otherwise 0. */
   public static long isLess(long left, long right) {
     long difference = left - right;

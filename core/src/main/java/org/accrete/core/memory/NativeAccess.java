@@ -40,6 +40,10 @@ public final class NativeAccess {
     MemorySegment.copy(values, from, ALL, LONG, address, count);
   }
 
+  public static void getBytes(long address, byte[] bytes, int from, int count) {
+    MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, bytes, from, count);
+  }
+
   /** Reads a word in each cache line of a stretch. The caller must keep the result. */
   public static long touch(long address, long bytes) {
     long sum = 0;

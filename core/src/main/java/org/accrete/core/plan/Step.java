@@ -27,7 +27,9 @@ public sealed interface Step {
   /** Sets the register to the number 1 if the table has the key, and to 0 if not. */
   record Exists(long table, List<Integer> key, int register) implements Step {}
 
-  /** Sets the register to the number of rows that the table has for the key. */
+  /**
+   * Sets the register to the number of rows that the table stores for the key, repeats included.
+   */
   record Count(long table, List<Integer> key, int register) implements Step {}
 
   /** Copies to the register that one of the options whose position is in {@code choice}. */

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.accrete.core.columns.ByteSink;
+import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.RowList;
@@ -30,8 +31,9 @@ final class BinnedRun {
     fields = new PackedField[bounds.size()];
     long offset = 0;
     for (int column = 0; column < fields.length; column++) {
-      int width = bounds.get(column).width();
-      fields[column] = bounds.get(column).field(offset, width, rows);
+      int width = ColumnCodec.width(bounds.get(column).span());
+      long base = width == Long.BYTES ? 0 : bounds.get(column).least;
+      fields[column] = new PackedField(offset, width, rows, base, width);
       offset += (long) width * rows;
     }
     bytes = memory.allocate(blockBytes(rows, offset), block -> pack(sortBuffer, block));

@@ -1,7 +1,5 @@
 package org.accrete.core.table;
 
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -9,12 +7,12 @@ import java.nio.ByteOrder;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.accrete.core.columns.Hashing;
-import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.NativeAccess;
 
 /**
- * The end of every table file: a checksum for each block of its body, and then a footer. They let a
- * {@link BlockVerifier} check what a query reads and nothing else, whatever the body's layout.
+ * The end of a {@link LegacyFile}: a checksum for each block of its body, and then a footer. They
+ * let a {@link BlockVerifier} check what a query reads and nothing else, whatever the body's
+ * layout.
  *
  * <pre>
  * body | zeros | a checksum for each block | body length | version | body's CRC | CRC so far
@@ -25,11 +23,8 @@ import org.accrete.core.memory.NativeAccess;
  * ties the footer to the catalogue without reading the file. Each block's checksum is mixed with
  * the body's CRC and the block's number, so a valid block from elsewhere does not pass.
  */
-public final class BlockChecksums {
-  /** Raise it whenever a table file's bytes change their meaning. */
-  public static final int FORMAT_VERSION = 5;
-
-  /** The oldest that is still read. It differs only in how a block's checksum is computed. */
+final class BlockChecksums {
+  /** The oldest that is still read. Version 5 differs only in how it computes a checksum. */
   static final int MULTIPLYING_VERSION = 4;
 
   /** Blocks are so small that a probe can afford to verify each one that it reads, every time. */
@@ -41,9 +36,6 @@ public final class BlockChecksums {
   private static final long[] WORD_MASKS =
       LongStream.rangeClosed(0, WORDS).map(word -> Hashing.extend(Hashing.SEED, word)).toArray();
 
-  private static final int WINDOW_BLOCKS = 128;
-
-  static final int FOOTER_BYTES = Long.BYTES + 3 * Integer.BYTES;
   static final ValueLayout.OfInt INT =
       ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   static final ValueLayout.OfLong LONG =
@@ -59,51 +51,8 @@ public final class BlockChecksums {
   private BlockChecksums() {}
 
   /** The size of a file with such a body. A whole word can be read at any place in the body. */
-  public static long fileBytes(long bodyBytes) {
-    return checksumOffset(bodyBytes, blocks(bodyBytes)) + FOOTER_BYTES;
-  }
-
-  /** Fills in all that follows the body, and returns the checksum for the file's name. */
-  public static int write(MemoryBlock file, long bodyBytes) {
-    return write(file, bodyBytes, FORMAT_VERSION);
-  }
-
-  static int write(MemoryBlock file, long bodyBytes, int version) {
-    long at = fileBytes(bodyBytes) - FOOTER_BYTES;
-    int bodyCrc;
-    int crcSoFar;
-    // The file may have been spilled, so checksums are only ever made from verified copies of it.
-    try (Arena arena = Arena.ofConfined()) {
-      long windowBlocks = Math.min(WINDOW_BLOCKS, blocks(bodyBytes));
-      MemorySegment window = arena.allocate((windowBlocks << BLOCK_BITS) + Long.BYTES, Long.BYTES);
-      bodyCrc = crcOf(file, 0, bodyBytes, window);
-      for (long first = 0; first < blocks(bodyBytes); first += windowBlocks) {
-        long count = Math.min(windowBlocks, blocks(bodyBytes) - first);
-        file.read(first << BLOCK_BITS, window.asSlice(0, (count << BLOCK_BITS) + Long.BYTES));
-        for (long i = 0; i < count; i++) {
-          int checksum = of(version, window.address() + (i << BLOCK_BITS), first + i, bodyCrc);
-          file.putInt(checksumOffset(bodyBytes, first + i), checksum);
-        }
-      }
-      crcSoFar = Checksums.extend(bodyCrc, crcOf(file, bodyBytes, at, window), at - bodyBytes);
-    }
-    MemorySegment footer = MemorySegment.ofArray(new byte[FOOTER_BYTES]);
-    footer.set(LONG, 0, bodyBytes);
-    footer.set(INT, Long.BYTES, version);
-    footer.set(INT, Long.BYTES + Integer.BYTES, bodyCrc);
-    footer.set(INT, Long.BYTES + 2 * Integer.BYTES, crcSoFar);
-    file.write(at, footer);
-    return Checksums.extend(crcSoFar, footer);
-  }
-
-  private static int crcOf(MemoryBlock file, long from, long to, MemorySegment window) {
-    CRC32C crc = new CRC32C();
-    for (long at = from; at < to; at += window.byteSize()) {
-      MemorySegment some = window.asSlice(0, Math.min(window.byteSize(), to - at));
-      file.read(at, some);
-      crc.update(some.asByteBuffer());
-    }
-    return (int) crc.getValue();
+  static long fileBytes(long bodyBytes) {
+    return checksumOffset(bodyBytes, blocks(bodyBytes)) + Footer.BYTES;
   }
 
   /** The last block may be empty, so that the body's end lies in a block too. */

@@ -2,7 +2,6 @@ package org.accrete.core.table;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.accrete.core.table.BlockChecksums.BLOCK_BITS;
-import static org.accrete.core.table.BlockChecksums.FOOTER_BYTES;
 import static org.accrete.core.table.BlockChecksums.INT;
 import static org.accrete.core.table.BlockChecksums.LONG;
 
@@ -18,7 +17,8 @@ import java.util.function.BooleanSupplier;
  * matches its {@link BlockChecksums checksum}, or else is one flipped bit away from that.
  *
  * <p>The result is only a guess, which the caller must check against the {@link Part}'s checksum.
- * That checksum is independent of the blocks', so a wrong guess would have to pass both.
+ * That checksum is independent of the blocks', so a wrong guess would have to pass both. A run is
+ * mended line by line instead ({@link LineMender}).
  */
 public final class BlockMender {
   private static final int BLOCK_BYTES = 1 << BLOCK_BITS;
@@ -59,39 +59,41 @@ public final class BlockMender {
 
   private int failedSearches;
 
-  private BlockMender(MemorySegment footer, Arena arena) {
-    bodyBytes = footer.get(LONG, 0);
-    version = footer.get(INT, Long.BYTES);
-    bodyCrc = footer.get(INT, Long.BYTES + Integer.BYTES);
+  private BlockMender(Footer footer, Arena arena) {
+    bodyBytes = footer.bodyBytes();
+    version = footer.version();
+    bodyCrc = footer.contentCrc();
     candidate = arena.allocate(BLOCK_BYTES + Long.BYTES, Long.BYTES);
   }
 
   /** Says false, having written nothing, if no copy has the footer that describes the blocks. */
   public static boolean mend(Part part, List<Copy> copies, Output output) throws IOException {
-    Optional<MemorySegment> footer =
+    Optional<Footer> found =
         copies.stream().flatMap(copy -> footerOf(part, copy).stream()).findFirst();
-    if (footer.isPresent()) {
-      try (Arena arena = Arena.ofConfined()) {
-        new BlockMender(footer.get(), arena).mendBlocks(copies, output);
-      }
-      output.write(part.bytes() - FOOTER_BYTES, footer.get());
+    if (found.isEmpty()) {
+      return false;
     }
-    return footer.isPresent();
+    Footer footer = found.get();
+    if (footer.isOfRun()) {
+      new LineMender(footer, copies).mend(output);
+    } else {
+      try (Arena arena = Arena.ofConfined()) {
+        new BlockMender(footer, arena).mendBlocks(copies, output);
+      }
+    }
+    output.write(part.bytes() - Footer.BYTES, MemorySegment.ofArray(footer.encode()));
+    return true;
   }
 
-  private static Optional<MemorySegment> footerOf(Part part, Copy copy) {
-    if (part.bytes() < FOOTER_BYTES) {
+  private static Optional<Footer> footerOf(Part part, Copy copy) {
+    if (part.bytes() < Footer.BYTES) {
       return Optional.empty();
     }
-    MemorySegment footer = MemorySegment.ofArray(new byte[FOOTER_BYTES]);
-    copy.read(part.bytes() - FOOTER_BYTES, footer);
-    BooleanSupplier isSound =
-        () ->
-            Checksums.extend(footer.get(INT, FOOTER_BYTES - Integer.BYTES), footer)
-                    == part.checksum()
-                && BlockChecksums.fileBytes(footer.get(LONG, 0)) == part.bytes();
-    return isSound.getAsBoolean() || flipOneBit(footer, isSound)
-        ? Optional.of(footer)
+    byte[] bytes = new byte[Footer.BYTES];
+    copy.read(part.bytes() - Footer.BYTES, MemorySegment.ofArray(bytes));
+    BooleanSupplier isSound = () -> Footer.decode(bytes).describes(part);
+    return isSound.getAsBoolean() || flipOneBit(MemorySegment.ofArray(bytes), isSound)
+        ? Optional.of(Footer.decode(bytes))
         : Optional.empty();
   }
 
@@ -151,7 +153,7 @@ public final class BlockMender {
   }
 
   /** Leaves flipped the first bit that makes the bytes sound, and says whether there is one. */
-  private static boolean flipOneBit(MemorySegment bytes, BooleanSupplier isSound) {
+  static boolean flipOneBit(MemorySegment bytes, BooleanSupplier isSound) {
     for (long at = 0; at < bytes.byteSize(); at++) {
       byte original = bytes.get(JAVA_BYTE, at);
       for (int bit = 0; bit < Byte.SIZE; bit++) {

@@ -5,13 +5,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.Type;
-import org.accrete.core.memory.LimitExceeded;
 
 /** Some columns of a row, ready to be hashed as {@link Hashing#key} would. */
 public final class KeyColumns {
-  /** A bucket has two keys on average, and by chance never nearly so many. */
-  private static final int MOST_KEYS_PER_BUCKET = 256;
-
   private final int[] columns;
   private final long[] portableBits;
 
@@ -51,15 +47,6 @@ public final class KeyColumns {
   /** One of {@code 2^bits} buckets. More bits refine the buckets and keep their order. */
   public static int bucket(long hash, int bits) {
     return (int) ((hash & 0xFFFFFFFFL) >>> (Integer.SIZE - bits));
-  }
-
-  /** A bucket is searched key by key, and a file's hash cannot be kept secret. */
-  static void checkBucket(long keys) {
-    if (keys > MOST_KEYS_PER_BUCKET) {
-      throw new LimitExceeded(
-          "more than %d of its keys have the same hash, which does not happen by chance; number them afresh"
-              .formatted(MOST_KEYS_PER_BUCKET));
-    }
   }
 
   /** The last {@code keptBits} of each hash's {@link #bucket}. */

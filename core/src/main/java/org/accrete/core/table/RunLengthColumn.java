@@ -30,7 +30,7 @@ final class RunLengthColumn {
     this.runs = runs;
   }
 
-  void scan(int fromRow, int rows, long[] out) {
+  void scan(int fromRow, int rows, long[] out, int outStart) {
     if (fromRow != nextRow && rows > 0) {
       load(runOf(fromRow));
     }
@@ -40,7 +40,7 @@ final class RunLengthColumn {
       }
       int runEnd = (int) someEnds[at] - fromRow;
       int end = Math.min(rows, runEnd);
-      Arrays.fill(out, done, end, someValues[at]);
+      Arrays.fill(out, outStart + done, outStart + end, someValues[at]);
       done = end;
       at += end == runEnd ? 1 : 0;
     }

@@ -13,8 +13,7 @@ import org.accrete.core.memory.Rows;
 /**
  * Rows that are only kept to be grouped. Whenever enough have arrived, and while they are still in
  * the processor's cache, they are sorted into bins by their keys' hashes and packed as a {@link
- * BinnedRun}. So {@link RowGrouper} finds each bin in a few long runs, and no row is copied to deal
- * it.
+ * BinnedRun}.
  *
  * <p>Rows that are not yet in a {@linkplain #sortedRows sorted run} change places among themselves.
  */
@@ -77,7 +76,7 @@ public final class SortedRunBuffer implements RowList, AutoCloseable {
       unsorted.add(columns, done, part);
       unsorted.assign(bins, done, part);
       for (int column = 0; column < width; column++) {
-        bounds.get(column).widen(columns[column], done, part);
+        bounds.get(column).widen(columns[column], done, done + part);
       }
       if (unsorted.size() == runRows) {
         flushRun();

@@ -50,16 +50,18 @@ public record Statistics(
   public record ColumnBounds(@Tag(1) long least, @Tag(2) long greatest) {
     public static final ColumnBounds OF_NO_ROWS = new ColumnBounds(Long.MAX_VALUE, Long.MIN_VALUE);
 
+    public static final ColumnBounds UNKNOWN = new ColumnBounds(Long.MIN_VALUE, Long.MAX_VALUE);
+
     /** Those of a symbol column admit every value. */
     public static ColumnBounds of(RowBlock block, int column) {
       Type type = block.types().get(column);
-      if (type == Type.SYMBOL) {
-        return new ColumnBounds(Long.MIN_VALUE, Long.MAX_VALUE);
-      }
-      long[] values = block.columns()[column];
+      return type == Type.SYMBOL ? UNKNOWN : of(type, block.columns()[column], block.rows());
+    }
+
+    static ColumnBounds of(Type type, long[] values, int rows) {
       long least = Long.MAX_VALUE;
       long greatest = Long.MIN_VALUE;
-      for (int row = 0; row < block.rows(); row++) {
+      for (int row = 0; row < rows; row++) {
         long value = type == Type.NUMBER ? values[row] : type.sortable(values[row]);
         least = Math.min(least, value);
         greatest = Math.max(greatest, value);
@@ -69,6 +71,10 @@ public record Statistics(
 
     public boolean admit(long sortable) {
       return least <= sortable && sortable <= greatest;
+    }
+
+    public boolean overlap(ColumnBounds other) {
+      return Math.max(least, other.least) <= Math.min(greatest, other.greatest);
     }
 
     ColumnBounds union(ColumnBounds other) {

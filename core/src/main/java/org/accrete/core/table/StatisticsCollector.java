@@ -20,31 +20,29 @@ final class StatisticsCollector {
 
   private final List<byte[]> sketches;
   private final List<Statistics.Sampled> sample = new ArrayList<>();
-  private final Statistics.ColumnBounds[] bounds;
-  private final long[] hashes;
-  private final long[] places;
+  private long[] hashes = new long[0];
+  private long[] places = new long[0];
 
   private long lowestTicket = Long.MAX_VALUE;
 
   private int rows;
   private long digest;
 
-  StatisticsCollector(int arity, int blockRows) {
+  StatisticsCollector(int arity) {
     sketches = Stream.generate(() -> new byte[1 << Statistics.SKETCH_BITS]).limit(arity).toList();
-    bounds = new Statistics.ColumnBounds[arity];
-    Arrays.fill(bounds, Statistics.ColumnBounds.OF_NO_ROWS);
-    hashes = new long[blockRows];
-    places = LongStream.range(0, blockRows).toArray();
   }
 
   void add(RowBlock block) {
+    if (hashes.length < block.rows()) {
+      hashes = new long[block.rows()];
+      places = LongStream.range(0, block.rows()).toArray();
+    }
     for (int column = 0; column < sketches.size(); column++) {
       // Not the routing hash, whose high bits are nearly constant within a partition.
       Arrays.fill(hashes, ~Hashing.SEED);
       long portableBits = block.types().get(column).portableBits();
       Hashing.extendAll(hashes, block.columns()[column], portableBits, block.rows());
       sketch(block.rows(), sketches.get(column));
-      bounds[column] = bounds[column].union(Statistics.ColumnBounds.of(block, column));
     }
     digest += Digest.of(block, hashes);
     Arrays.fill(hashes, digest);
@@ -54,8 +52,8 @@ final class StatisticsCollector {
   }
 
   /** The sample has a row if the part has, so that the planner can read one. */
-  Statistics result() {
-    return new Statistics(rows, digest, sketches, sample, List.of(bounds))
+  Statistics result(List<Statistics.ColumnBounds> bounds) {
+    return new Statistics(rows, digest, sketches, sample, bounds)
         .upTo(Math.max(winningTicket(), lowestTicket))
         .withSampleOf(Statistics.SAMPLE_BYTES);
   }

@@ -6,21 +6,18 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.Type;
-import org.accrete.core.memory.MemoryBlock;
 
 /**
- * The start of a table file: where everything else in it is.
+ * The start of a {@link LegacyFile}: where everything else in it is.
  *
  * <p>Rows with one key form a group. {@code buckets} leads from a key's hash to a few groups, and
  * {@code starts} from a group to its rows. A key column has one value for each group, and any other
  * column one for each row. A symbol is stored as its place in the file's own list of them.
  *
  * @param runEnds for each column, empty unless it is a {@link RunLengthColumn}
- * @param buckets less their {@link #bucketLine}
- * @param starts less their {@link #startLine}
+ * @param starts less what they would be if all groups were of one size
  * @param symbolStarts where in the file each symbol's bytes start, and where the last one's end
  */
 record TableHeader(
@@ -35,34 +32,6 @@ record TableHeader(
     PackedField starts,
     PackedField symbolStarts) {
   private static final int MAGIC = 0x31544341; // "ACT1"
-  private static final int FIELD_BYTES = 28;
-
-  static int bytes(int arity, int keyArity) {
-    return 7 * Integer.BYTES + arity + keyArity * Integer.BYTES + (2 * arity + 3) * FIELD_BYTES;
-  }
-
-  static OffsetLine bucketLine(int groups, int bucketBits) {
-    return OffsetLine.of(groups, 1 << bucketBits);
-  }
-
-  static OffsetLine startLine(int rows, int groups) {
-    return OffsetLine.of(rows, groups);
-  }
-
-  void write(MemoryBlock file) {
-    ByteSink out = new ByteSink().putInt(MAGIC).putInt(bytes(types.size(), key.size()));
-    out.putInt(rows).putInt(groups).putInt(bucketBits).putInt(types.size()).putInt(key.size());
-    types.forEach(type -> out.putByte(type.ordinal()));
-    key.forEach(out::putInt);
-    List<PackedField> fields = new ArrayList<>(columns);
-    fields.addAll(runEnds);
-    fields.addAll(List.of(buckets, starts, symbolStarts));
-    for (PackedField field : fields) {
-      out.putLong(field.offset()).putInt(field.stride()).putInt(field.count());
-      out.putLong(field.base()).putInt(field.width());
-    }
-    file.write(0, MemorySegment.ofArray(out.take()));
-  }
 
   static TableHeader read(MemorySegment file, BlockVerifier verifier) {
     ByteBuffer in = prefix(file, verifier, 2 * Integer.BYTES);

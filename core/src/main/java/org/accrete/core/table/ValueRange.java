@@ -1,44 +1,42 @@
 package org.accrete.core.table;
 
-import org.accrete.core.columns.ColumnCodec;
-
-/** The least and greatest of some values, until they need a whole word anyway. */
+/** The least and the greatest of some signed numbers. */
 final class ValueRange {
-  private long least = Long.MAX_VALUE;
-  private long greatest = Long.MIN_VALUE;
+  long least = Long.MAX_VALUE;
+  long greatest = Long.MIN_VALUE;
 
-  static ValueRange upTo(long greatest) {
-    ValueRange range = new ValueRange();
-    range.least = 0;
-    range.greatest = greatest;
-    return range;
+  static ValueRange of(long[] values, int count) {
+    return new ValueRange().widen(values, 0, count);
   }
 
-  void widen(long[] values, int from, int count) {
-    if (width() == Long.BYTES) {
-      return;
-    }
+  ValueRange widen(long[] values, int from, int to) {
     long low = least;
     long high = greatest;
-    for (int i = from; i < from + count; i++) {
-      // These branches are almost never taken, which makes them quicker than min and max.
-      if (values[i] < low) {
-        low = values[i];
+    for (int i = from; i < to; i++) {
+      long value = values[i];
+      // These branches are seldom taken, which makes them quicker than a chain of minima.
+      if (value < low) {
+        low = value;
       }
-      if (values[i] > high) {
-        high = values[i];
+      if (value > high) {
+        high = value;
       }
     }
+    return set(low, high);
+  }
+
+  ValueRange set(long low, long high) {
     least = low;
     greatest = high;
+    return this;
   }
 
-  /** The bytes that each value needs, less the base. */
-  int width() {
-    return ColumnCodec.width(greatest - least);
+  ValueRange clear() {
+    return set(Long.MAX_VALUE, Long.MIN_VALUE);
   }
 
-  PackedField field(long offset, int stride, int count) {
-    return new PackedField(offset, stride, count, width() == Long.BYTES ? 0 : least, width());
+  /** The greatest less the least, unsigned. */
+  long span() {
+    return greatest - least;
   }
 }

@@ -1,16 +1,17 @@
 package org.accrete.core.table;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.accrete.core.table.LegacyFiles.part;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import org.accrete.core.memory.MemoryBlock;
+import org.accrete.core.columns.ByteSink;
 import org.junit.jupiter.api.Test;
 
 class BlockMenderTest {
@@ -18,7 +19,8 @@ class BlockMenderTest {
 
   @Test
   void anyOneFlippedBitIsCorrectedWithoutAnotherCopy() throws IOException {
-    assertEveryBitIsCorrected(file(300, BlockChecksums.FORMAT_VERSION));
+    assertEveryBitIsCorrected(run(300));
+    assertEveryBitIsCorrected(file(300, LegacyFiles.CRC_VERSION));
     assertEveryBitIsCorrected(file(300, BlockChecksums.MULTIPLYING_VERSION));
   }
 
@@ -33,7 +35,7 @@ class BlockMenderTest {
   @Test
   void eachBlockComesFromACopyInWhichItIsWhole() throws IOException {
     int bodyBytes = 600_000;
-    byte[] file = file(bodyBytes, BlockChecksums.FORMAT_VERSION);
+    byte[] file = file(bodyBytes, LegacyFiles.CRC_VERSION);
     byte[] even = file.clone();
     byte[] odd = file.clone();
     for (int block = 0; block < bodyBytes / 128; block++) {
@@ -44,20 +46,52 @@ class BlockMenderTest {
   }
 
   @Test
+  void eachLineOfARunComesFromACopyInWhichItIsWhole() throws IOException {
+    byte[] file = run(600_000);
+    byte[] even = file.clone();
+    byte[] odd = file.clone();
+    int lines = (int) Lines.lines(600_000);
+    for (int line = 0; line < lines; line++) {
+      Arrays.fill(line % 2 == 0 ? even : odd, line * 64, (line + 1) * 64, (byte) 0);
+    }
+    Arrays.fill(odd, lines * 64, odd.length, (byte) 0);
+    assertArrayEquals(file, mend(file, odd, even));
+  }
+
+  /**
+   * The part's checksum has the lines' polynomial, so it would pass a line that was guessed wrong.
+   */
+  @Test
+  void damageThatIsOneBitFromAnotherSoundLineIsNotTakenForThatLine() throws IOException {
+    byte[] file = run(300);
+    byte[] damaged = file.clone();
+    damaged[0] ^= 1;
+    Lines.toggle(damaged, 0, Lines.remainder(file, 0) ^ Lines.remainder(damaged, 0));
+    assertEquals(part(file), part(damaged));
+    damaged[9] ^= 1;
+    assertNotEquals(part(file), part(mend(file, damaged)));
+  }
+
+  @Test
   void nothingIsMadeWithoutAFooter() throws IOException {
-    byte[] file = file(300, BlockChecksums.FORMAT_VERSION);
+    byte[] file = file(300, LegacyFiles.CRC_VERSION);
     assertFalse(BlockMender.mend(part(file), List.of(copy(new byte[file.length])), (_, _) -> {}));
   }
 
   private byte[] file(int bodyBytes, int version) {
     byte[] body = new byte[bodyBytes];
     random.nextBytes(body);
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment file = arena.allocate(BlockChecksums.fileBytes(bodyBytes));
-      BlockChecksums.write(
-          new MemoryBlock(file.copyFrom(MemorySegment.ofArray(body))), bodyBytes, version);
-      return file.toArray(JAVA_BYTE);
-    }
+    return LegacyFiles.of(body, version);
+  }
+
+  private byte[] run(int bodyBytes) {
+    byte[] body = new byte[bodyBytes];
+    random.nextBytes(body);
+    ByteSink file = new ByteSink();
+    LineWriter writer = new LineWriter(some -> file.put(some, 0, (int) some.byteSize()));
+    writer.write(body, bodyBytes);
+    writer.finish();
+    return file.take();
   }
 
   /** Writes the result over the first of the copies. */
@@ -72,9 +106,5 @@ class BlockMenderTest {
   private static BlockMender.Copy copy(byte[] bytes) {
     return (position, into) ->
         into.copyFrom(MemorySegment.ofArray(bytes).asSlice(position, into.byteSize()));
-  }
-
-  private static Part part(byte[] file) {
-    return new Part(1, 0, 0, 1, file.length, Checksums.of(MemorySegment.ofArray(file)));
   }
 }

@@ -15,6 +15,8 @@ import org.accrete.core.memory.Memory;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.storage.Replicas;
 import org.accrete.core.table.Part;
+import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunLimits;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.memory.WorkingSet;
@@ -75,7 +77,12 @@ public final class OwnedPartition implements AutoCloseable {
     this.assignment = assignment;
     this.partition = partition;
     long stage = assignment.order.id();
-    partBuilder = new PartBuilder(context.memory(), assignment.symbols);
+    partBuilder =
+        new PartBuilder(
+            new RunContext(
+                context.memory(),
+                assignment.symbols,
+                RunLimits.forVectorsOf(context.limits().vectorRows())));
     publisher =
         new PartPublisher(
             context.parts(),

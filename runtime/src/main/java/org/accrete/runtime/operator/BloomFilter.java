@@ -3,6 +3,7 @@ package org.accrete.runtime.operator;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.table.KeyColumns;
+import org.accrete.core.table.RunList;
 import org.accrete.core.table.TableFile;
 
 /**
@@ -19,15 +20,16 @@ final class BloomFilter {
   private final int logBits;
 
   /** The table must have one key column, and {@code block} is room to work in. */
-  BloomFilter(TableFile file, long[] block, PartitionContext partition) {
-    int logWords = KeyColumns.bitsFor(file.groups());
+  BloomFilter(RunList index, long[] block, PartitionContext partition) {
+    int logWords = KeyColumns.bitsFor(index.groups());
     logBits = logWords + LOG_BITS_PER_KEY;
     words = partition.newWorkArray();
     words.reserve(1 << logWords);
-    int column = 0;
-    while (!file.isKey(column)) {
-      column++;
-    }
+    index.runs().forEach(file -> add(file, block));
+  }
+
+  private void add(TableFile file, long[] block) {
+    int column = file.schema().key().getFirst();
     for (int first = 0; first < file.groups(); first += block.length) {
       int count = Math.min(block.length, file.groups() - first);
       file.readStored(column, first, count, block, 0);

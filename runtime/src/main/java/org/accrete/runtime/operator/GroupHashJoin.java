@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.accrete.core.plan.Binding;
+import org.accrete.core.table.Matches;
+import org.accrete.core.table.RunList;
 import org.accrete.core.table.TableFile;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,7 @@ final class GroupHashJoin extends ExpandingOperator {
   private final int[] firsts;
   private final long[] block;
   private final Map<Integer, GroupHashTable> byPartition = new HashMap<>();
-  private @Nullable TableFile file;
+  private final Matches matches;
   private @Nullable GroupHashTable index;
   private int hashed;
 
@@ -51,17 +53,18 @@ final class GroupHashJoin extends ExpandingOperator {
     positions = new int[output.capacity];
     firsts = new int[input.capacity];
     block = new long[output.capacity];
+    matches = new Matches(1, output.capacity);
   }
 
   @Override
   public void open(PartitionContext partition) {
-    TableFile found = search.run(partition);
-    file = found;
+    RunList found = search.run(partition);
     index =
-        found == null
+        found.runs().isEmpty()
             ? null
             : byPartition.computeIfAbsent(
-                partition.number(), _ -> new GroupHashTable(found, column, block, partition));
+                partition.number(),
+                _ -> new GroupHashTable(found, column, bindings, matches, block, partition));
     current = 0;
     resumeAt = GroupHashTable.NONE;
   }
@@ -98,10 +101,6 @@ final class GroupHashJoin extends ExpandingOperator {
         index.find(wanted, current, end, firsts);
         count = joins ? addMatches(index, end, count) : addMisses(end, count);
       }
-    }
-    for (int i = 0; file != null && i < bindings.size(); i++) {
-      Binding binding = bindings.get(i);
-      file.gather(binding.column(), positions, count, output.register(binding.register()));
     }
     return count;
   }
@@ -143,6 +142,9 @@ final class GroupHashJoin extends ExpandingOperator {
     }
     current = row;
     resumeAt = match;
+    for (Binding binding : bindings) {
+      group.gather(binding.column(), positions, before, count, output.register(binding.register()));
+    }
     return count;
   }
 

@@ -1,8 +1,15 @@
 package org.accrete.runtime.operator;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.accrete.core.columns.SecretHash;
 import org.accrete.core.memory.NativeArray;
+import org.accrete.core.plan.Binding;
 import org.accrete.core.table.KeyColumns;
+import org.accrete.core.table.Matches;
+import org.accrete.core.table.RunList;
 import org.accrete.core.table.TableFile;
 
 /**
@@ -16,28 +23,39 @@ final class GroupHashTable {
 
   private static final int MOST_SLOT_BITS = 30;
 
-  private final TableFile file;
-  private final int column;
+  private final RunList index;
+  private final Matches matches;
   private final long[] block;
   private final NativeArray values;
+
+  /** The group's values, by column. */
+  private final Map<Integer, NativeArray> columns = new TreeMap<>();
 
   /** For each slot and for each row, the next row with the same value, plus one. */
   private final NativeArray slots;
 
   private final NativeArray nextWithSameValue;
   private int group = TableFile.ABSENT;
-  private int start;
   private int slotBits;
   private long least;
   private long greatest;
   private boolean direct;
   private boolean repeats;
 
-  GroupHashTable(TableFile file, int column, long[] block, PartitionContext partition) {
-    this.file = file;
-    this.column = column;
+  /** The {@code matches} must produce no more rows at once than the {@code block} holds. */
+  GroupHashTable(
+      RunList index,
+      int column,
+      List<Binding> bindings,
+      Matches matches,
+      long[] block,
+      PartitionContext partition) {
+    this.index = index;
+    this.matches = matches;
     this.block = block;
     values = partition.newWorkArray();
+    columns.put(column, values);
+    bindings.forEach(each -> columns.computeIfAbsent(each.column(), _ -> partition.newWorkArray()));
     slots = partition.newWorkArray();
     nextWithSameValue = partition.newWorkArray();
   }
@@ -47,9 +65,7 @@ final class GroupHashTable {
     if (wanted == group) {
       return 0;
     }
-    start = file.start(wanted);
-    int size = file.start(wanted + 1) - start;
-    readValues(size);
+    int size = readValues(wanted);
     slotBits = Math.min(MOST_SLOT_BITS, KeyColumns.bitsFor(size) + 2);
     direct = Long.compareUnsigned(greatest - least, 1L << slotBits) < 0;
     slots.clearInts(direct ? (int) (greatest - least) + 1 : 1 << slotBits);
@@ -59,14 +75,26 @@ final class GroupHashTable {
     return size;
   }
 
-  private void readValues(int size) {
-    values.reserve(size);
+  /** Reads a bound column of some rows of the group. */
+  void gather(int bound, int[] positions, int from, int to, long[] out) {
+    NativeArray stored = Objects.requireNonNull(columns.get(bound));
+    for (int i = from; i < to; i++) {
+      out[i] = stored.get(positions[i]);
+    }
+  }
+
+  private int readValues(int wanted) {
     long low = Long.MAX_VALUE;
     long high = Long.MIN_VALUE;
-    for (int first = 0; first < size; first += block.length) {
-      int count = Math.min(block.length, size - first);
-      file.readStored(column, start + first, count, block, 0);
-      values.write(first, block, 0, count);
+    int size = 0;
+    matches.openGroups(index, new int[] {wanted}, 1);
+    for (int count; (count = matches.next()) > 0; size += count) {
+      for (Map.Entry<Integer, NativeArray> each : columns.entrySet()) {
+        matches.read(each.getKey(), block);
+        each.getValue().reserve(size + count);
+        each.getValue().write(size, block, 0, count);
+      }
+      values.read(size, count, block, 0);
       for (int i = 0; i < count; i++) {
         low = Math.min(low, block[i]);
         high = Math.max(high, block[i]);
@@ -74,6 +102,7 @@ final class GroupHashTable {
     }
     least = low;
     greatest = high;
+    return size;
   }
 
   private boolean placeDirectly(int size) {
@@ -99,7 +128,7 @@ final class GroupHashTable {
     return displaced;
   }
 
-  /** For each value, the position in the file of some row that has it, or {@link #NONE}. */
+  /** For each value, the position in the group of some row that has it, or {@link #NONE}. */
   void find(long[] wanted, int from, int to, int[] positions) {
     if (direct) {
       for (int i = from; i < to; i++) {
@@ -118,11 +147,11 @@ final class GroupHashTable {
 
   /** The next row with the same value. It holds good if the group has been loaded again since. */
   int after(int position) {
-    return repeats ? position(nextWithSameValue.getInt(position - start)) : NONE;
+    return repeats ? position(nextWithSameValue.getInt(position)) : NONE;
   }
 
   private int position(int entry) {
-    return entry == 0 ? NONE : start + entry - 1;
+    return entry == 0 ? NONE : entry - 1;
   }
 
   private int slotOf(long value) {

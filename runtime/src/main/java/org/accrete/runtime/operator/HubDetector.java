@@ -9,7 +9,6 @@ import org.accrete.core.plan.Route;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
 import org.accrete.core.table.KeyColumns;
-import org.accrete.core.table.TableFile;
 
 /** Tells, before facts are fired, which of them will meet a sliced hub, and how large that is. */
 public final class HubDetector {
@@ -62,16 +61,12 @@ public final class HubDetector {
 
   /** How many of the hub's rows this partition holds. */
   public int sliceRows(PartitionContext partition, long[][] facts, int at) {
-    TableFile file = partition.index(table);
-    if (file == null) {
-      return 0;
-    }
     long[][] sought =
         Arrays.stream(key.columns())
             .mapToObj(column -> new long[] {facts[column][at]})
             .toArray(long[][]::new);
-    int[] group = new int[1];
-    file.find(sought, new long[] {hashes[at]}, 1, group);
-    return group[0] == TableFile.ABSENT ? 0 : file.start(group[0] + 1) - file.start(group[0]);
+    long[] rows = new long[1];
+    partition.index(table).addGroupSizes(sought, new long[] {hashes[at]}, 1, rows);
+    return (int) Math.min(Integer.MAX_VALUE, rows[0]);
   }
 }

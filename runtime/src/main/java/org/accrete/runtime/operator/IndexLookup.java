@@ -7,8 +7,9 @@ import java.util.Map;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.Type;
 import org.accrete.core.table.KeyColumns;
+import org.accrete.core.table.Matches;
+import org.accrete.core.table.RunList;
 import org.accrete.core.table.TableFile;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up a vector's keys in a partition's part of a table. Where keys come in runs, or are mostly
@@ -56,28 +57,28 @@ final class IndexLookup {
     groups = new int[vector.capacity];
   }
 
-  /** Fills {@link #groups}, and returns the file that they are in. */
-  @Nullable TableFile run(PartitionContext partition) {
-    TableFile file = partition.indexForProbes(table, vector.rows);
+  /** Fills {@link #groups}, and returns the runs that they are in. */
+  RunList run(PartitionContext partition) {
+    RunList index = partition.indexForProbes(table, vector.rows);
     passedFilter = -1;
-    if (file == null) {
+    if (index.runs().isEmpty()) {
       Arrays.fill(groups, 0, vector.rows, TableFile.ABSENT);
     } else if (keys.length == 1 && comesInRuns(keys[0], vector.rows)) {
-      findRuns(file, keys[0]);
-    } else if (isWorthFiltering(file)) {
+      findRuns(index, keys[0]);
+    } else if (isWorthFiltering(index)) {
       findFiltered(
-          file,
+          index,
           filters.computeIfAbsent(
-              partition.number(), _ -> new BloomFilter(file, hashes, partition)));
+              partition.number(), _ -> new BloomFilter(index, hashes, partition)));
     } else {
       key.hashAll(vector.registers, vector.rows, hashes);
-      file.find(keys, hashes, vector.rows, groups);
+      index.find(keys, hashes, vector.rows, groups);
       for (int row = 0; row < vector.rows; row += ROWS_PER_SAMPLE) {
         misses +=
             groups[row] == TableFile.ABSENT ? ROWS_PER_SAMPLE : -HIT_PENALTY * ROWS_PER_SAMPLE;
       }
     }
-    return file;
+    return index;
   }
 
   /** After a run: sets the lowest bit for each row whose key was found. */
@@ -94,27 +95,28 @@ final class IndexLookup {
     }
   }
 
-  /** Runs, and adds to each row's total how many rows its key has. */
+  /** Runs, and starts on the rows of the keys that were found. */
+  void open(PartitionContext partition, Matches matches) {
+    matches.open(run(partition), keys, groups, vector.rows);
+  }
+
+  /** See {@link RunList#addGroupSizes}. */
   void addGroupSizes(PartitionContext partition, long[] totals) {
-    TableFile file = run(partition);
-    for (int row = 0; file != null && row < vector.rows; row++) {
-      if (groups[row] != TableFile.ABSENT) {
-        totals[row] += file.start(groups[row] + 1) - file.start(groups[row]);
-      }
-    }
+    key.hashAll(vector.registers, vector.rows, hashes);
+    partition.indexForProbes(table, vector.rows).addGroupSizes(keys, hashes, vector.rows, totals);
   }
 
-  private boolean isWorthFiltering(TableFile file) {
+  private boolean isWorthFiltering(RunList index) {
     return keys.length == 1
-        && file.groups() > 0
-        && file.groups() <= BloomFilter.MOST_KEYS
-        && misses > (long) file.groups() * MISSES_PER_KEY;
+        && index.hasOrdinals()
+        && index.groups() <= BloomFilter.MOST_KEYS
+        && misses > (long) index.groups() * MISSES_PER_KEY;
   }
 
-  private void findFiltered(TableFile file, BloomFilter filter) {
+  private void findFiltered(RunList index, BloomFilter filter) {
     int passed = filter.pass(keys[0], vector.rows, chosen);
     SelectionVectors.gather(keys[0], chosen, passed, chosenKeys[0]);
-    findChosen(file, passed);
+    findChosen(index, passed);
     passedFilter = passed;
     Arrays.fill(groups, 0, vector.rows, TableFile.ABSENT);
     for (int i = 0; i < passed; i++) {
@@ -123,9 +125,9 @@ final class IndexLookup {
     misses -= (long) HIT_PENALTY * passed - (vector.rows - passed);
   }
 
-  private void findChosen(TableFile file, int count) {
+  private void findChosen(RunList index, int count) {
     chosenKey.hashAll(chosenKeys, count, hashes);
-    file.find(chosenKeys, hashes, count, chosenGroups);
+    index.find(chosenKeys, hashes, count, chosenGroups);
   }
 
   /** Only a guess, from a few pairs of neighbours. */
@@ -139,7 +141,7 @@ final class IndexLookup {
   }
 
   /** Looks up each run of equal keys once. */
-  private void findRuns(TableFile file, long[] values) {
+  private void findRuns(RunList index, long[] values) {
     long[] leaders = chosenKeys[0];
     int runs = 0;
     for (int row = 0; row < vector.rows; row++) {
@@ -148,7 +150,7 @@ final class IndexLookup {
         leaders[runs++] = values[row];
       }
     }
-    findChosen(file, runs);
+    findChosen(index, runs);
     for (int run = runs - 1, end = vector.rows; run >= 0; end = chosen[run--]) {
       Arrays.fill(groups, chosen[run], end, chosenGroups[run]);
     }

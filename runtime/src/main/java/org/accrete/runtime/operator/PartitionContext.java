@@ -3,20 +3,19 @@ package org.accrete.runtime.operator;
 import java.util.Optional;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.plan.EvaluationError;
-import org.accrete.core.table.TableFile;
+import org.accrete.core.table.RunList;
 import org.accrete.runtime.state.HeavyHitterSketch;
 import org.accrete.runtime.state.StoreIndex;
-import org.jspecify.annotations.Nullable;
 
 /** The partition that a pipeline is running in. */
 public interface PartitionContext {
   int number();
 
-  /** This partition's part of a keyed table, or null if the catalogue says that it has no rows. */
-  @Nullable TableFile index(long table);
+  /** This partition's runs of a keyed table. */
+  RunList index(long table);
 
   /** The same rows, in which the caller will look up so many keys. */
-  @Nullable TableFile indexForProbes(long table, int keys);
+  RunList indexForProbes(long table, int keys);
 
   StoreIndex lookup(int store, int lookup);
 

@@ -10,15 +10,27 @@ import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.query.Cancellation;
-import org.accrete.core.table.RowGrouper;
+import org.accrete.core.table.HashRange;
+import org.accrete.core.table.RowCursor;
+import org.accrete.core.table.RowMerge;
+import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunSchema;
+import org.accrete.core.table.RunSorter;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.table.TableImage;
-import org.accrete.core.table.TableWriter;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.accrete.runtime.state.StoreState;
 
 /** Turns one partition's facts into a table file. It keeps no state, so any thread may use it. */
-public record PartBuilder(Memory memory, SymbolDictionary symbols) {
+public record PartBuilder(RunContext context) {
+  public PartBuilder(Memory memory, SymbolDictionary symbols) {
+    this(new RunContext(memory, symbols));
+  }
+
+  Memory memory() {
+    return context.memory();
+  }
+
   /** The facts must not change meanwhile. */
   TableImage seal(Store store, RowList facts, int partition) {
     Seal seal = store.seal().orElseThrow();
@@ -29,12 +41,16 @@ public record PartBuilder(Memory memory, SymbolDictionary symbols) {
     }
     Reduction reduction = seal.reduction().get();
     List<Type> reducedTypes = reduction.reducedTypes(types.subList(0, seal.key().size()));
-    try (Rows reduced = new Rows(memory, reducedTypes.size())) {
+    try (Rows reduced = new Rows(memory(), reducedTypes.size())) {
       GroupAggregator aggregator =
           new GroupAggregator(reduction, seal.key().size(), types.size(), partition, reduced);
-      RowGrouper.of(facts, types, seal.key(), distinct, memory, aggregator);
+      try (RunSorter sorter = new RunSorter(new RunSchema(types, seal.key()), context)) {
+        RowCursor.of(facts).drainTo(sorter);
+        sorter.sorted(RowMerge.SET).drainTo(aggregator);
+      }
       aggregator.finish();
-      return TableWriter.write(reduced, reducedTypes, seal.key(), symbols, memory);
+      return TableImage.ordered(
+          RowCursor.of(reduced), new RunSchema(reducedTypes, seal.key()), context);
     }
   }
 
@@ -44,7 +60,7 @@ public record PartBuilder(Memory memory, SymbolDictionary symbols) {
         store.seal().orElseThrow().role() instanceof Seal.Preview preview
             ? preview.merge()
             : store.merge().ofFacts();
-    ScratchBuffers scratch = new ScratchBuffers(memory, symbols, RowList.BLOCK_ROWS);
+    ScratchBuffers scratch = new ScratchBuffers(memory(), context.symbols(), RowList.BLOCK_ROWS);
     try (StoreState merged = StoreState.of(merge, store.readTypes(), false, scratch)) {
       RowList.Sink sink =
           (columns, count) -> {
@@ -53,22 +69,17 @@ public record PartBuilder(Memory memory, SymbolDictionary symbols) {
           };
       facts.forEachBlock(0, sink);
       for (TableFile file : previous) {
-        for (int first = 0; first < file.rows(); first += RowList.BLOCK_ROWS) {
-          int count = Math.min(RowList.BLOCK_ROWS, file.rows() - first);
-          sink.add(file.read(first, count).columns(), count);
-        }
+        file.cursor(HashRange.ALL).drainTo(sink);
       }
       return write(merged.facts(), store.readTypes(), List.of(), merge != Store.Merge.COLLECT);
     }
   }
 
   private TableImage write(RowList facts, List<Type> types, List<Integer> key, boolean distinct) {
-    if (distinct && key.isEmpty()) {
-      return TableWriter.write(facts, types, key, symbols, memory);
-    }
-    try (TableWriter writer = new TableWriter(types, key, facts.size(), symbols, memory)) {
-      RowGrouper.of(facts, types, key, distinct, memory, writer);
-      return writer.finish();
-    }
+    RowCursor rows = RowCursor.of(facts);
+    return distinct && key.isEmpty()
+        ? TableImage.unordered(rows, types, context)
+        : TableImage.sorted(
+            rows, new RunSchema(types, key), distinct ? RowMerge.ALL : RowMerge.SET, context);
   }
 }

@@ -19,6 +19,7 @@ import org.accrete.core.plan.KeyedProbe;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Store;
+import org.accrete.core.table.RunList;
 import org.accrete.core.table.TableFile;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.operator.PartitionContext;
@@ -35,7 +36,6 @@ import org.accrete.runtime.state.SequentialPending;
 import org.accrete.runtime.state.SpanningForestSource;
 import org.accrete.runtime.state.StoreIndex;
 import org.accrete.runtime.state.StoreState;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One partition of one stage: its facts, which of them are pending, and what it covers.
@@ -81,7 +81,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
     plan = fragmentedPlan.plan();
     this.inputs = inputs;
     memory = scratch.memory;
-    probedTables = new ProbedTables(backlogMemory);
+    probedTables = new ProbedTables(backlogMemory, this::parts);
     uniqueFixpoint = fragmentedPlan.plan().hasUniqueFixpoint();
     for (Store store : fragmentedPlan.plan().stores()) {
       Optional<IndexKeys> index = fragmentedPlan.keyedProbe(stores.size()).flatMap(this::indexKeys);
@@ -108,7 +108,9 @@ public final class Partition implements PartitionContext, AutoCloseable {
   }
 
   private Optional<IndexKeys> indexKeys(KeyedProbe probe) {
-    return Optional.ofNullable(index(probe.table().id())).map(file -> new IndexKeys(file, probe));
+    return Optional.of(index(probe.table().id()))
+        .filter(index -> !index.runs().isEmpty() && index.hasOrdinals())
+        .map(index -> new IndexKeys(index, probe));
   }
 
   private FactSource factSource(
@@ -181,18 +183,13 @@ public final class Partition implements PartitionContext, AutoCloseable {
   }
 
   @Override
-  public @Nullable TableFile index(long table) {
-    List<TableFile> parts = parts(table);
-    if (parts.size() > 1) {
-      throw new IllegalStateException("table " + table + " has no index to probe");
-    }
-    return parts.isEmpty() ? null : parts.getFirst();
+  public RunList index(long table) {
+    return probedTables.index(table);
   }
 
   @Override
-  public @Nullable TableFile indexForProbes(long table, int keys) {
-    TableFile file = index(table);
-    return file == null ? null : probedTables.forProbes(file, keys);
+  public RunList indexForProbes(long table, int keys) {
+    return probedTables.forProbes(table, keys);
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.accrete.runtime.state;
 import java.util.List;
 import org.accrete.core.plan.KeyedProbe;
 import org.accrete.core.table.KeyColumns;
+import org.accrete.core.table.RunList;
 import org.accrete.core.table.TableFile;
 
 /**
@@ -10,12 +11,12 @@ import org.accrete.core.table.TableFile;
  * change, so every node that opens the partition gives a key the same number. For one thread.
  */
 public final class IndexKeys {
-  private final TableFile index;
+  private final RunList index;
   private final KeyedProbe probe;
   private final KeyColumns hashed;
   private final long[][] inKeyOrder;
 
-  public IndexKeys(TableFile index, KeyedProbe probe) {
+  public IndexKeys(RunList index, KeyedProbe probe) {
     this.index = index;
     this.probe = probe;
     List<Integer> key = probe.table().key();
@@ -39,7 +40,7 @@ public final class IndexKeys {
 
   /** Reads one of the store's key columns. */
   void gather(int column, int[] numbers, int count, long[] out) {
-    index.gather(
+    index.gatherKey(
         probe.table().key().get(probe.storeColumns().indexOf(column)), numbers, count, out);
   }
 

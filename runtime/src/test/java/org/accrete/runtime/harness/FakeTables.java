@@ -20,11 +20,13 @@ import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.RowGrouper;
+import org.accrete.core.table.RowCursor;
+import org.accrete.core.table.RowMerge;
+import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunSchema;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.table.TableImage;
-import org.accrete.core.table.TableWriter;
 
 /** Every part that has been written, all of which every node can read. */
 final class FakeTables {
@@ -79,10 +81,9 @@ final class FakeTables {
     }
     List<Part> parts = new ArrayList<>();
     byPartition.forEach((partition, own) -> {
-      try (TableWriter writer =
-          new TableWriter(types, key, own.size(), new SymbolDictionary(), memory)) {
-        RowGrouper.of(own, types, key, true, memory, writer);
-        TableImage image = writer.finish();
+      RunContext context = new RunContext(memory, new SymbolDictionary());
+      try (TableImage image =
+          TableImage.sorted(RowCursor.of(own), new RunSchema(types, key), RowMerge.ALL, context)) {
         parts.add(image.part(table, partition, 0));
         write(parts.getLast(), image.bytes());
       }

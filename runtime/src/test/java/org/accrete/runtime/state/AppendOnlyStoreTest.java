@@ -14,7 +14,10 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.RowList;
-import org.accrete.core.table.RowGrouper;
+import org.accrete.core.table.RowMerge;
+import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunSchema;
+import org.accrete.core.table.RunSorter;
 import org.accrete.core.table.SortedRunBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -119,7 +122,11 @@ final class AppendOnlyStoreTest {
             values.addAll(List.of(columns[0][row], columns[1][row], columns[2][row]));
           }
         };
-    RowGrouper.of(state.facts(), TYPES, KEY, false, memory, sink);
+    try (RunSorter sorter =
+        new RunSorter(new RunSchema(TYPES, KEY), new RunContext(memory, new SymbolDictionary()))) {
+      state.facts().forEachBlock(0, sorter);
+      sorter.sorted(RowMerge.SET).drainTo(sink);
+    }
     return values;
   }
 

@@ -1,22 +1,25 @@
 package org.accrete.runtime.state;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.List;
 import java.util.stream.LongStream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
-import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.RowList;
-import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Store.Merge;
-import org.accrete.core.table.RowGrouper;
+import org.accrete.core.table.KeyColumns;
+import org.accrete.core.table.RowCursor;
+import org.accrete.core.table.RowMerge;
+import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunSchema;
+import org.accrete.core.table.RunSorter;
+import org.accrete.core.table.TableFile;
 import org.accrete.core.table.TableImage;
-import org.accrete.core.table.TableWriter;
 import org.accrete.core.testing.CollidingKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,7 +38,7 @@ class CollidingKeysTest {
   void symbolsAreDecodedAndWrittenToAFile() {
     RowBlock block = new RowBlock(List.of(Type.SYMBOL), keys(Type.SYMBOL), KEYS, symbols);
     try (TableImage image =
-        TableWriter.segment(RowBlock.decode(block.encode(), new SymbolDictionary()), memory)) {
+        TableImage.unordered(RowBlock.decode(block.encode(), new SymbolDictionary()), memory)) {
       assertEquals(KEYS, image.statistics().rows());
     }
   }
@@ -44,29 +47,34 @@ class CollidingKeysTest {
   @EnumSource(names = {"NUMBER", "SYMBOL"})
   void theyAreGroupedAndMerged(Type type) {
     ScratchBuffers scratch = new ScratchBuffers(memory, symbols, RowList.BLOCK_ROWS);
-    try (StoreState store = StoreState.of(Merge.SET, List.of(type), true, scratch)) {
-      RowGrouper.of(rows(type), List.of(type), List.of(), false, memory, store::merge);
+    try (StoreState store = StoreState.of(Merge.SET, List.of(type), true, scratch);
+        RunSorter sorter =
+            new RunSorter(
+                new RunSchema(List.of(type), List.of()), new RunContext(memory, symbols))) {
+      sorter.add(keys(type), KEYS);
+      sorter.sorted(RowMerge.SET).drainTo(store::merge);
       assertEquals(KEYS, store.facts().size());
     }
   }
 
-  /** A file's hash is fixed, so every probe of such an index would be slow. */
+  /** A file's hash is fixed, so a probe of such an index halves its bucket. */
   @ParameterizedTest
   @EnumSource(names = {"NUMBER", "SYMBOL"})
-  void anIndexOfThemIsRefused(Type type) {
-    Rows rows = rows(type);
-    assertThrows(
-        LimitExceeded.class,
-        () -> RowGrouper.of(rows, List.of(type), List.of(0), false, memory, (_, _) -> {}));
-    assertThrows(
-        LimitExceeded.class,
-        () -> TableWriter.write(rows, List.of(type), List.of(0), symbols, memory));
-  }
-
-  private Rows rows(Type type) {
-    Rows rows = new Rows(memory, 1);
-    rows.append(keys(type), KEYS);
-    return rows;
+  void anIndexOfThemIsBuiltAndProbed(Type type) {
+    RowBlock block = new RowBlock(List.of(type), keys(type), KEYS, symbols);
+    RunSchema schema = new RunSchema(block.types(), List.of(0));
+    try (TableImage image =
+        TableImage.sorted(
+            RowCursor.of(block), schema, RowMerge.SET, new RunContext(memory, symbols))) {
+      long[] hashes = new long[KEYS];
+      int[] groups = new int[KEYS];
+      long[] found = new long[KEYS];
+      KeyColumns.leading(block.types(), 1).hashAll(block.columns(), KEYS, hashes);
+      TableFile index = image.open(symbols);
+      index.find(block.columns(), hashes, KEYS, groups);
+      index.gather(0, groups, KEYS, found);
+      assertArrayEquals(block.columns()[0], found);
+    }
   }
 
   private long[][] keys(Type type) {

@@ -20,11 +20,14 @@ import org.accrete.core.plan.KeyedProbe;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.plan.Table;
-import org.accrete.core.table.RowGrouper;
+import org.accrete.core.table.RowCursor;
+import org.accrete.core.table.RowMerge;
+import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunList;
+import org.accrete.core.table.RunSchema;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.table.TableImage;
-import org.accrete.core.table.TableWriter;
 import org.accrete.runtime.memory.MemoryAccount;
 import org.accrete.runtime.port.Rewind;
 import org.junit.jupiter.api.Test;
@@ -180,12 +183,15 @@ class IndexedFactsTest {
       rows.append(new long[][] {{2L * (key % INDEXED)}, {7}, {key / INDEXED}}, 1);
     }
     List<Integer> key = List.of(0, 2);
-    try (TableWriter writer = new TableWriter(TYPES, key, rows.size(), symbols, memory)) {
-      RowGrouper.of(rows, TYPES, key, true, memory, writer);
-      TableImage image = writer.finish();
+    try (TableImage image =
+        TableImage.sorted(
+            RowCursor.of(rows),
+            new RunSchema(TYPES, key),
+            RowMerge.ALL,
+            new RunContext(memory, symbols))) {
       TableFile file = TableFile.open(image.part(1, 0, 0), image.bytes(), symbols);
       Table table = new Table(1, TYPES, new Route.Hashed(key), key, Statistics.EMPTY);
-      return new IndexKeys(file, new KeyedProbe(table, List.of(1, 0)));
+      return new IndexKeys(RunList.of(List.of(file)), new KeyedProbe(table, List.of(1, 0)));
     }
   }
 

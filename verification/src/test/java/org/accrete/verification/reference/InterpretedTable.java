@@ -22,14 +22,13 @@ import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.TableImage;
-import org.accrete.core.table.TableWriter;
 
 /** A table as a {@link StageInterpreter} holds it: for each partition, the rows under each key. */
 record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> partitions) {
   static InterpretedTable of(
       long id, List<Type> types, Route route, List<Integer> key, List<List<List<Value>>> parts) {
     List<List<Value>> rows = parts.stream().flatMap(List::stream).toList();
-    try (TableImage image = TableWriter.segment(RowBlocks.of(types, rows), new NativeMemory())) {
+    try (TableImage image = TableImage.unordered(RowBlocks.of(types, rows), new NativeMemory())) {
       return new InterpretedTable(
           new Table(id, types, route, key, image.statistics()),
           parts.stream().map(part -> grouped(part, key)).toList());

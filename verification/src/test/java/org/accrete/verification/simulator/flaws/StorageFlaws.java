@@ -21,7 +21,7 @@ final class StorageFlaws {
           new Flaw(
               "DAMAGED_BLOCKS_ARE_READ",
               transcript("input-damaged-while-it-is-read"),
-              edit("BlockVerifier", "throw new CorruptBlock(part, block << BLOCK_BITS);", "")),
+              edit("LineReader", "throw new CorruptBlock(part, firstLine * LINE_BYTES);", "")),
           // This one was made.
           new Flaw(
               "DAMAGED_SPILLS_ARE_READ",

@@ -1,0 +1,55 @@
+package org.accrete.core.table;
+
+/** Unsigned values of one width, end to end, lowest bits first. Each can be read with one load. */
+final class BitPacker {
+  /** A wider value might not lie within eight bytes, so it takes a whole word. */
+  private static final int WIDEST_PACKED = Long.SIZE - Byte.SIZE;
+
+  private BitPacker() {}
+
+  /** The width for values up to this one. */
+  static int width(long greatest) {
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(greatest);
+    return bits > WIDEST_PACKED ? Long.SIZE : bits;
+  }
+
+  static long mask(int width) {
+    return ~(-1L << width) | -(long) (width / Long.SIZE);
+  }
+
+  static int bytes(int count, int width) {
+    return (count * width + Byte.SIZE - 1) / Byte.SIZE;
+  }
+
+  /**
+   * Packs each value less {@code base}, and returns where they end. It needs a word of room more.
+   */
+  static int pack(long[] values, int count, long base, int width, byte[] out, int start) {
+    if (width == Long.SIZE) {
+      for (int i = 0; i < count; i++) {
+        Lines.LONGS.set(out, start + i * Long.BYTES, values[i] - base);
+      }
+    } else if (width > 0) {
+      packNarrow(values, count, base, width, out, start);
+    }
+    return start + bytes(count, width);
+  }
+
+  private static void packNarrow(
+      long[] values, int count, long base, int width, byte[] out, int start) {
+    long pending = 0;
+    for (int i = 0, bit = 0; i < count; i++, bit += width) {
+      pending |= (values[i] - base) << (bit & 7);
+      Lines.LONGS.set(out, start + (bit >>> 3), pending);
+      pending >>>= ((bit & 7) + width) & ~7;
+    }
+  }
+
+  /** The bytes must go on for a word after the last value's start. */
+  static void unpack(byte[] bytes, int firstBit, int width, int count, long[] out, int at) {
+    long mask = mask(width);
+    for (int i = 0, bit = firstBit; i < count; i++, bit += width) {
+      out[at + i] = ((long) Lines.LONGS.get(bytes, bit >>> 3) >>> (bit & 7)) & mask;
+    }
+  }
+}

@@ -1,0 +1,258 @@
+package org.accrete.core.table;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.accrete.core.columns.SelectionVectors;
+
+/**
+ * Expands a vector of keys to their distinct rows in a {@link RunList}, a vector at a time. The
+ * keys keep their order, on which aggregates rely. One key's rows come run by run.
+ */
+public final class Matches {
+  private final int inputCapacity;
+
+  /** For each run, where each key's rows are. */
+  private final List<GroupRanges> ranges = new ArrayList<>();
+
+  /** For each key, its group in the run that was searched last. */
+  private final int[] groups;
+
+  /** For each row that was last produced: its number in its run, its key's, and its run's. */
+  private final int[] rows;
+
+  private final int[] keyOfRow;
+  private int[] runOfRow = new int[0];
+  private final int[] chosen;
+  private RunList list = RunList.of(List.of());
+
+  /** Kept only if there are several runs. */
+  private RowBatch keys = new RowBatch(0, 0);
+
+  private int runCount;
+  private int keyCount;
+  private int rowCount;
+  private int run;
+  private int input;
+  private int produced;
+
+  /** Some of the rows that were last produced: their places among those, and their numbers. */
+  private interface RowsOfRun {
+    void accept(int run, int[] places, int[] rows);
+  }
+
+  public Matches(int inputCapacity, int outputCapacity) {
+    this.inputCapacity = inputCapacity;
+    groups = new int[inputCapacity];
+    rows = new int[outputCapacity];
+    keyOfRow = new int[outputCapacity];
+    chosen = new int[outputCapacity];
+  }
+
+  /** Starts on the keys that have these ordinals, any of which may be {@link TableFile#ABSENT}. */
+  public void openGroups(RunList runs, int[] ordinals, int count) {
+    if (runs.runs().size() > 1) {
+      keys =
+          runs.keysOf(
+              Arrays.stream(ordinals, 0, count).map(each -> Math.max(0, each)).toArray(), count);
+    }
+    start(runs, ordinals, count);
+  }
+
+  /** The same for a caller that still has the keys that it gave to {@link RunList#find}. */
+  public void open(RunList runs, long[][] sought, int[] ordinals, int count) {
+    if (runs.runs().size() > 1) {
+      keys = new RowBatch(runs.schema().key().size(), count);
+      for (int k = 0; k < keys.columns.length; k++) {
+        System.arraycopy(sought[k], 0, keys.columns[k], 0, count);
+      }
+      runs.repeats().hash(keys, count);
+    }
+    start(runs, ordinals, count);
+  }
+
+  private void start(RunList runs, int[] ordinals, int count) {
+    list = runs;
+    runCount = runs.runs().size();
+    keyCount = runCount == 0 ? 0 : count;
+    rowCount = 0;
+    seek(0, 0, 0);
+    for (int each = 0; each < runCount; each++) {
+      if (each == ranges.size()) {
+        ranges.add(new GroupRanges(inputCapacity));
+      }
+      findGroups(each, ordinals);
+      ranges.get(each).read(runs.runs().get(each), groups, count);
+    }
+  }
+
+  private void findGroups(int inRun, int[] ordinals) {
+    TableFile file = list.runs().get(inRun);
+    if (inRun == 0) {
+      int last = file.groups() - 1;
+      for (int i = 0; i < keyCount; i++) {
+        groups[i] = ordinals[i] | ((last - ordinals[i]) >> 31);
+      }
+      return;
+    }
+    file.find(keys.columns, keys.hashes, keyCount, groups);
+    for (int i = 0; i < keyCount; i++) {
+      groups[i] |= ordinals[i] >> 31;
+    }
+  }
+
+  public boolean isDone() {
+    return input == keyCount;
+  }
+
+  /**
+   * Produces the next rows, and says how many: 0 only at the end.
+   *
+   * @param parents gets each row's key, as its place among those given
+   */
+  public int next(int[] parents) {
+    System.arraycopy(keyOfRow, 0, parents, 0, next());
+    return rowCount;
+  }
+
+  /** The same for a caller that need not know the rows' keys. */
+  public int next() {
+    rowCount = 0;
+    while (rowCount == 0 && !isDone()) {
+      advance();
+    }
+    return rowCount;
+  }
+
+  /** As {@link #next}, but in bounded time, so it may give no rows before it {@link #isDone}. */
+  public int advance(int[] parents) {
+    advance();
+    System.arraycopy(keyOfRow, 0, parents, 0, rowCount);
+    return rowCount;
+  }
+
+  private void advance() {
+    if (runCount > 1 && runOfRow.length == 0) {
+      runOfRow = new int[rows.length];
+    }
+    rowCount = 0;
+    while (input < keyCount && takeRest(ranges.get(run))) {
+      produced = 0;
+      if (++run == runCount) {
+        run = 0;
+        input++;
+      }
+    }
+    if (runCount > 1 && IntStream.range(1, runCount).anyMatch(list.repeats()::mayRepeat)) {
+      dropRepeats();
+    }
+  }
+
+  /** Produces the current key's rows in the current run, and says whether all had room. */
+  private boolean takeRest(GroupRanges inRun) {
+    int start = inRun.start(input) + produced;
+    int left = inRun.end(input) - start;
+    int some = Math.min(left, rows.length - rowCount);
+    append(start, some);
+    return some == left;
+  }
+
+  private void append(int start, int count) {
+    for (int i = 0; i < count; i++) {
+      rows[rowCount + i] = start + i;
+      keyOfRow[rowCount + i] = input;
+    }
+    noteAppended(count);
+  }
+
+  private void noteAppended(int count) {
+    if (runCount > 1) {
+      Arrays.fill(runOfRow, rowCount, rowCount + count, run);
+    }
+    rowCount += count;
+    produced += count;
+  }
+
+  private void dropRepeats() {
+    long[] isNew = new long[rowCount];
+    forEachRun((inRun, places, numbers) -> {
+      RowBatch ofRows = new RowBatch(keys.columns.length, places.length);
+      for (int i = 0; i < places.length; i++) {
+        chosen[i] = keyOfRow[places[i]];
+      }
+      SelectionVectors.gather(keys.columns, chosen, places.length, ofRows.columns);
+      int kept = list.repeats().keepNew(inRun, ofRows, numbers, numbers.length, chosen);
+      for (int i = 0; i < kept; i++) {
+        isNew[places[chosen[i]]] = 1;
+      }
+    });
+    rowCount = SelectionVectors.nonZero(isNew, rowCount, chosen);
+    for (int i = 0; i < rowCount; i++) {
+      rows[i] = rows[chosen[i]];
+      keyOfRow[i] = keyOfRow[chosen[i]];
+      runOfRow[i] = runOfRow[chosen[i]];
+    }
+  }
+
+  /** Reads a column of the rows that were last produced. */
+  public void read(int column, long[] out) {
+    if (rowCount == 0) {
+      return;
+    }
+    TableFile first = list.runs().getFirst();
+    if (runCount == 1) {
+      for (int i = 0; first.isKey(column) && i < rowCount; i++) {
+        chosen[i] = groups[keyOfRow[i]];
+      }
+      first.gather(column, first.isKey(column) ? chosen : rows, rowCount, out);
+    } else if (first.isKey(column)) {
+      SelectionVectors.gather(
+          keys.columns[first.schema().key().indexOf(column)], keyOfRow, rowCount, out);
+    } else {
+      long[] values = new long[rowCount];
+      forEachRun((inRun, places, numbers) -> {
+        list.runs().get(inRun).gather(column, numbers, numbers.length, values);
+        for (int i = 0; i < places.length; i++) {
+          out[places[i]] = values[i];
+        }
+      });
+    }
+  }
+
+  private void forEachRun(RowsOfRun action) {
+    int[] byRun = new int[rowCount];
+    int[] ends = new int[runCount];
+    SelectionVectors.sort(runOfRow, rowCount, byRun, ends);
+    for (int each = 0, start = 0; each < runCount; start = ends[each++]) {
+      if (ends[each] > start) {
+        int[] places = Arrays.copyOfRange(byRun, start, ends[each]);
+        int[] numbers = new int[places.length];
+        for (int i = 0; i < places.length; i++) {
+          numbers[i] = rows[places[i]];
+        }
+        action.accept(each, places, numbers);
+      }
+    }
+  }
+
+  /** With {@link #input} and {@link #produced}, how far it has come. */
+  public int run() {
+    return run;
+  }
+
+  public int input() {
+    return input;
+  }
+
+  public int produced() {
+    return produced;
+  }
+
+  /** Goes on from where it once was, with the same keys and the same runs. */
+  public void seek(int toRun, int toInput, int toProduced) {
+    run = toRun;
+    input = toInput;
+    produced = toProduced;
+  }
+}

@@ -1,0 +1,192 @@
+package org.accrete.core.table;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a file that a {@link RunWriter} wrote. See {@link RunHeader} for its layout. */
+final class Run implements TableFile {
+  private final Part part;
+  private final RunBody body;
+  private final SymbolDictionary symbols;
+  private final RunHeader header;
+  private final Series[] series;
+  private final Series starts;
+  private final SymbolListReader listed;
+  private final KeyRepeater repeater;
+  private final boolean[] isKey;
+  private final boolean keyed;
+
+  /** If so, every group has this many rows; otherwise it is 0. */
+  private final int rowsPerGroup;
+
+  private @Nullable KeySearch search;
+
+  Run(Part part, RunBody body, SymbolDictionary symbols) {
+    this.part = part;
+    this.body = body;
+    this.symbols = symbols;
+    header = RunHeader.read(body);
+    series = header.series(body);
+    starts = extra(RunHeader.Extra.STARTS);
+    listed =
+        new SymbolListReader(
+            extra(RunHeader.Extra.SYMBOL_STARTS), extra(RunHeader.Extra.TEXT), symbols);
+    repeater = new KeyRepeater(this, starts);
+    isKey = new boolean[schema().width()];
+    schema().key().forEach(column -> isKey[column] = true);
+    keyed = !schema().key().isEmpty();
+    rowsPerGroup = rows() == groups() ? 1 : keyed ? 0 : rows();
+  }
+
+  private Series extra(RunHeader.Extra which) {
+    return series[header.schema().width() + which.ordinal()];
+  }
+
+  @Override
+  public TableFile reopen() {
+    return new Run(part, body, symbols);
+  }
+
+  @Override
+  public TableFile copyTo(MemorySegment memory) {
+    return body instanceof LineReader file
+        ? new Run(part, new VerifiedCopy(file, memory), symbols)
+        : this;
+  }
+
+  @Override
+  public long bytes() {
+    return part.bytes();
+  }
+
+  @Override
+  public int rows() {
+    return header.rows();
+  }
+
+  @Override
+  public int groups() {
+    return header.groups();
+  }
+
+  @Override
+  public RunSchema schema() {
+    return header.schema();
+  }
+
+  @Override
+  public SymbolDictionary symbols() {
+    return symbols;
+  }
+
+  @Override
+  public boolean isOrdered() {
+    return header.ordered();
+  }
+
+  @Override
+  public boolean isKey(int column) {
+    return isKey[column];
+  }
+
+  int blockRows() {
+    return 1 << header.blockBits();
+  }
+
+  /** From its first key's hash to its last one's. It must have rows. */
+  HashRange hashes() {
+    return keyed ? search().hashes() : new HashRange(Hashing.SEED, Hashing.SEED);
+  }
+
+  /** Keys are in order of their hashes, so only the whole run's bounds say anything about them. */
+  @Override
+  public Statistics.ColumnBounds bounds(int column, int fromRow, int toRow) {
+    return isKey[column]
+        ? series[column].bounds(0, groups())
+        : series[column].bounds(fromRow, toRow);
+  }
+
+  @Override
+  public int start(int group) {
+    return rowsPerGroup > 0 ? group * rowsPerGroup : (int) starts.get(group);
+  }
+
+  @Override
+  public void starts(int[] groups, int count, long[] out) {
+    if (rowsPerGroup == 0) {
+      starts.gather(groups, count, out);
+    }
+    for (int i = 0; rowsPerGroup > 0 && i < count; i++) {
+      out[i] = (long) groups[i] * rowsPerGroup;
+    }
+  }
+
+  @Override
+  public void readStarts(int fromGroup, int count, long[] out) {
+    if (rowsPerGroup == 0) {
+      starts.read(fromGroup, count, out, 0);
+    }
+    for (int i = 0; rowsPerGroup > 0 && i < count; i++) {
+      out[i] = (long) (fromGroup + i) * rowsPerGroup;
+    }
+  }
+
+  @Override
+  public void read(int column, int fromRow, int count, long[] out, int outStart) {
+    if (isKey[column] && rowsPerGroup == 0) {
+      repeater.read(column, fromRow, count, out, outStart);
+    } else {
+      readStored(column, fromRow, count, out, outStart);
+    }
+  }
+
+  @Override
+  public void readStored(int column, int from, int count, long[] out, int outStart) {
+    series[column].read(from, count, out, outStart);
+    translate(column, out, outStart, count);
+  }
+
+  @Override
+  public void gather(int column, int[] positions, int count, long[] out) {
+    series[column].gather(positions, count, out);
+    translate(column, out, 0, count);
+  }
+
+  @Override
+  public void find(long[][] keys, long[] hashes, int count, int[] groups) {
+    if (keys.length < schema().key().size()) {
+      throw new IllegalArgumentException("table " + part.table() + " has another key");
+    } else if (keyed && groups() > 0) {
+      search().find(keys, hashes, count, groups);
+    } else {
+      Arrays.fill(groups, 0, count, groups() == 0 ? ABSENT : 0);
+    }
+  }
+
+  @Override
+  public int firstGroupFrom(long hash) {
+    if (keyed && groups() > 0) {
+      return search().firstFrom(hash);
+    }
+    return Long.compareUnsigned(hash, Hashing.SEED) <= 0 ? 0 : groups();
+  }
+
+  private KeySearch search() {
+    if (search == null) {
+      KeyDirectory directory =
+          new KeyDirectory(extra(RunHeader.Extra.FENCES), groups(), header.blockBits());
+      search = new KeySearch(this, extra(RunHeader.Extra.BUCKETS), directory, symbols);
+    }
+    return search;
+  }
+
+  private void translate(int column, long[] values, int start, int count) {
+    if (types().get(column) == Type.SYMBOL) {
+      listed.translate(values, start, count);
+    }
+  }
+}

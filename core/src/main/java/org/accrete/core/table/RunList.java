@@ -1,0 +1,234 @@
+package org.accrete.core.table;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.accrete.core.columns.SelectionVectors;
+import org.accrete.core.memory.MemoryExhausted;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition of a table: any number of runs of one schema, read as one. They may have keys and
+ * even rows in common. Such a key or row belongs to the first run that has it, and the largest run
+ * comes first, so most rows need no check. For one thread at a time.
+ *
+ * <p>A key's <i>ordinal</i> is its group's number in that run, plus the groups of all runs before.
+ * It is the same for every reader of the same parts.
+ */
+public final class RunList {
+  private final List<TableFile> runs;
+  private final long bytes;
+
+  /** For each run, its first ordinal, and then the end of the last. */
+  private final long[] firstOrdinals;
+
+  private @Nullable RepeatFilter repeats;
+
+  private RunList(List<TableFile> runs) {
+    this.runs = runs;
+    bytes = runs.stream().mapToLong(TableFile::bytes).sum();
+    firstOrdinals = new long[runs.size() + 1];
+    for (int run = 0; run < runs.size(); run++) {
+      firstOrdinals[run + 1] = firstOrdinals[run] + runs.get(run).groups();
+      if (!runs.get(run).schema().equals(schema())) {
+        throw new IllegalArgumentException("a partition's runs differ in their columns or keys");
+      }
+    }
+  }
+
+  /** Every reader of a partition must list its runs in the same order. */
+  public static RunList of(List<TableFile> runs) {
+    return new RunList(
+        runs.stream()
+            .filter(run -> run.rows() > 0)
+            .sorted(Comparator.comparingInt(TableFile::rows).reversed())
+            .toList());
+  }
+
+  /** Another reader of the same bytes, for another thread. */
+  public RunList reopen() {
+    return new RunList(runs.stream().map(TableFile::reopen).toList());
+  }
+
+  /** None is empty. */
+  public List<TableFile> runs() {
+    return runs;
+  }
+
+  /** It counts a row as often as it is stored. */
+  public long rows() {
+    return runs.stream().mapToLong(TableFile::rows).sum();
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /**
+   * Whether the keys are few enough to have ordinals. If not, {@link #find} only tells presence.
+   */
+  public boolean hasOrdinals() {
+    return firstOrdinals[runs.size()] < Integer.MAX_VALUE;
+  }
+
+  /** Where the ordinals end. Those of keys that an earlier run has are not used. */
+  public int groups() {
+    if (!hasOrdinals()) {
+      throw MemoryExhausted.ofRows();
+    }
+    return (int) firstOrdinals[runs.size()];
+  }
+
+  /** Finds each key's ordinal, or {@link TableFile#ABSENT}. See {@link TableFile#find}. */
+  public void find(long[][] keys, long[] hashes, int count, int[] groups) {
+    if (runs.size() == 1) {
+      runs.getFirst().find(keys, hashes, count, groups);
+      return;
+    }
+    Arrays.fill(groups, 0, count, TableFile.ABSENT);
+    if (runs.isEmpty()) {
+      return;
+    }
+    RowBatch missing = new RowBatch(schema().key().size(), count);
+    int[] chosen = IntStream.range(0, count).toArray();
+    int[] found = new int[count];
+    for (int run = 0, left = count; run < runs.size() && left > 0; run++) {
+      SelectionVectors.gather(keys, chosen, left, missing.columns);
+      SelectionVectors.gather(hashes, chosen, left, missing.hashes);
+      runs.get(run).find(missing.columns, missing.hashes, left, found);
+      left = noteFound(run, found, chosen, left, groups);
+    }
+  }
+
+  private int noteFound(int run, int[] found, int[] chosen, int count, int[] groups) {
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int absent = found[i] >> 31;
+      groups[chosen[i]] = (int) Math.min(Integer.MAX_VALUE, firstOrdinals[run] + found[i]) | absent;
+      chosen[left] = chosen[i];
+      left -= absent;
+    }
+    return left;
+  }
+
+  /** Lists those of some consecutive ordinals that are used, and says how many they are. */
+  public int usedGroups(int from, int count, int[] groups) {
+    Objects.checkFromIndexSize(from, count, groups());
+    for (int i = 0; i < count; i++) {
+      groups[i] = from + i;
+    }
+    if (count == 0 || from + count <= firstOrdinals[1]) {
+      return count;
+    }
+    RowBatch keys = keysOf(groups, count);
+    int[] found = new int[count];
+    find(keys.columns, keys.hashes, count, found);
+    int used = 0;
+    for (int i = 0; i < count; i++) {
+      groups[used] = from + i;
+      used += found[i] == from + i ? 1 : 0;
+    }
+    return used;
+  }
+
+  /** Reads a key column by ordinal. */
+  public void gatherKey(int column, int[] groups, int count, long[] out) {
+    if (runs.size() == 1) {
+      runs.getFirst().gather(column, groups, count, out);
+      return;
+    }
+    int[] chosen = new int[count];
+    int[] positions = new int[count];
+    long[] values = new long[count];
+    for (int run = 0, left = count, end = groups(); left > 0; run++) {
+      int some = 0;
+      for (int i = 0; i < count; i++) {
+        long position = Objects.checkIndex(groups[i], end) - firstOrdinals[run];
+        if (position >= 0 && groups[i] < firstOrdinals[run + 1]) {
+          chosen[some] = i;
+          positions[some++] = (int) position;
+        }
+      }
+      runs.get(run).gather(column, positions, some, values);
+      for (int i = 0; i < some; i++) {
+        out[chosen[i]] = values[i];
+      }
+      left -= some;
+    }
+  }
+
+  /** Adds to each key's total how many rows it has, counting each as often as it is stored. */
+  public void addGroupSizes(long[][] keys, long[] hashes, int count, long[] totals) {
+    int[] groups = new int[count];
+    GroupRanges ranges = new GroupRanges(count);
+    for (TableFile run : runs) {
+      run.find(keys, hashes, count, groups);
+      ranges.read(run, groups, count);
+      for (int i = 0; i < count; i++) {
+        totals[i] += ranges.end(i) - ranges.start(i);
+      }
+    }
+  }
+
+  /**
+   * Some columns of the distinct rows whose keys' hashes are in a range. A key's rows are adjacent.
+   * They are ordered by the other columns from left to right, up to the first that is left out.
+   *
+   * @param columns which must include the key
+   */
+  public RowCursor cursor(List<Integer> columns, HashRange range) {
+    if (runs.isEmpty()) {
+      return new RangeCursor(columns.size(), 0, 0, (_, _, _, _, _) -> {});
+    } else if (runs.size() == 1) {
+      return RangeCursor.of(runs.getFirst(), columns, range);
+    } else if (!columns.containsAll(schema().key())) {
+      throw new IllegalArgumentException("runs cannot be merged without their key");
+    }
+    List<RowCursor> cursors = new ArrayList<>();
+    for (int run = 0; run < runs.size(); run++) {
+      cursors.add(repeats().from(run, RangeCursor.of(runs.get(run), columns, range)));
+    }
+    RunSchema projected =
+        new RunSchema(
+            columns.stream().map(schema().types()::get).toList(),
+            schema().key().stream().map(columns::indexOf).toList());
+    boolean ordered = runs.stream().allMatch(TableFile::isOrdered);
+    List<Integer> sortedBy =
+        schema().values().stream()
+            .map(columns::indexOf)
+            .takeWhile(at -> ordered && at >= 0)
+            .toList();
+    RowOrder order = new RowOrder(projected, sortedBy, runs.getFirst().symbols());
+    RunLimits limits =
+        runs.getFirst() instanceof Run run
+            ? RunLimits.forVectorsOf(run.blockRows())
+            : RunLimits.DEFAULT;
+    return RunMerger.merge(cursors, order, columns.size(), limits);
+  }
+
+  /** It must have a run. */
+  RunSchema schema() {
+    return runs.getFirst().schema();
+  }
+
+  RepeatFilter repeats() {
+    if (repeats == null) {
+      repeats = new RepeatFilter(runs);
+    }
+    return repeats;
+  }
+
+  /** The keys that have these ordinals, and their hashes. */
+  RowBatch keysOf(int[] groups, int count) {
+    List<Integer> key = schema().key();
+    RowBatch keys = new RowBatch(key.size(), count);
+    for (int k = 0; k < key.size(); k++) {
+      gatherKey(key.get(k), groups, count, keys.columns[k]);
+    }
+    repeats().hash(keys, count);
+    return keys;
+  }
+}
