@@ -151,12 +151,21 @@ class Cluster:
             return self._loader(dataset, append, bar).have_nodes_read("files", source)
 
     def load_simulation(
-        self, dataset, folder, *, snapshots=None, types=None, append=False, progress=None
+        self,
+        dataset,
+        folder,
+        *,
+        snapshots=None,
+        types=None,
+        fields=None,
+        append=False,
+        progress=None,
     ):
         """Loads the snapshots and catalogues of GADGET-4, AREPO or SWIFT, all or nothing.
 
         `snapshots` is one number, a pair (first, last) with both included, a range, or text such as
-        "0-52,54". `types` lists the particle types. With `append`, snapshots that the data set has
+        "0-52,54". `types` lists the particle types, and `fields` further fields, such as
+        ["Group/*", "PartType1/Coordinates"]. With `append`, snapshots that the data set has
         already are left out. The nodes read the folder if they may, and otherwise this machine does.
         """
         existing = self._find(dataset) if append else None
@@ -167,6 +176,7 @@ class Cluster:
             **(self._snapshots_in(existing) if existing else {}),
             "stored_relations": {each["name"]: each["loaded_rows"] for each in stored},
             "types": [] if types is None else _types(types),
+            "fields": fields.split(",") if isinstance(fields, str) else list(fields or []),
         }
         with contextlib.suppress(Forbidden), Bar(progress) as bar:
             loader = Loader(self._connection, dataset, existing is not None, bar)
@@ -175,6 +185,7 @@ class Cluster:
             simulation=source["folder"],
             snapshots=source["snapshots"],
             types=source["types"],
+            fields=source["fields"],
             append=append,
         )
         return self._command("load", dataset, *options)

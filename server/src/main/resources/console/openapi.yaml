@@ -253,6 +253,7 @@ paths:
                 skip_snapshots: {type: array, items: {type: integer}, description: Those that the data set has already. If all are skipped the source has no relations}
                 stored_relations: {type: object, additionalProperties: {type: integer}, description: The relations of that data set with their loaded_rows. The source then has no others and is refused if it lacks one}
                 types: {type: array, items: {type: integer}, description: The particle types to load; all if left out}
+                fields: {type: array, items: {type: string}, description: "Further fields, such as Group/*; the recorded ones if left out"}
                 compare_every_byte: {type: boolean}
       responses: *source
   /api/v1/sources/checks:
@@ -541,6 +542,7 @@ components:
         code: {enum: [GADGET-4, AREPO, SWIFT]}
         box_size: {type: number, description: 0 if the files give none}
         types: {type: array, items: {type: integer}, description: The particle types that were chosen; empty for all}
+        fields: {type: array, items: *string, description: The patterns that chose further fields}
         subhaloes: {type: boolean, description: False for friends-of-friends groups}
         parameters: {type: object, additionalProperties: *string}
         snapshots: {type: array, items: {$ref: "#/components/schemas/SnapshotHeader"}}

@@ -16,6 +16,7 @@ import org.accrete.cli.command.data.BackupCommand;
 import org.accrete.cli.command.data.DatasetsCommand;
 import org.accrete.cli.command.data.DropCommand;
 import org.accrete.cli.command.data.GenerateCommand;
+import org.accrete.cli.command.data.InspectCommand;
 import org.accrete.cli.command.data.LoadCommand;
 import org.accrete.cli.command.data.RestoreCommand;
 import org.accrete.cli.command.data.ViewsCommand;
@@ -48,6 +49,7 @@ final class Commands {
           RulesCommand.class,
           ClusterCommand.class,
           ConsoleCommand.class,
+          InspectCommand.class,
           LoadCommand.class,
           GenerateCommand.class,
           DatasetsCommand.class,

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.MatchResult;
@@ -29,8 +28,8 @@ import org.accrete.formats.common.FileSplit;
 
 /**
  * Completes the rows of one input's files, in any format. It adds the columns that come from a
- * row's position, the file's name or an attribute, and replaces or drops NaN if the directive says
- * how.
+ * row's position, the file's name, its folders or an attribute, and drops the rows that {@code nan}
+ * skips.
  */
 final class ComputedColumns {
   private static final String ROW = "@row";
@@ -83,7 +82,8 @@ final class ComputedColumns {
 
   /** The splits of the whole relation, from each file's splits of {@link #storedColumns}. */
   List<FileSplit> complete(Map<Path, List<FileSplit>> files) {
-    if (stored.size() == wanted.size() && directive.option("nan").isEmpty()) {
+    checkReplacementForNaN();
+    if (stored.size() == wanted.size() && !directive.option("nan").equals(DeclaredColumn.SKIP)) {
       return files.values().stream().flatMap(List::stream).toList();
     }
     boolean counted = wanted.contains(ROW) || wanted.contains(JOINED_ROW);
@@ -119,12 +119,12 @@ final class ComputedColumns {
 
   private void read(FileSplit split, long first, List<Filler> fillers, Consumer<RowBlock> blocks) {
     BlockBuilder rows = new BlockBuilder(directive.schema().types(), blocks);
-    boolean skipsNaN = directive.option("nan").equals(Optional.of("skip"));
+    boolean skipsNaN = directive.option("nan").equals(DeclaredColumn.SKIP);
     AtomicLong next = new AtomicLong(first);
     split.read(block -> {
       long position = next.getAndAdd(block.rows());
       for (int row = 0; row < block.rows(); row++) {
-        if (!skipsNaN || !hasNaN(block, row)) {
+        if (!skipsNaN || block.columns()[stored.size()][row] == 0) {
           for (Filler filler : fillers) {
             filler.fill(rows, block, row, position + row);
           }
@@ -165,6 +165,12 @@ final class ComputedColumns {
   }
 
   private Object valueOfFile(Path file, String source) {
+    if (source.startsWith(PartitionFolders.PREFIX)) {
+      return PartitionFolders.value(
+          file,
+          source.substring(PartitionFolders.PREFIX.length()),
+          directive.schema().types().get(wanted.indexOf(source)));
+    }
     Matcher name = NAME.matcher(source);
     if (name.matches()) {
       return name.group(1) == null
@@ -176,7 +182,7 @@ final class ComputedColumns {
           "there is no column " + source,
           "Choose from @row, @joined_row, @name, @name[0] and an attribute, such as @Header/Time.");
     }
-    return FileFormat.of(file, directive).attribute(file, directive, source.substring(1));
+    return FileFormat.ofInput(file, directive).attribute(file, directive, source.substring(1));
   }
 
   private Filler copying(int from, int column) {
@@ -185,11 +191,7 @@ final class ComputedColumns {
       return (rows, read, row, _) ->
           rows.setSymbol(column, read.symbols().bytes(read.columns()[from][row]));
     }
-    long replacement = replacementForNaN();
-    return (rows, read, row, _) -> {
-      long value = read.columns()[from][row];
-      rows.set(column, isNaN(type, value) ? replacement : value);
-    };
+    return (rows, read, row, _) -> rows.set(column, read.columns()[from][row]);
   }
 
   private Filler constant(Path file, Object value, int column) {
@@ -217,10 +219,10 @@ final class ComputedColumns {
         DeclaredColumn.strict(directive.schema().types().get(column)));
   }
 
-  private long replacementForNaN() {
+  private void checkReplacementForNaN() {
     String text = directive.option("nan").filter(option -> !option.equals("skip")).orElse("0");
     try {
-      return Values.parseNumeric(Type.FLOAT, text);
+      Values.parseNumeric(Type.FLOAT, text);
     } catch (NumberFormatException e) {
       throw directive.error("nan cannot be " + text, "Write skip, or a number to take its place.");
     }
@@ -244,18 +246,5 @@ final class ComputedColumns {
 
   private static String fileName(Path file) {
     return String.valueOf(file.getFileName());
-  }
-
-  private static boolean hasNaN(RowBlock block, int row) {
-    for (int column = 0; column < block.types().size(); column++) {
-      if (isNaN(block.types().get(column), block.columns()[column][row])) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean isNaN(Type type, long bits) {
-    return type == Type.FLOAT && Double.isNaN(Double.longBitsToDouble(bits));
   }
 }

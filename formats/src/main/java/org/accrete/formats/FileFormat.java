@@ -11,6 +11,7 @@ import org.accrete.formats.hdf5.Hdf5Splits;
 import org.accrete.formats.hdf5.TreeFormatPreset;
 import org.accrete.formats.parquet.ParquetSplits;
 import org.accrete.formats.text.TextDialect;
+import org.accrete.formats.text.TextInspection;
 import org.accrete.formats.text.TextSplits;
 
 /** The values of a directive's {@code format} option. */
@@ -18,6 +19,8 @@ enum FileFormat {
   FACTS,
   CSV,
   CONSISTENT_TREES,
+  ROCKSTAR,
+  AHF,
   HDF5,
   SUBLINK,
   GALACTICUS,
@@ -35,18 +38,43 @@ enum FileFormat {
                 "Choose from " + Arrays.stream(values()).map(FileFormat::label).toList() + "."));
   }
 
+  /** The same for a file that exists, whose first bytes may say more than its name. */
+  static FileFormat ofInput(Path file, FileDirective directive) {
+    FileFormat named = of(file, directive);
+    return named.isText(directive)
+        ? BinarySignatures.formatOf(file, directive).orElse(named)
+        : named;
+  }
+
+  boolean isText(FileDirective directive) {
+    return dialect(directive).isPresent();
+  }
+
   String label() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   List<FileSplit> splits(Path file, FileDirective directive, long inputBytes) {
+    return dialect(directive)
+        .map(dialect -> TextSplits.of(file, directive, dialect, inputBytes))
+        .or(() -> hdf5(file, directive).map(Hdf5Splits::splits))
+        .orElseGet(() -> ParquetSplits.of(file, directive, inputBytes));
+  }
+
+  /** The names of the file's columns. Those of text with no header are empty. */
+  List<String> columnNames(Path file, FileDirective directive) {
+    return dialect(directive)
+        .map(dialect -> TextInspection.columnNames(file, dialect))
+        .or(() -> hdf5(file, directive).map(Hdf5Splits::columnNames))
+        .orElseGet(() -> ParquetSplits.columnNames(file));
+  }
+
+  private Optional<TextDialect> dialect(FileDirective directive) {
     return switch (this) {
-      case FACTS -> TextSplits.of(file, directive, TextDialect.facts(directive), inputBytes);
-      case CSV -> TextSplits.of(file, directive, TextDialect.csv(directive), inputBytes);
-      case CONSISTENT_TREES ->
-          TextSplits.of(file, directive, TextDialect.consistentTrees(), inputBytes);
-      case HDF5, SUBLINK, GALACTICUS -> hdf5(file, directive).orElseThrow().splits();
-      case PARQUET -> ParquetSplits.of(file, directive, inputBytes);
+      case FACTS -> Optional.of(TextDialect.facts(directive));
+      case CSV -> Optional.of(TextDialect.csv(directive));
+      case CONSISTENT_TREES, ROCKSTAR, AHF -> Optional.of(TextDialect.haloFinder());
+      case HDF5, SUBLINK, GALACTICUS, PARQUET -> Optional.empty();
     };
   }
 

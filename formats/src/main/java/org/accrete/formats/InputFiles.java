@@ -1,12 +1,12 @@
 package org.accrete.formats;
 
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
@@ -36,6 +36,8 @@ public final class InputFiles {
           "rfc4180",
           "group",
           "nan",
+          DefaultColumn.OPTION,
+          DefaultColumn.UNREAD,
           "unsigned",
           "compress",
           "dataset",
@@ -94,25 +96,33 @@ public final class InputFiles {
       Map<String, String> options,
       InputVersions versions,
       long inputBytes) {
-    return versions.guard(versions.call(() -> cut(files, schema, options, inputBytes)));
+    FileDirective directive = new FileDirective(schema, options);
+    List<FileSplit> splits =
+        versions.call(
+            () -> DefaultColumn.splits(directive, files, each -> cut(files, each, inputBytes)));
+    return versions.guard(new SplitRows(schema, splits));
   }
 
-  private static RowSource cut(
-      List<Path> files, RelationSchema schema, Map<String, String> options, long inputBytes) {
-    ComputedColumns computed = new ComputedColumns(new FileDirective(schema, options));
+  private static List<FileSplit> cut(List<Path> files, FileDirective directive, long inputBytes) {
+    ComputedColumns computed =
+        new ComputedColumns(
+            files.isEmpty() ? directive : PartitionFolders.resolve(directive, files.getFirst()));
     FileDirective stored = computed.storedColumns();
-    Set<Path> empty =
-        files.stream()
-            .filter(file -> FileFormat.of(file, stored).lacksEveryColumn(file, stored))
-            .collect(Collectors.toSet());
+    Map<Path, FileFormat> formats = new LinkedHashMap<>();
+    files.forEach(file -> formats.put(file, FileFormat.ofInput(file, stored)));
+    Set<Path> empty = new HashSet<>();
+    formats.forEach((file, format) -> {
+      if (format.lacksEveryColumn(file, stored)) {
+        empty.add(file);
+      }
+    });
     Map<Path, List<FileSplit>> splits = new LinkedHashMap<>();
-    for (Path file : files) {
+    formats.forEach((file, format) -> {
       // If no file has the columns, they are misnamed, and reading one says so.
-      boolean skipped = empty.contains(file) && empty.size() < files.size();
-      splits.put(
-          file, skipped ? List.of() : FileFormat.of(file, stored).splits(file, stored, inputBytes));
-    }
-    return new SplitRows(schema, computed.complete(splits));
+      boolean skipped = empty.contains(file) && empty.size() < formats.size();
+      splits.put(file, skipped ? List.of() : format.splits(file, stored, inputBytes));
+    });
+    return computed.complete(splits);
   }
 
   /**
@@ -130,9 +140,16 @@ public final class InputFiles {
     }
     String pattern = options.get("filename");
     if (pattern != null) {
-      return Glob.expand(folder, pattern);
+      List<Path> found = Glob.expand(folder, pattern);
+      return found.size() == 1 && found.getFirst().equals(folder.resolve(pattern))
+          ? PartitionFolders.expand(found.getFirst())
+          : found;
     }
     Stream<Path> usual = USUAL_ENDINGS.stream().map(end -> folder.resolve(schema.relation() + end));
-    return usual.filter(Glob::exists).limit(1).toList();
+    return usual
+        .filter(Glob::exists)
+        .limit(1)
+        .flatMap(found -> PartitionFolders.expand(found).stream())
+        .toList();
   }
 }

@@ -78,7 +78,7 @@ class ComputedColumnsTest {
                 "columns=@Header/Time:@Header/Counts[1]:Mass:@Header/Code:@name")
             .rows());
     read("m:float n", "columns=Halo/Mass:@Header/Counts").fails("has 2 values", "[1]");
-    read("m:float n", "columns=Halo/Mass:@Header/Time").fails("holds float values");
+    read("m:float n", "columns=Halo/Mass:@Header/Time").fails("0.5 does not fit");
     read("m:float n", "columns=Halo/Mass:@Header/Age").fails("Age", "Code, Counts, Time");
     read("m:float n", "columns=Halo/Mass:@line").fails("no column @line", "@row");
     read("m:float n", "columns=Halo/Mass:@name[5]").fails("no number for @name[5]");

@@ -77,9 +77,14 @@ class DamagedFilesTest {
         + " columns=many/plain[0]:many/down[1]:many/text:@many/attribute_9",
     "wide_new_nested.hdf5, a, columns=haloes/SO_1600_99_mass",
     "version_2.hdf5, a b c, columns=grows_down[1]:packed_haloes/id:waves/id",
+    "views.hdf5, a b, columns=forestHalos/descendantIndex:forestHalos/hostIndex",
+    "views.hdf5, a b:float, columns=id:position[1]",
+    "arrow_types.parquet, a:unsigned b:float c:float, columns=id:position[0]:half",
     "packed.hdf5, a b, columns=shuffled_lz4:lz4"
   })
-  void hdf5Layouts(String name, String columns, String option) throws Exception {
+  void layouts(String name, String columns, String option) throws Exception {
+    copy("viewed.0.hdf5");
+    copy("viewed.1.hdf5");
     fuzz(copy(name), columns, option);
   }
 

@@ -78,7 +78,7 @@ class Hdf5Test {
   void saysWhatIsWrongWithAColumn() throws Exception {
     shapes("id", "group=long").fails("/long/id[0]: 18446744073709551615", "unsigned");
     shapes("nan:float", "group=short").fails("/short/nan[1]: NaN");
-    shapes("nan", "group=short").fails("/short/nan holds float values");
+    shapes("nan", "group=short").fails("/short/nan[1]: NaN");
     shapes("grid", "group=short").fails("[3, 2]", "Position[0]");
     shapes("a", "columns=short/grid[2]").fails("[3, 2]");
     shapes("a b", "columns=long/small:short/i8").fails("has 20000 rows but /short/i8 has 3");
@@ -117,14 +117,13 @@ class Hdf5Test {
   }
 
   @Test
-  void aVirtualDatasetSpoilsOnlyItself() throws Exception {
+  void aVirtualDatasetMayLieInItsOwnFile() throws Exception {
     assertEquals(List.of("1", "2"), TestInputs.of(sample("filters.hdf5"), "neighbour").rows());
-    TestInputs.of(sample("filters.hdf5"), "virtual").fails("/virtual is a virtual dataset");
+    assertEquals(List.of("1", "2"), TestInputs.of(sample("filters.hdf5"), "virtual").rows());
   }
 
   @Test
-  void followsNoLinkOutOfTheFile() throws Exception {
-    shapes("outside").fails("links to another file");
+  void followsNoLinkInACircle() throws Exception {
     shapes("circle").fails("circle");
   }
 

@@ -27,8 +27,10 @@ class MaskedValuesTest {
   }
 
   @Test
-  void aMaskedIntegerIsRefusedUnlessItsMaskIsReadToo() throws URISyntaxException {
-    read("id host", "nan=skip").fails("host[2]: the value is masked");
+  void aMaskedIntegerIsMissingUnlessItsMaskIsReadToo() throws URISyntaxException {
+    read("id host", "columns=id:host").fails("host[2]: the value is masked");
+    assertEquals(List.of("1|7", "2|8"), read("id host", "nan=skip").rows());
+    assertEquals(List.of("1|7", "2|8", "3|-1"), read("id host", "nan=-1").rows());
     assertEquals(List.of("7|0", "8|0", "9|1"), read("a b", "columns=host:host.mask").rows());
   }
 }

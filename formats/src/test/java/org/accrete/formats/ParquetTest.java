@@ -89,8 +89,8 @@ class ParquetTest {
     TestInputs.of(file, "big").fails("big[0]: 18446744073709551615", "Declare the column unsigned");
     TestInputs.of(file, "tiny:unsigned").fails("-3 does not fit");
     TestInputs.of(file, "odd:float").fails("9007199254740993 does not fit");
-    TestInputs.of(file, "share").fails("holds float values");
-    TestInputs.of(file, "money").fails("decimals");
+    TestInputs.of(file, "share").fails("0.25 does not fit");
+    TestInputs.of(file, "money").fails("is not an integer");
     TestInputs.of(file, "hole").fails("hole[0]: the value is null");
     TestInputs.of(file, "nan:float").fails("NaN");
     TestInputs.of(file, "absent").fails("big, wide, tiny");

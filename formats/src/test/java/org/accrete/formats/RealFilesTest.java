@@ -42,15 +42,21 @@ class RealFilesTest {
   }
 
   @Test
-  void aRegionReferenceSpoilsOnlyItsOwnDataset() {
+  void aRegionReferenceGivesTheRowsOfItsDataset() {
     String file = "merger-trees/splitForests-milliMillennium-tree4000027000000.hdf5";
-    assertEquals(1078, real(file, "halo", "format=galacticus").rows().size());
-    real(file, "descendant", "format=galacticus")
-        .fails(
-            "tree4000027000000.hdf5",
-            "/forestHalos/descendantIndex",
-            "Region references",
-            "h5copy");
+    List<String> links = real(file, "halo descendant", "format=galacticus").rows();
+    assertEquals(1078, links.size());
+    assertEquals(real(file, "nodeIndex descendentIndex", "format=galacticus").rows(), links);
+  }
+
+  @Test
+  void swiftsVirtualFileGivesTheRowsOfItsChunks() {
+    String[] options = {"group=PartType1", "columns=ParticleIDs:Coordinates[1]"};
+    TestInputs joined = real("swift/snap_0005/snap_0005.hdf5", "id y:float", options);
+    assertEquals(32_768, joined.rows().size());
+    assertEquals(
+        TestInputs.of(joined.folder().resolve("snap_0005.?.hdf5"), "id y:float", options).rows(),
+        joined.rows());
   }
 
   /** SWIFT's lossy filters, against sums of the values that h5py reads. */

@@ -87,7 +87,7 @@ class SavedTextTest {
   void aMaskHidesItsValuesAsInOtherFormats() throws IOException {
     String content = "# %ECSV 1.0\nid,mass,mass.mask\n1,5,False\n2,7,True\n";
     text(content, "id mass:float", "format=csv").fails(":4:2:", "masked", "nan=");
-    text(content, "id mass", "format=csv", "nan=skip").fails(":4:2:", "masked");
+    text(content, "id mass", "format=csv").fails(":4:2:", "masked");
     text(content, "a b", "delimiter=,", "comment=#", "headers=true", "columns=0:1").fails("masked");
     assertEquals(List.of("1|5"), text(content, "id mass:float", "format=csv", "nan=skip").rows());
     assertEquals(

@@ -6,12 +6,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.compiler.program.ColumnUse;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.core.rows.IoDirective;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
+import org.accrete.formats.DefaultColumn;
 import org.accrete.formats.InputFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -62,7 +65,16 @@ public final class InputOptions {
    * A source for each directive whose file is there, unless facts take the place of its rows. Only
    * headers are read yet.
    */
+  public List<RowSource> openToStore(ProgramFile file) {
+    return open(file, _ -> true);
+  }
+
+  /** The same for one query, which may do without a last column that it never reads. */
   public List<RowSource> open(ProgramFile file) {
+    return open(file, relation -> ColumnUse.isRead(file.program(), relation, relation.arity() - 1));
+  }
+
+  private List<RowSource> open(ProgramFile file, Predicate<Relation> needsLastColumn) {
     if (!given()) {
       return List.of();
     }
@@ -89,7 +101,8 @@ public final class InputOptions {
       List<String> columns = relation.columns().stream().map(Relation.Column::name).toList();
       RelationSchema schema = new RelationSchema(relation.name(), columns, relation.types());
       for (String pattern : patterns.getOrDefault(relation.name(), List.of())) {
-        Map<String, String> options = options(relation, relation.inputs().getFirst());
+        Map<String, String> options =
+            options(relation, relation.inputs().getFirst(), needsLastColumn);
         options.put("filename", pattern);
         sources.add(
             InputFiles.open(Path.of(""), schema, options)
@@ -99,7 +112,11 @@ public final class InputOptions {
         List<IoDirective> directives = IoDirective.ofFiles(relation.inputs());
         sources.addAll(
             InputFiles.openAll(
-                folder, schema, directives.stream().map(each -> options(relation, each)).toList()));
+                folder,
+                schema,
+                directives.stream()
+                    .map(each -> options(relation, each, needsLastColumn))
+                    .toList()));
       }
     }
     return sources;
@@ -129,7 +146,8 @@ public final class InputOptions {
     return patterns;
   }
 
-  private Map<String, String> options(Relation relation, IoDirective directive) {
+  private Map<String, String> options(
+      Relation relation, IoDirective directive, Predicate<Relation> needsLastColumn) {
     Map<String, String> options = new LinkedHashMap<>(directive.parameters());
     if (directive.namesDataset()) {
       options.keySet().removeAll(List.of("dataset", "relation"));
@@ -142,7 +160,9 @@ public final class InputOptions {
         options.put(key, value);
       }
     });
-    return options;
+    return options.containsKey(DefaultColumn.OPTION) && !needsLastColumn.test(relation)
+        ? DefaultColumn.unread(options)
+        : options;
   }
 
   private static void requireInput(Program program, String relation) {

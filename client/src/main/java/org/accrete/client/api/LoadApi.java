@@ -90,6 +90,7 @@ public record LoadApi(String id) {
    * @param scaleFactors those of its snapshots, if it has no record. With {@code types}, the source
    *     then gives it one, even if no snapshot is new.
    * @param types the particle types
+   * @param fields patterns such as {@code Group/*}; if there are none, those that are recorded
    */
   public record Simulation(
       String folder,
@@ -101,6 +102,7 @@ public record LoadApi(String id) {
       @Nullable SimulationRecord recorded,
       @Nullable Map<Integer, Double> scaleFactors,
       @Nullable List<Integer> types,
+      @Nullable List<String> fields,
       @Nullable Boolean compareEveryByte) {
     public Simulation comparingEveryByte() {
       return new Simulation(
@@ -113,6 +115,7 @@ public record LoadApi(String id) {
           recorded,
           scaleFactors,
           types,
+          fields,
           true);
     }
 

@@ -28,6 +28,9 @@ record OperatorSignature(List<TypeVariable> operands, TypeVariable result) {
           SINH,
           COSH,
           TANH,
+          ASINH,
+          ACOSH,
+          ATANH,
           FLOOR,
           CEIL,
           ROUND ->

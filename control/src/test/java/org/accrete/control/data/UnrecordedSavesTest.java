@@ -29,7 +29,8 @@ import org.junit.jupiter.api.Test;
 class UnrecordedSavesTest {
   private static final SimulationLoad RUN =
       new SimulationLoad(
-          new SimulationRecord("GADGET-4", 1, List.of(), true, Map.of(), List.of()), List.of());
+          new SimulationRecord("GADGET-4", 1, List.of(), true, Map.of(), List.of(), List.of()),
+          List.of());
 
   private final WorkingState workingState = UncommittedState.of(new ManualClock());
   private final List<DatasetEntry.StoredRelation> relations = new ArrayList<>();

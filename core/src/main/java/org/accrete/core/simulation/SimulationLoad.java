@@ -68,6 +68,8 @@ public record SimulationLoad(@Tag(1) SimulationRecord added, @Tag(2) List<Snapsh
           "State them once, with --types. If it was loaded with none, list all that the run has.");
     } else if (added.subhaloes() != relations.contains(RANKED)) {
       throw added.otherHaloes();
+    } else if (!added.fields().isEmpty()) {
+      throw added.otherFields(List.of());
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.wire.Tag;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a data set's snapshots came from.
@@ -17,6 +18,7 @@ import org.accrete.core.wire.Tag;
  * @param subhaloes whether its haloes are subhaloes, and not friends-of-friends groups
  * @param parameters those of the run that no restart changes, such as its cosmology and units
  * @param snapshots in order
+ * @param fields the patterns that chose further fields; absent from the JSON of older backups
  */
 public record SimulationRecord(
     @Tag(1) String code,
@@ -24,11 +26,21 @@ public record SimulationRecord(
     @Tag(3) List<Integer> types,
     @Tag(4) boolean subhaloes,
     @Tag(5) Map<String, String> parameters,
-    @Tag(6) List<SnapshotHeader> snapshots) {
+    @Tag(6) List<SnapshotHeader> snapshots,
+    @Tag(7) @Nullable List<String> fields) {
 
   private static final String OTHER_RUN =
       "Load another run into a data set of its own. If this one has changed, drop the data set and"
           + " load all of its snapshots again.";
+
+  public SimulationRecord {
+    fields = fields == null ? List.of() : fields;
+  }
+
+  @Override
+  public List<String> fields() {
+    return Objects.requireNonNull(fields);
+  }
 
   /** Whether two quantities are equal, given that some files hold 32-bit floats. */
   public static boolean areClose(double one, double other) {
@@ -44,7 +56,8 @@ public record SimulationRecord(
 
   /** The same run, with other snapshots. */
   public SimulationRecord with(List<SnapshotHeader> others) {
-    return new SimulationRecord(code, boxSize, types, subhaloes, parameters, List.copyOf(others));
+    return new SimulationRecord(
+        code, boxSize, types, subhaloes, parameters, List.copyOf(others), fields);
   }
 
   /** The numbers between the first snapshot and the last that are not among them. */
@@ -77,7 +90,7 @@ public record SimulationRecord(
     }
     List<SnapshotHeader> inOrder = List.copyOf(byNumber.values());
     requireOrderOfTime(inOrder);
-    return new SimulationRecord(code, boxSize, types, subhaloes, all, inOrder);
+    return new SimulationRecord(code, boxSize, types, subhaloes, all, inOrder, fields);
   }
 
   InputError otherRun(String what, Object own, Object theirs) {
@@ -100,6 +113,8 @@ public record SimulationRecord(
       throw otherRun("box size", box(), run.box());
     } else if (subhaloes != run.subhaloes) {
       throw otherHaloes();
+    } else if (!fields().equals(run.fields())) {
+      throw otherFields(run.fields());
     }
     parameters.forEach((name, value) -> {
       String theirs = Objects.requireNonNullElse(known.get(name), value);
@@ -107,6 +122,14 @@ public record SimulationRecord(
         throw otherRun(name, value, theirs);
       }
     });
+  }
+
+  InputError otherFields(List<String> theirs) {
+    return new InputError(
+        place(),
+        "the data set's other snapshots were loaded "
+            + (theirs.isEmpty() ? "without --fields" : "with --fields " + String.join(",", theirs)),
+        "Append without --fields, or drop the data set and load all of its snapshots again.");
   }
 
   InputError otherHaloes() {

@@ -40,6 +40,10 @@ public final class BlockBuilder {
     columns = new long[types.size()][capacity];
   }
 
+  int arity() {
+    return types.size();
+  }
+
   /** Sets a value of the row being built. */
   public void set(int column, long value) {
     columns[column][rows] = value;

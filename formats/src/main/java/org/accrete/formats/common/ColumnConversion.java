@@ -2,7 +2,6 @@ package org.accrete.formats.common;
 
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.function.BiFunction;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 
@@ -12,8 +11,10 @@ import org.accrete.core.rows.InputError;
  *
  * @param place the column's name in the file
  * @param stored the type that holds every value of the file's column
+ * @param significantBits those of the file's floats, if it has floats
  */
-public record ColumnConversion(Path file, String place, Type stored, DeclaredColumn column) {
+public record ColumnConversion(
+    Path file, String place, Type stored, int significantBits, DeclaredColumn column) {
   /** astropy keeps the mask of the column NAME in the column NAME.mask. */
   public static final String MASK_SUFFIX = ".mask";
 
@@ -24,8 +25,7 @@ public record ColumnConversion(Path file, String place, Type stored, DeclaredCol
 
   public ColumnConversion {
     Type declared = column.type();
-    boolean integers = stored == Type.NUMBER || stored == Type.UNSIGNED;
-    if (stored != declared && (!integers || declared == Type.SYMBOL)) {
+    if (stored != declared && (stored == Type.SYMBOL || declared == Type.SYMBOL)) {
       throw new InputError(
           file.toString(),
           place
@@ -37,13 +37,34 @@ public record ColumnConversion(Path file, String place, Type stored, DeclaredCol
     }
   }
 
+  public ColumnConversion(Path file, String place, Type stored, DeclaredColumn column) {
+    this(file, place, stored, Double.PRECISION, column);
+  }
+
+  /** Sets a column of the row being built to a number of the file, or to what stands in for NaN. */
+  public void put(long value, long row, BlockBuilder rows, int into) {
+    if (stored == Type.FLOAT && Double.isNaN(Double.longBitsToDouble(value))) {
+      putMissing("NaN is not a value", row, rows, into);
+    } else {
+      rows.set(into, stored == column.type() ? value : apply(value, row));
+    }
+  }
+
+  /** The same for a value that the file lacks. The problem is reported if nothing stands in. */
+  public void putMissing(String problem, long row, BlockBuilder rows, int into) {
+    column.putMissing(rows, into, remedy -> error(row, problem, remedy));
+  }
+
   /** Converts the value in a row of the file, counted from 0. */
   public long apply(long value, long row) {
     Type declared = column.type();
     if (stored == Type.FLOAT
-        && !column.passesNaN()
+        && column.nan().isEmpty()
         && Double.isNaN(Double.longBitsToDouble(value))) {
       throw error(row, "NaN is not a value", FileErrors.NAN_REMEDY);
+    }
+    if (stored == Type.FLOAT && declared != Type.FLOAT) {
+      return whole(Double.longBitsToDouble(value), row);
     }
     if (stored == declared || (declared == Type.NUMBER && column.wrapsUnsigned())) {
       return value;
@@ -60,25 +81,17 @@ public record ColumnConversion(Path file, String place, Type stored, DeclaredCol
     return toFloat ? Double.doubleToRawLongBits((double) value) : value;
   }
 
-  /** What stands for a value that its mask hides: NaN, if the directive says what becomes of it. */
-  public long masked(long row) {
-    return masked(column, (problem, remedy) -> error(row, problem, remedy));
-  }
-
-  /** The same for any reader, which makes its own error of a problem and its remedy. */
-  public static long masked(
-      DeclaredColumn column, BiFunction<String, String, RuntimeException> error) {
-    boolean isFloat = column.type() == Type.FLOAT;
-    if (isFloat && column.passesNaN()) {
-      return Double.doubleToRawLongBits(Double.NaN);
+  /** numpy and pandas keep integers as floats, beside other floats or a missing value. */
+  private long whole(double value, long row) {
+    if (value != Math.rint(value) || (value < 0 && column.type() == Type.UNSIGNED)) {
+      throw error(
+          row,
+          value + " does not fit a column declared " + name(column.type()),
+          "Declare the column float, and convert it in a rule if need be.");
+    } else if (Math.abs(value) >= Math.scalb(1.0, significantBits)) {
+      throw error(row, value + FileErrors.MAY_BE_ROUNDED, FileErrors.ROUNDING_REMEDY);
     }
-    throw error.apply(
-        "the value is masked",
-        isFloat
-            ? FileErrors.NAN_REMEDY
-            : "Fill it in, say with -1, or also read the column of the same name with "
-                + MASK_SUFFIX
-                + ", and test that in a rule.");
+    return (long) value;
   }
 
   public InputError error(long row, String problem, String remedy) {

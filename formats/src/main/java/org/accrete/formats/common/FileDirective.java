@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 
@@ -41,7 +43,17 @@ public record FileDirective(RelationSchema schema, Map<String, String> options) 
       throw error("unsigned cannot be " + options.get("unsigned"), "Write wrap, or leave it out.");
     }
     return new DeclaredColumn(
-        schema.types().get(column), options.containsKey("nan"), options.containsKey("unsigned"));
+        schema.types().get(column), option("nan"), options.containsKey("unsigned"));
+  }
+
+  /**
+   * The types of the rows that a reader gives. Rows that are to be skipped must still be counted,
+   * so they are marked by NaN in one more column.
+   */
+  public List<Type> readTypes() {
+    return option("nan").equals(DeclaredColumn.SKIP)
+        ? Stream.concat(schema.types().stream(), Stream.of(Type.FLOAT)).toList()
+        : schema.types();
   }
 
   public InputError error(String problem, String remedy) {

@@ -14,6 +14,11 @@ public final class FileErrors {
   public static final String NAN_REMEDY =
       "Read the file with nan=\"skip\" to drop such rows, or with a number to take its place, as in"
           + " nan=\"-1\".";
+  public static final String MAY_BE_ROUNDED = " is a float, and may have been rounded";
+  public static final String ROUNDING_REMEDY =
+      "Write ids as integers, with all their digits. If this is a quantity, declare its column"
+          + " float.";
+
   private static final int LONGEST_EXCERPT = 60;
 
   private FileErrors() {}

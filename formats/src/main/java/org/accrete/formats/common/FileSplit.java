@@ -2,6 +2,7 @@ package org.accrete.formats.common;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.accrete.core.columns.RowBlock;
 
 /** A piece of one file. It holds nothing open, and can be read any number of times. */
@@ -19,6 +20,27 @@ public interface FileSplit {
   /** No block has more rows. */
   default int mostBlockRows() {
     return Integer.MAX_VALUE;
+  }
+
+  /** The same piece, with each block changed. */
+  default FileSplit map(UnaryOperator<RowBlock> change) {
+    FileSplit piece = this;
+    return new FileSplit() {
+      @Override
+      public void read(Consumer<RowBlock> blocks) {
+        piece.read(block -> blocks.accept(change.apply(block)));
+      }
+
+      @Override
+      public long heapBytes() {
+        return piece.heapBytes();
+      }
+
+      @Override
+      public int mostBlockRows() {
+        return piece.mostBlockRows();
+      }
+    };
   }
 
   /** Reads the piece, unless its format says how long it is. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
@@ -34,6 +35,8 @@ public final class InputVersions {
   private final FileOpener opener;
   private final Map<Path, FileVersion> versions = new ConcurrentHashMap<>();
 
+  private final Set<Path> linked = ConcurrentHashMap.newKeySet();
+
   /** Notes the version that each of the files has now. */
   public InputVersions(List<Path> files, FileOpener opener) {
     this.opener = opener;
@@ -53,6 +56,19 @@ public final class InputVersions {
           reading.input.requireSameOnceOpened(file, found);
           return FileChannel.open(found);
         });
+  }
+
+  /** Notes that one of the input's files keeps rows in this other one. */
+  public static void link(Path file) {
+    if (READING.isBound()) {
+      READING.get().input.requireUnchanged(file);
+      READING.get().input.linked.add(file);
+    }
+  }
+
+  /** These files, and those in which they have been found to keep rows. */
+  public List<Path> withLinked(List<Path> files) {
+    return Stream.concat(files.stream(), linked.stream().sorted()).distinct().toList();
   }
 
   /** The version that one of the files had at first. */

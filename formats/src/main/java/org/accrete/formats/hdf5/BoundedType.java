@@ -63,6 +63,9 @@ final class BoundedType {
     if (kind == OPAQUE && bytes.get(start + 1) == 0) {
       // jHDF needs a tag, and h5py writes none. A reference is as short, and is no column either.
       bytes.putInt(start, 1 << 4 | REFERENCE);
+    } else if (kind == REFERENCE) {
+      // jHDF refuses a reference to a region, which its size tells from one to an object.
+      bytes.putInt(start, 1 << 4 | REFERENCE);
     } else if (kind == OPAQUE) {
       // jHDF also needs a zero at its end, which a tag that fills its room lacks.
       bytes.put(start + HEADER_BYTES + Byte.toUnsignedInt(bytes.get(start + 1)) - 1, (byte) 0);

@@ -10,6 +10,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.InputVersions;
@@ -41,6 +45,9 @@ public final class Hdf5File implements AutoCloseable {
 
   private final ReaderGuard guard;
   private final HdfBackingStorage file;
+
+  private final Map<String, Hdf5File> linked = new HashMap<>();
+  private final List<Hdf5File> opened = new ArrayList<>();
 
   private Hdf5File(ReaderGuard guard, HdfBackingStorage file) {
     this.guard = guard;
@@ -104,11 +111,45 @@ public final class Hdf5File implements AutoCloseable {
   }
 
   public Hdf5Object root() {
-    return Hdf5Object.root(guard, file);
+    return Hdf5Object.root(this);
+  }
+
+  ReaderGuard guard() {
+    return guard;
+  }
+
+  HdfBackingStorage storage() {
+    return file;
+  }
+
+  /** A file that one of this one's links names. It stays open for as long as this one does. */
+  Hdf5File linked(String name) {
+    return linked.computeIfAbsent(name, this::openBeside);
+  }
+
+  /**
+   * Opens a file that this one names, through the input's opener, so a node reads it only if it
+   * may. A relative name starts from this file's folder, and "." is this file. It is closed with
+   * this one at the latest.
+   */
+  Hdf5File openBeside(String name) {
+    Path other = name.equals(".") ? guard.file() : guard.file().resolveSibling(name);
+    try {
+      InputVersions.link(other);
+    } catch (InputError unusable) {
+      throw new InputError(
+          guard.file().toString(),
+          "it keeps rows in "
+              + String.valueOf(unusable.getMessage()).lines().findFirst().orElse(name),
+          "Copy the files that it refers to with it.");
+    }
+    opened.add(open(other));
+    return opened.getLast();
   }
 
   @Override
   public void close() {
+    opened.forEach(Hdf5File::close);
     file.close();
   }
 }

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A group or a dataset, read only when it is asked for. jHDF's own groups parse every child at
- * once, so one that it cannot read (a virtual dataset, a region reference) would hide all the
- * others. They also follow links into other files, which the user may not be allowed to read.
+ * once, so one that it cannot read would hide all the others. They also follow links into other
+ * files without asking whether the user may read those.
  */
 public final class Hdf5Object {
   private static final int MOST_LINKS = 16;
@@ -36,8 +36,9 @@ public final class Hdf5Object {
 
   private record Soft(String path) implements Target {}
 
-  private record External() implements Target {}
+  private record External(String file, String path) implements Target {}
 
+  private final Hdf5File owner;
   private final ReaderGuard guard;
   private final HdfBackingStorage file;
   private final String path;
@@ -46,25 +47,30 @@ public final class Hdf5Object {
   private @Nullable Map<String, Hdf5Attribute> attributes;
   private @Nullable Map<String, Target> links;
 
-  private Hdf5Object(ReaderGuard guard, HdfBackingStorage file, String path, long headerAddress) {
-    this.guard = guard;
-    this.file = file;
+  private Hdf5Object(Hdf5File owner, String path, long headerAddress) {
+    this.owner = owner;
+    guard = owner.guard();
+    file = owner.storage();
     this.path = path;
     this.headerAddress = headerAddress;
   }
 
-  static Hdf5Object root(ReaderGuard guard, HdfBackingStorage file) {
+  static Hdf5Object root(Hdf5File owner) {
+    HdfBackingStorage file = owner.storage();
     long address =
-        guard.call(
-            "the file",
-            () ->
-                file.getSuperblock() instanceof Superblock.SuperblockV0V1 old
-                    ? SymbolTable.entryAt(
-                            file, old.getRootGroupSymbolTableAddress() - old.getBaseAddressByte())
-                        .header()
-                    : ((Superblock.SuperblockV2V3) file.getSuperblock())
-                        .getRootGroupObjectHeaderAddress());
-    return new Hdf5Object(guard, file, "", address);
+        owner
+            .guard()
+            .call(
+                "the file",
+                () ->
+                    file.getSuperblock() instanceof Superblock.SuperblockV0V1 old
+                        ? SymbolTable.entryAt(
+                                file,
+                                old.getRootGroupSymbolTableAddress() - old.getBaseAddressByte())
+                            .header()
+                        : ((Superblock.SuperblockV2V3) file.getSuperblock())
+                            .getRootGroupObjectHeaderAddress());
+    return new Hdf5Object(owner, "", address);
   }
 
   /** The path from the root, such as {@code /PartType1/ParticleIDs}. */
@@ -102,16 +108,16 @@ public final class Hdf5Object {
     if (!isDataset()) {
       throw error(path() + " is not a dataset", "Name a dataset in it, as Group/Dataset.");
     }
-    try {
-      return guard.call(path(), () -> Hdf5Dataset.of(path(), file, header()));
-    } catch (InputError unreadable) {
-      if (String.valueOf(unreadable.getMessage()).contains("Virtual storage")) {
-        throw error(
-            path() + " is a virtual dataset, whose rows are in other files",
-            "Load those files instead, with a pattern such as snap_0001.*.hdf5.");
-      }
-      throw unreadable;
-    }
+    return guard.call(path(), () -> Hdf5Dataset.of(path(), file, header()));
+  }
+
+  Hdf5File owner() {
+    return owner;
+  }
+
+  /** The object that a reference here leads to. It has no path of its own, and takes this one. */
+  Hdf5Object referent(long address) {
+    return new Hdf5Object(owner, path, address);
   }
 
   DataType elementType() {
@@ -127,7 +133,7 @@ public final class Hdf5Object {
   }
 
   private Optional<Hdf5Object> find(String relative, int linksFollowed) {
-    Optional<Hdf5Object> found = Optional.of(relative.startsWith("/") ? root(guard, file) : this);
+    Optional<Hdf5Object> found = Optional.of(relative.startsWith("/") ? root(owner) : this);
     for (String step : relative.split("/", -1)) {
       found = step.isEmpty() ? found : found.flatMap(group -> group.child(step, linksFollowed));
     }
@@ -138,16 +144,17 @@ public final class Hdf5Object {
     String childPath = path.isEmpty() ? name : path + "/" + name;
     return switch (links().get(name)) {
       case null -> Optional.empty();
-      case Hard(long address) -> Optional.of(new Hdf5Object(guard, file, childPath, address));
+      case Hard(long address) -> Optional.of(new Hdf5Object(owner, childPath, address));
       case Soft(String target) when linksFollowed < MOST_LINKS -> find(target, linksFollowed + 1);
+      case External(String other, String target) when linksFollowed < MOST_LINKS ->
+          owner.linked(other).root().find(target, linksFollowed + 1);
       default ->
           throw error(
-              "/" + childPath + " links to another file, or in a circle",
-              "Load the file that holds the data itself.");
+              "/" + childPath + " links in a circle", "Load the file that holds the data itself.");
     };
   }
 
-  private Hdf5Header header() {
+  Hdf5Header header() {
     if (parsedHeader == null) {
       parsedHeader = guard.call(path(), () -> new Hdf5Header(file, headerAddress));
     }
@@ -240,7 +247,7 @@ public final class Hdf5Object {
           switch (link.getLinkType()) {
             case HARD -> new Hard(link.getHardLinkAddress());
             case SOFT -> new Soft(link.getSoftLink());
-            case EXTERNAL -> new External();
+            case EXTERNAL -> new External(link.getExternalFile(), link.getExternalPath());
           });
     }
     return found;

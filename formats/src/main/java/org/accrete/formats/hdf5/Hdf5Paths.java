@@ -46,6 +46,17 @@ record Hdf5Paths(Hdf5Object root, FileDirective directive, TreeFormatPreset pres
     return columns;
   }
 
+  /** The names in the directive's group, or those of its members if it is a compound dataset. */
+  List<String> namesInGroup() {
+    if (!has(root, absolute(""))) {
+      return List.of();
+    }
+    Hdf5Object group = walk(absolute(""));
+    return group.isDataset()
+        ? membersOf(group).stream().map(CompoundDataMember::getName).toList()
+        : group.names();
+  }
+
   /** Whether the file has any of the columns. Codes leave all of them out of an empty chunk. */
   boolean hasAnyColumn() {
     return directive.wantedColumns().stream()
@@ -69,25 +80,40 @@ record Hdf5Paths(Hdf5Object root, FileDirective directive, TreeFormatPreset pres
 
   private Hdf5Column column(ColumnPath path, DeclaredColumn declared) {
     Hdf5Object parent = walk(absolute(path.parent));
-    if (parent.isDataset() && parent.elementType() instanceof CompoundDataType type) {
-      List<CompoundDataMember> members = type.getMembers();
-      int found = names(members.stream().map(CompoundDataMember::getName).toList()).find(path.name);
-      Hdf5Column column =
-          new Hdf5Column(parent, Optional.of(members.get(found)), path.component, declared);
-      String mask = members.get(found).getName() + ColumnConversion.MASK_SUFFIX;
-      if (!isWanted(path.parent, mask)) {
-        members.stream().filter(member -> member.getName().equals(mask)).forEach(column::maskWith);
-      }
-      return column;
+    if (parent.isDataset() && Hdf5View.typeOf(parent) instanceof CompoundDataType) {
+      return Hdf5Column.of(
+          parent, path.component, (stored, component) -> member(stored, path, component, declared));
     }
     Hdf5Object dataset = child(parent, path.name);
-    Hdf5Column column = Hdf5Column.of(dataset, path.component, declared);
     List<String> names = parent.names();
     String mask = names.get(names(names).find(path.name)) + ColumnConversion.MASK_SUFFIX;
+    return parent
+        .find(mask)
+        .filter(_ -> !isWanted(path.parent, mask))
+        .map(flags -> MaskedColumn.of(dataset, path.component, declared, flags))
+        .orElseGet(() -> Hdf5Column.of(dataset, path.component, declared));
+  }
+
+  private Hdf5Column member(
+      Hdf5Object dataset, ColumnPath path, int component, DeclaredColumn declared) {
+    List<CompoundDataMember> members = membersOf(dataset);
+    CompoundDataMember found =
+        members.get(
+            names(members.stream().map(CompoundDataMember::getName).toList()).find(path.name));
+    StoredColumn column = new StoredColumn(dataset, Optional.of(found), component, declared);
+    String mask = found.getName() + ColumnConversion.MASK_SUFFIX;
     if (!isWanted(path.parent, mask)) {
-      parent.find(mask).ifPresent(column::maskWith);
+      members.stream()
+          .filter(member -> member.getName().equals(mask))
+          .forEach(flags -> column.maskWith(flags, component));
     }
     return column;
+  }
+
+  private static List<CompoundDataMember> membersOf(Hdf5Object dataset) {
+    return Hdf5View.typeOf(dataset) instanceof CompoundDataType type
+        ? type.getMembers()
+        : List.of();
   }
 
   private boolean isWanted(String parent, String name) {

@@ -41,6 +41,17 @@ public record Hdf5Splits(Path path, FileDirective directive, TreeFormatPreset pr
   }
 
   public List<FileSplit> splits() {
+    return preset.equals(TreeFormatPreset.GALACTICUS)
+        ? ExpansionFactors.splits(
+            directive, columnNames(), stored -> new Hdf5Splits(path, stored, preset).ranges())
+        : ranges();
+  }
+
+  public List<String> columnNames() {
+    return using(Hdf5Paths::namesInGroup);
+  }
+
+  private List<FileSplit> ranges() {
     int blockRows = RowSource.blockRows(directive.schema().arity());
     long rows = using(paths -> countRows(paths.columns(), blockRows));
     long splitRows = RowSource.splitSize(rows, FileSplit.FEWEST_ROWS, blockRows);
@@ -63,6 +74,7 @@ public record Hdf5Splits(Path path, FileDirective directive, TreeFormatPreset pr
 
   private long countRows(List<Hdf5Column> columns, long blockRows) {
     for (Hdf5Column column : columns) {
+      column.checkSources();
       Hdf5Column first = columns.getFirst();
       if (column.rows() != first.rows()) {
         throw new InputError(
@@ -82,7 +94,7 @@ public record Hdf5Splits(Path path, FileDirective directive, TreeFormatPreset pr
   private void read(long from, long to, Consumer<RowBlock> blocks) {
     try (Hdf5File file = Hdf5File.open(path)) {
       List<Hdf5Column> columns = new Hdf5Paths(file.root(), directive, preset).columns();
-      BlockBuilder rows = new BlockBuilder(directive.schema().types(), blocks);
+      BlockBuilder rows = new BlockBuilder(directive.readTypes(), blocks);
       for (long row = from; row < to; row++) {
         for (int column = 0; column < columns.size(); column++) {
           columns.get(column).copy(row, rows, column);

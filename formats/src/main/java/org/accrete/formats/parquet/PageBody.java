@@ -15,10 +15,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
-import java.util.OptionalInt;
 import java.util.PrimitiveIterator;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
@@ -28,9 +26,14 @@ import org.apache.parquet.format.PageHeader;
  * A page's values, decompressed. The library's own page readers allocate whatever the lengths in a
  * page say. Here nothing is allocated but what {@link PageExtent} counts.
  *
- * @param firstNull if there is one, the values must not be read
+ * @param count how many values it has. A null is an entry of the page, but has no value.
+ * @param definitions each entry's definition level; none if the column has no nulls or lists
+ * @param repetitions each entry's repetition level, which is 0 where a row begins; none without
+ *     lists
  */
-record PageBody(ByteBuffer values, int count, Encoding encoding, OptionalInt firstNull) {
+@SuppressWarnings("ArrayRecordComponent")
+record PageBody(
+    ByteBuffer values, int count, Encoding encoding, int[] definitions, int[] repetitions) {
   /** Writers use 128 to 2,048. */
   private static final int MOST_BLOCK_VALUES = 1 << 20;
 
@@ -54,11 +57,13 @@ record PageBody(ByteBuffer values, int count, Encoding encoding, OptionalInt fir
           "the page at byte " + page.offset() + " fails its checksum");
     }
     int presentLevel = page.dictionary() ? 0 : column.maxDefinitionLevel();
+    int listDepth = page.dictionary() ? 0 : column.maxRepetitionLevel();
+    ByteBuffer repeats;
     ByteBuffer levels;
     ByteBuffer values;
     if (page.hasPlainLevels()) {
       DataPageHeaderV2 layout = header.getData_page_header_v2();
-      take(body, layout.getRepetition_levels_byte_length());
+      repeats = take(body, layout.getRepetition_levels_byte_length());
       levels = take(body, layout.getDefinition_levels_byte_length());
       values =
           (layout.isSetIs_compressed() && !layout.isIs_compressed()) || !body.hasRemaining()
@@ -67,13 +72,20 @@ record PageBody(ByteBuffer values, int count, Encoding encoding, OptionalInt fir
                   PageCompression.undo(codec, body, page.plainBytes() - body.position()));
     } else {
       values = ByteBuffer.wrap(PageCompression.undo(codec, body, page.plainBytes()));
+      repeats = take(values, listDepth > 0 ? values.order(ByteOrder.LITTLE_ENDIAN).getInt() : 0);
       levels = take(values, presentLevel > 0 ? values.order(ByteOrder.LITTLE_ENDIAN).getInt() : 0);
+    }
+    int[] definitions = levels(levels, page.values(), presentLevel);
+    int present = page.values();
+    for (int level : definitions) {
+      present -= level == presentLevel ? 0 : 1;
     }
     return new PageBody(
         values.order(ByteOrder.LITTLE_ENDIAN),
-        page.values(),
+        present,
         page.encoding(),
-        firstNull(levels, page.values(), presentLevel));
+        definitions,
+        levels(repeats, page.values(), listDepth));
   }
 
   /** Whether the values are positions in the column's dictionary. */
@@ -109,9 +121,10 @@ record PageBody(ByteBuffer values, int count, Encoding encoding, OptionalInt fir
   }
 
   /** Strings that share prefixes can be far larger than their page, so all are made one by one. */
-  Strings strings() throws IOException {
+  Strings strings(ColumnSchema column) throws IOException {
+    boolean isFixed = column.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY;
     return switch (encoding) {
-      case PLAIN -> () -> next(values.getInt());
+      case PLAIN -> () -> next(isFixed ? column.typeLength() : values.getInt());
       case DELTA_LENGTH_BYTE_ARRAY -> {
         PrimitiveIterator.OfInt lengths = deltas();
         yield () -> next(lengths.nextInt());
@@ -185,13 +198,10 @@ record PageBody(ByteBuffer values, int count, Encoding encoding, OptionalInt fir
     throw new IOException("a page is damaged");
   }
 
-  private static OptionalInt firstNull(ByteBuffer encoded, int count, int presentLevel)
-      throws IOException {
-    if (presentLevel == 0) {
-      return OptionalInt.empty();
-    }
-    int[] levels = runs(encoded, Integer.SIZE - Integer.numberOfLeadingZeros(presentLevel), count);
-    return IntStream.range(0, count).filter(row -> levels[row] != presentLevel).findFirst();
+  private static int[] levels(ByteBuffer encoded, int count, int greatest) throws IOException {
+    return greatest == 0
+        ? new int[0]
+        : runs(encoded, Integer.SIZE - Integer.numberOfLeadingZeros(greatest), count);
   }
 
   /** Parquet's mixture of runs and packed bits. */

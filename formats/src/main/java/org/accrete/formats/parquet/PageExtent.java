@@ -2,7 +2,6 @@ package org.accrete.formats.parquet;
 
 import static org.accrete.formats.parquet.ParquetFooter.require;
 
-import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -86,9 +85,13 @@ record PageExtent(long offset, int bytes, PageHeader header) {
 
   /** The heap that its values take once they are decoded. */
   long decodedBytes(ColumnSchema column) {
-    long levels = column.maxDefinitionLevel() > 0 ? (long) values() * Integer.BYTES : 0;
+    long levels =
+        (long) values()
+            * Integer.BYTES
+            * (Integer.signum(column.maxDefinitionLevel())
+                + Integer.signum(column.maxRepetitionLevel()));
     return levels
-        + (column.type() == PhysicalType.BYTE_ARRAY
+        + (ParquetField.holdsBytes(column)
             ? (long) values() * BYTES_PER_STRING + Math.max(bytes, plainBytes())
             : (long) values() * Long.BYTES);
   }

@@ -2,44 +2,27 @@ package org.accrete.formats.parquet;
 
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
-import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.IntToLongFunction;
 import org.accrete.core.columns.Type;
-import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.BlockBuilder;
-import org.accrete.formats.common.ColumnConversion;
-import org.accrete.formats.common.DeclaredColumn;
 import org.jspecify.annotations.Nullable;
 
 /** One column of one row group, read a value at a time. It holds one page, and its dictionary. */
 final class ParquetColumn {
-  /** A column of the file that the relation wants, and the column that masks its values. */
-  record Choice(ColumnSchema schema, ColumnConversion conversion, Optional<Choice> mask) {
-    static Choice of(
-        Path file, ColumnSchema schema, DeclaredColumn declared, Optional<ColumnSchema> mask) {
-      return new Choice(
-          schema,
-          new ColumnConversion(
-              file, schema.fieldPath().toString(), storedType(file, schema), declared),
-          mask.map(flags -> of(file, flags, DeclaredColumn.strict(Type.NUMBER), Optional.empty())));
-    }
-  }
-
   private static final PageBody.Strings NO_STRINGS = () -> new byte[0];
 
   private final ColumnSchema schema;
-  private final ColumnConversion conversion;
+  private final ParquetField field;
+  private final boolean holdsBytes;
+  private final boolean holdsLists;
   private final ColumnMetaData chunk;
   private final FileChannel file;
   private final long end;
@@ -58,17 +41,24 @@ final class ParquetColumn {
   private List<byte[]> dictionaryStrings = List.of();
   private IntToLongFunction numbers = _ -> 0;
   private PageBody.Strings strings = NO_STRINGS;
-  private int pageRows;
+  private int[] definitions = {};
+  private int[] repetitions = {};
+  private int entries;
+  private int entry;
+
+  /** The page's next value. It lags behind {@link #entry} by the nulls that have been passed. */
   private int next;
 
-  ParquetColumn(Choice choice, FileChannel file, RowGroup group) throws IOException {
+  ParquetColumn(ParquetField choice, FileChannel file, RowGroup group) throws IOException {
     schema = choice.schema();
-    conversion = choice.conversion();
+    field = choice;
+    holdsBytes = ParquetField.holdsBytes(schema);
+    holdsLists = schema.maxRepetitionLevel() > 0;
     ColumnChunk stored = group.columns().get(schema.columnIndex());
     chunk = stored.metaData();
     this.file = file;
     mask =
-        conversion.stored() == Type.UNSIGNED && schema.type() == PhysicalType.INT32
+        field.conversion().stored() == Type.UNSIGNED && schema.type() == PhysicalType.INT32
             ? 0xFFFFFFFFL
             : -1L;
     nextPage = stored.chunkStartOffset();
@@ -85,7 +75,9 @@ final class ParquetColumn {
         + columns.stream().mapToLong(column -> column.decodingBytes).max().orElse(0);
   }
 
-  /** The pages must fill the chunk exactly, and hold one value for each of the group's rows. */
+  /**
+   * The pages must fill the chunk exactly, and hold a value or a list for each of the group's rows.
+   */
   private void measurePages(long rows) throws IOException {
     ParquetFooter.require(
         nextPage > 0 && nextPage < end && end < file.size(), "a column lies outside the file");
@@ -105,39 +97,114 @@ final class ParquetColumn {
     }
     heldBytes += largest;
     ParquetFooter.require(
-        at == end && values == rows && chunk.numValues() == rows,
+        at == end && (holdsLists ? values >= rows : values == rows) && chunk.numValues() == values,
         "the pages of " + chunk.pathInSchema() + " disagree with the footer");
   }
 
-  /** Copies the next value, which is that of row {@code position} of the file. */
+  /** Copies the value of the next row, which is row {@code position} of the file. */
   void copy(long position, BlockBuilder rows, int column) throws IOException {
-    if (masking != null && masking.nextNumber(position) != 0) {
-      rows.set(column, conversion.masked(position));
-      nextNumber(position);
-    } else if (conversion.stored() == Type.SYMBOL) {
-      loadPages(position);
-      rows.setSymbol(column, strings.next());
-      next++;
-    } else {
-      rows.set(column, conversion.apply(nextNumber(position), position));
+    boolean isMasked = masking != null && masking.nextFlag();
+    if (!seekElement()) {
+      field
+          .conversion()
+          .putMissing("the list has no element " + field.element(), position, rows, column);
+      return;
     }
+    if (isMasked || isNull()) {
+      field
+          .conversion()
+          .putMissing(
+              isMasked ? "the value is masked" : "the value is null", position, rows, column);
+      skipEntry();
+    } else if (holdsBytes) {
+      field.put(nextBytes(), position, rows, column);
+    } else {
+      field.put(nextNumber(), position, rows, column);
+    }
+    skipRestOfList();
   }
 
-  private long nextNumber(long position) throws IOException {
-    loadPages(position);
+  /** Passes over the next row, and returns how many entries it has. */
+  long skipRow() throws IOException {
+    loadPages();
+    skipEntry();
+    return 1 + skipRestOfList();
+  }
+
+  private boolean nextFlag() throws IOException {
+    if (!seekElement()) {
+      return false;
+    }
+    boolean flag = !isNull() && numbers.applyAsLong(next) != 0;
+    skipEntry();
+    skipRestOfList();
+    return flag;
+  }
+
+  /** Moves to the wanted entry of the next row, or past that row if its list is too short. */
+  private boolean seekElement() throws IOException {
+    loadPages();
+    for (int element = 0; element < field.element(); element++) {
+      skipEntry();
+      if (!continuesList()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private long skipRestOfList() throws IOException {
+    long skipped = 0;
+    for (; holdsLists && continuesList(); skipped++) {
+      skipEntry();
+    }
+    return skipped;
+  }
+
+  /** A list may go on in the next page. */
+  private boolean continuesList() throws IOException {
+    while (entry == entries && nextPage < end) {
+      loadPage();
+    }
+    return entry < entries && repetitions[entry] != 0;
+  }
+
+  private boolean isNull() {
+    return definitions.length > 0 && definitions[entry] != schema.maxDefinitionLevel();
+  }
+
+  private void skipEntry() throws IOException {
+    if (!isNull()) {
+      strings.next();
+      next++;
+    }
+    entry++;
+  }
+
+  private byte[] nextBytes() throws IOException {
+    byte[] bytes = strings.next();
+    next++;
+    entry++;
+    return bytes;
+  }
+
+  private long nextNumber() {
+    entry++;
     return numbers.applyAsLong(next++) & mask;
   }
 
-  private void loadPages(long position) throws IOException {
-    while (next == pageRows) {
-      loadPage(position);
+  private void loadPages() throws IOException {
+    while (entry == entries) {
+      loadPage();
     }
   }
 
-  private void loadPage(long position) throws IOException {
+  private void loadPage() throws IOException {
     // The last page can be collected while the next is decoded.
     numbers = _ -> 0;
     strings = NO_STRINGS;
+    definitions = new int[0];
+    repetitions = definitions;
     PageExtent extent = PageExtent.at(file, nextPage, end);
     nextPage = extent.end();
     if (extent.values() == 0) {
@@ -148,57 +215,37 @@ final class ParquetColumn {
       takeDictionary(page);
       return;
     }
-    refuseNull(page.firstNull(), position);
-    pageRows = extent.values();
+    definitions = page.definitions();
+    repetitions = page.repetitions();
+    entries = extent.values();
+    entry = 0;
     next = 0;
+    if (page.count() > 0) {
+      takeValues(page);
+    }
+  }
+
+  private void takeValues(PageBody page) throws IOException {
     if (page.refersToDictionary()) {
       int[] positions = page.positions();
       numbers = row -> dictionaryNumbers.applyAsLong(positions[row]);
-      strings = () -> dictionaryStrings.get(positions[next]);
-    } else if (conversion.stored() == Type.SYMBOL) {
-      strings = page.strings();
+      strings = holdsBytes ? () -> dictionaryStrings.get(positions[next]) : NO_STRINGS;
+    } else if (holdsBytes) {
+      strings = page.strings(schema);
     } else {
       numbers = page.numbers(schema.type());
     }
   }
 
   private void takeDictionary(PageBody page) throws IOException {
-    if (conversion.stored() != Type.SYMBOL) {
+    if (!holdsBytes) {
       dictionaryNumbers = page.numbers(schema.type());
       return;
     }
-    PageBody.Strings entries = page.strings();
+    PageBody.Strings words = page.strings(schema);
     dictionaryStrings = new ArrayList<>(page.count());
     while (dictionaryStrings.size() < page.count()) {
-      dictionaryStrings.add(entries.next());
+      dictionaryStrings.add(words.next());
     }
-  }
-
-  private void refuseNull(OptionalInt row, long firstRow) {
-    if (row.isPresent()) {
-      throw conversion.error(
-          firstRow + row.getAsInt(),
-          "the value is null",
-          "Drop such rows, or fill them in, say with -1.");
-    }
-  }
-
-  private static Type storedType(Path file, ColumnSchema schema) {
-    LogicalType meaning = schema.logicalType();
-    boolean unsigned = meaning instanceof LogicalType.IntType integer && !integer.isSigned();
-    InputError unsupported =
-        new InputError(
-            file.toString(),
-            schema.fieldPath() + " holds lists, decimals or values of a fixed length",
-            "Write it as plain integers, floats or strings, or leave it out.");
-    if (schema.maxRepetitionLevel() > 0 || meaning instanceof LogicalType.DecimalType) {
-      throw unsupported;
-    }
-    return switch (schema.type()) {
-      case BOOLEAN, INT32, INT64 -> unsigned ? Type.UNSIGNED : Type.NUMBER;
-      case FLOAT, DOUBLE -> Type.FLOAT;
-      case BYTE_ARRAY -> Type.SYMBOL;
-      case INT96, FIXED_LEN_BYTE_ARRAY -> throw unsupported;
-    };
   }
 }

@@ -1,7 +1,6 @@
 package org.accrete.formats.parquet;
 
 import dev.hardwood.metadata.FileMetaData;
-import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
@@ -10,14 +9,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.BlockBuilder;
-import org.accrete.formats.common.ColumnConversion;
-import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.FileSplit;
@@ -91,7 +87,7 @@ public final class ParquetSplits {
 
     private List<ParquetColumn> columns(FileChannel file, RowGroup group) throws IOException {
       List<ParquetColumn> columns = new ArrayList<>();
-      for (ParquetColumn.Choice choice : chosen) {
+      for (ParquetField choice : chosen) {
         columns.add(new ParquetColumn(choice, file, group));
       }
       if (ParquetColumn.heapBytes(columns) > MOST_HEAP_BYTES) {
@@ -103,23 +99,21 @@ public final class ParquetSplits {
 
   private final ReaderGuard guard;
   private final List<Type> types;
-  private final List<ParquetColumn.Choice> chosen;
+  private final List<ParquetField> chosen;
   private final long blockRows;
 
   private ParquetSplits(
       ReaderGuard guard, FileDirective directive, FileMetaData footer, long inputRows) {
     this.guard = guard;
-    types = directive.schema().types();
-    chosen = choose(guard.file(), FileSchema.fromSchemaElements(footer.schema()), directive);
+    types = directive.readTypes();
+    chosen = ParquetField.choose(guard.file(), columnsOf(footer), directive);
     blockRows =
         RowSource.splitSize(inputRows, FileSplit.FEWEST_ROWS, RowSource.blockRows(types.size()));
   }
 
   /** {@code inputBytes} is the size of all the input's files: a larger input gets larger splits. */
   public static List<FileSplit> of(Path path, FileDirective directive, long inputBytes) {
-    ReaderGuard guard =
-        new ReaderGuard(
-            path, "Parquet", "Check that it was written whole. " + FileErrors.COPY_AGAIN);
+    ReaderGuard guard = guard(path);
     return guard.call(
         "the file",
         () -> {
@@ -155,28 +149,25 @@ public final class ParquetSplits {
     return ranges;
   }
 
-  private static List<ParquetColumn.Choice> choose(
-      Path file, FileSchema schema, FileDirective directive) {
-    List<ColumnSchema> stored = schema.getColumns();
-    ColumnNames names =
-        new ColumnNames(
-            file, stored.stream().map(column -> column.fieldPath().toString()).toList());
-    List<String> wanted = directive.wantedColumns();
-    ParquetEncoder.requireColumns(directive);
-    List<Integer> found = names.findOrCount(wanted);
-    List<ParquetColumn.Choice> choices = new ArrayList<>();
-    for (int position : found) {
-      ColumnSchema column = stored.get(position);
-      int mask = names.names().indexOf(column.fieldPath() + ColumnConversion.MASK_SUFFIX);
-      boolean isMasked =
-          mask >= 0 && stored.get(mask).type() == PhysicalType.BOOLEAN && !found.contains(mask);
-      choices.add(
-          ParquetColumn.Choice.of(
-              file,
-              column,
-              directive.declared(choices.size()),
-              isMasked ? Optional.of(stored.get(mask)) : Optional.empty()));
-    }
-    return choices;
+  public static List<String> columnNames(Path path) {
+    return guard(path)
+        .call(
+            "the file",
+            () -> {
+              try (FileChannel file = InputVersions.open(path)) {
+                return columnsOf(ParquetFooter.read(path, file)).stream()
+                    .map(ParquetField::nameOf)
+                    .toList();
+              }
+            });
+  }
+
+  static List<ColumnSchema> columnsOf(FileMetaData footer) {
+    return FileSchema.fromSchemaElements(footer.schema()).getColumns();
+  }
+
+  static ReaderGuard guard(Path path) {
+    return new ReaderGuard(
+        path, "Parquet", "Check that it was written whole. " + FileErrors.COPY_AGAIN);
   }
 }

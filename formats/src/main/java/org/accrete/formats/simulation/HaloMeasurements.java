@@ -5,6 +5,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import org.accrete.core.columns.Type;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.SplitRows;
@@ -48,16 +49,21 @@ record HaloMeasurements(
   private void copy(
       long from, long to, LongUnaryOperator numbers, List<JoinedColumn> values, BlockBuilder rows) {
     for (long row = from; row < to; row++) {
-      boolean measured = true;
-      for (int column = 0; column < values.size(); column++) {
-        long bits = values.get(column).get(row);
-        measured &= !Double.isNaN(Double.longBitsToDouble(bits));
-        rows.set(column + 1, bits);
-      }
-      if (measured) {
+      if (put(values, Type.FLOAT, row, rows, 1)) {
         rows.set(0, SimulationRelations.haloId(snapshot, numbers.applyAsLong(row)));
         rows.endRow();
       }
     }
+  }
+
+  /** Sets the row being built from its {@code first} column on. False if a value is NaN. */
+  static boolean put(List<JoinedColumn> values, Type type, long row, BlockBuilder rows, int first) {
+    boolean measured = true;
+    for (int column = 0; column < values.size(); column++) {
+      long bits = values.get(column).get(row);
+      measured &= type != Type.FLOAT || !Double.isNaN(Double.longBitsToDouble(bits));
+      rows.set(first + column, bits);
+    }
+    return measured;
   }
 }

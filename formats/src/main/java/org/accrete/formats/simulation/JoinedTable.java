@@ -28,6 +28,11 @@ record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int i
   /** Adds the rows that follow from a range of the table's. */
   interface RangeReader {
     void read(long from, long to, OpenColumns columns, BlockBuilder rows);
+
+    /** What it takes beyond {@link #readingBytes}. */
+    default long extraHeapBytes() {
+      return 0;
+    }
   }
 
   private record Range(
@@ -44,7 +49,7 @@ record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int i
 
     @Override
     public long heapBytes() {
-      return table.readingBytes();
+      return table.readingBytes() + reader.extraHeapBytes();
     }
   }
 
@@ -92,7 +97,7 @@ record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int i
     return inFirstChunk(dataset, Hdf5Column::components).orElse(0L);
   }
 
-  private <T> Optional<T> inFirstChunk(String dataset, Function<Hdf5Object, T> use) {
+  <T> Optional<T> inFirstChunk(String dataset, Function<Hdf5Object, T> use) {
     for (ChunkHeader header : rowsIn(chunks.header()) > 0 ? List.of(chunks.header()) : headers()) {
       if (rowsIn(header) > 0) {
         try (Hdf5File file = Hdf5File.open(header.file())) {

@@ -2,6 +2,7 @@ package org.accrete.formats.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.core.columns.Type;
 import org.accrete.formats.common.DeclaredColumn;
 import org.accrete.formats.hdf5.Hdf5Column;
@@ -9,9 +10,10 @@ import org.accrete.formats.hdf5.Hdf5Column;
 /** The columns that one split reads, which are closed together. */
 final class OpenColumns implements AutoCloseable {
   /** Particle ids may use all 64 bits. */
-  static final DeclaredColumn IDS = new DeclaredColumn(Type.NUMBER, false, true);
+  static final DeclaredColumn IDS = new DeclaredColumn(Type.NUMBER, Optional.empty(), true);
 
-  static final DeclaredColumn FLOATS_OR_NAN = new DeclaredColumn(Type.FLOAT, true, false);
+  static final DeclaredColumn FLOATS_OR_NAN =
+      new DeclaredColumn(Type.FLOAT, DeclaredColumn.SKIP, false);
 
   private final List<JoinedColumn> opened = new ArrayList<>();
 
@@ -45,8 +47,7 @@ final class OpenColumns implements AutoCloseable {
     opened.forEach(JoinedColumn::close);
   }
 
-  private JoinedColumn open(
-      JoinedTable table, String dataset, int component, DeclaredColumn declared) {
+  JoinedColumn open(JoinedTable table, String dataset, int component, DeclaredColumn declared) {
     opened.add(new JoinedColumn(table, dataset, component, declared));
     return opened.getLast();
   }

@@ -13,7 +13,7 @@ import org.accrete.core.rows.RowSource;
  * A data set has each of a simulation's relations for all of its snapshots or for none, since no
  * rule can tell a snapshot whose stars are unknown from one that has none.
  */
-public final class PartialRelations {
+final class PartialRelations {
   /** Those that a snapshot's files may be unable to give. */
   private static final List<RelationSchema> OPTIONAL =
       List.of(
@@ -35,7 +35,7 @@ public final class PartialRelations {
    * @param sources those of each snapshot
    * @param stored the data set's relations and their numbers of rows, if it has other snapshots
    */
-  public static Set<RelationSchema> of(
+  static Set<RelationSchema> of(
       List<SnapshotFiles> snapshots,
       List<? extends List<? extends RowSource>> sources,
       Optional<Map<String, Long>> stored) {

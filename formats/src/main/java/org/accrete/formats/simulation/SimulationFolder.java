@@ -215,6 +215,7 @@ public final class SimulationFolder {
             ? Optional.empty()
             : Optional.of(complete(catalogues, number, "group catalogue")),
         selection.types(),
+        selection.fields(),
         inLoad);
   }
 

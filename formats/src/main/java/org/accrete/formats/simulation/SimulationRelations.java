@@ -30,6 +30,14 @@ final class SimulationRelations {
           List.of("particle", "snapshot", "mass"),
           List.of(Type.NUMBER, Type.NUMBER, Type.FLOAT));
 
+  static final RelationSchema HEADER =
+      new RelationSchema(
+          "header",
+          List.of("snapshot", "name", "value"),
+          List.of(Type.NUMBER, Type.SYMBOL, Type.FLOAT));
+  static final RelationSchema GROUP =
+      RelationSchema.ofNumbers("Group", "host", "snapshot", "number");
+
   private static final long IDS_PER_SNAPSHOT = 1_000_000_000_000L;
 
   private SimulationRelations() {}

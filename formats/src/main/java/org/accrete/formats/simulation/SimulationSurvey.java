@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.simulation.SimulationRecord;
@@ -38,15 +39,18 @@ public record SimulationSurvey(
       Path folder,
       SnapshotList snapshots,
       @Nullable List<Integer> types,
+      @Nullable List<String> fields,
       @Nullable List<Integer> skipped,
       @Nullable SimulationRecord recorded,
       @Nullable Map<Integer, Double> scaleFactors) {
+    List<String> patterns = FieldPattern.canonical(requireNonNullElse(fields, List.of()));
     return new SimulationSurvey(
         folder,
         new SnapshotSelection(
             snapshots,
             Set.copyOf(requireNonNullElse(skipped, List.of())),
-            requireNonNullElse(types, List.of())),
+            requireNonNullElse(types, List.of()),
+            patterns.isEmpty() && recorded != null ? recorded.fields() : patterns),
         Optional.ofNullable(recorded),
         requireNonNullElse(scaleFactors, Map.of()));
   }
@@ -73,7 +77,8 @@ public record SimulationSurvey(
             new Rows(
                 added.isEmpty()
                     ? List.of(NO_SNAPSHOTS)
-                    : SnapshotFiles.open(added, versions, stored),
+                    : SnapshotFiles.open(
+                        added, versions, sources -> leftOut(added, sources, load, stored)),
                 load));
   }
 
@@ -109,6 +114,26 @@ public record SimulationSurvey(
     recorded.ifPresent(load::extend);
     boolean statesTypes = !scaleFactors.isEmpty() && !selection.types().isEmpty();
     return added.isEmpty() && !statesTypes ? Optional.empty() : Optional.of(load);
+  }
+
+  /**
+   * The relations that a load must leave out, since the data set would have them for only some
+   * snapshots.
+   *
+   * @param sources those of each snapshot
+   * @param stored the data set's relations and their numbers of rows, if it has other snapshots
+   */
+  public Set<RelationSchema> leftOut(
+      List<SnapshotFiles> snapshots,
+      List<? extends List<? extends RowSource>> sources,
+      SimulationLoad load,
+      Optional<Map<String, Long>> stored) {
+    Set<RelationSchema> partial = PartialRelations.of(snapshots, sources, stored);
+    FieldCoverage fields = new FieldCoverage(load.added(), sources);
+    fields.check(stored);
+    recorded.ifPresent(run ->
+        partial.removeIf(relation -> fields.beginsNow(relation, run, stored.orElse(Map.of()))));
+    return partial;
   }
 
   /** A snapshot may be damaged or stripped after it was loaded, which does the data set no harm. */

@@ -29,11 +29,11 @@ final class SnapshotDescription {
   private static final long MOST_SAMPLING_BYTES = 4 << 20;
 
   /** GADGET-4 keeps these in Parameters, AREPO also in Header, and SWIFT in the other two. */
-  private static final List<String> PARAMETER_GROUPS =
+  static final List<String> PARAMETER_GROUPS =
       List.of("Parameters", "Header", "Cosmology", "Units");
 
   /** Not the commit or the initial conditions' file: a run may be restarted with others. */
-  private static final List<String> PARAMETERS =
+  static final List<String> PARAMETERS =
       List.of(
           "HubbleParam",
           "Omega0",
@@ -62,7 +62,11 @@ final class SnapshotDescription {
   private SnapshotDescription() {}
 
   static SimulationRecord of(
-      int number, ChunkSet snapshot, Optional<ChunkSet> catalogue, List<Integer> types) {
+      int number,
+      ChunkSet snapshot,
+      Optional<ChunkSet> catalogue,
+      List<Integer> types,
+      List<String> fields) {
     ChunkHeader header = snapshot.header();
     if (!Double.isFinite(header.scaleFactor())) {
       throw header.error(
@@ -92,7 +96,8 @@ final class SnapshotDescription {
                 particles,
                 haloes.map(JoinedTable::rows).orElse(-1L),
                 particleDigest(snapshot),
-                haloes.map(SnapshotDescription::haloDigest).orElse(""))));
+                haloes.map(SnapshotDescription::haloDigest).orElse(""))),
+        fields);
   }
 
   private static Map<String, String> parameters(ChunkHeader header) {

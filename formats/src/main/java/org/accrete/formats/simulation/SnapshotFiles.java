@@ -6,7 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.columns.RowBlock;
@@ -24,6 +26,7 @@ import org.accrete.formats.common.SplitRows;
  * send to the node that will.
  *
  * @param types the particle types to load; empty for all
+ * @param fields the patterns of {@link FieldPattern}
  * @param snapshotsInLoad how many are loaded together, which sets the size of the splits
  */
 public record SnapshotFiles(
@@ -31,21 +34,24 @@ public record SnapshotFiles(
     ChunkedFile particles,
     Optional<ChunkedFile> catalogue,
     List<Integer> types,
+    List<String> fields,
     int snapshotsInLoad) {
   /**
    * Joins the snapshots' relations of each name. No particles are read now.
    *
-   * @param stored the data set's relations and their numbers of rows, if it has other snapshots
+   * @param leftOut says which to leave out, given those of each snapshot
    */
   static List<RowSource> open(
-      List<SnapshotFiles> snapshots, InputVersions versions, Optional<Map<String, Long>> stored) {
+      List<SnapshotFiles> snapshots,
+      InputVersions versions,
+      Function<List<List<SplitRows>>, Set<RelationSchema>> leftOut) {
     List<List<SplitRows>> relations =
         snapshots.stream().map(snapshot -> versions.call(snapshot::relations)).toList();
     Map<RelationSchema, List<FileSplit>> splits = new LinkedHashMap<>();
     for (SplitRows relation : relations.stream().flatMap(List::stream).toList()) {
       splits.computeIfAbsent(relation.schema(), _ -> new ArrayList<>()).addAll(relation.pieces());
     }
-    splits.keySet().removeAll(PartialRelations.of(snapshots, relations, stored));
+    splits.keySet().removeAll(leftOut.apply(relations));
     return splits.entrySet().stream()
         .map(relation -> versions.guard(new SplitRows(relation.getKey(), relation.getValue())))
         .toList();
@@ -60,7 +66,7 @@ public record SnapshotFiles(
   public SimulationRecord describe(InputVersions versions) {
     return versions.call(() -> {
       ChunkSet snapshot = new ChunkSet(particles, snapshotsInLoad);
-      return SnapshotDescription.of(number, snapshot, groupsOf(snapshot), types);
+      return SnapshotDescription.of(number, snapshot, groupsOf(snapshot), types, fields);
     });
   }
 
@@ -111,6 +117,9 @@ public record SnapshotFiles(
       relations.add(StarParticles.source(number, chosen));
     }
     relations.add(new SplitRows(SimulationRelations.SCALE, scale));
+    relations.add(HeaderRows.source(number, snapshot.header()));
+    relations.addAll(
+        new FieldRows(number, fields).sources(chosen, groups, snapshot.header().isSwift()));
     return relations;
   }
 

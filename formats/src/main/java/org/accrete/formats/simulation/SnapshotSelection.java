@@ -9,10 +9,16 @@ import org.accrete.core.simulation.SnapshotList;
  *
  * @param skipped snapshots to leave out, because a data set has them already
  * @param types the particle types; empty for all
+ * @param fields the patterns of {@link FieldPattern}
  */
-public record SnapshotSelection(SnapshotList snapshots, Set<Integer> skipped, List<Integer> types) {
+public record SnapshotSelection(
+    SnapshotList snapshots, Set<Integer> skipped, List<Integer> types, List<String> fields) {
   public static final SnapshotSelection ALL =
       new SnapshotSelection(SnapshotList.ALL, Set.of(), List.of());
+
+  public SnapshotSelection(SnapshotList snapshots, Set<Integer> skipped, List<Integer> types) {
+    this(snapshots, skipped, types, List.of());
+  }
 
   boolean includes(int snapshot) {
     return spans(snapshot) && !skipped.contains(snapshot);

@@ -1,5 +1,6 @@
 package org.accrete.formats.text;
 
+import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -7,7 +8,7 @@ import org.accrete.core.columns.Type;
 
 /**
  * Reads plain decimal numbers eight digits at a time. It declines anything unusual or near a limit,
- * which is left to {@link org.accrete.core.columns.Values}, the one judge of what is a number.
+ * which is left to {@link NumberSpellings}.
  */
 final class DecimalParser {
   static final int DECLINED = -1;
@@ -45,11 +46,41 @@ final class DecimalParser {
       return DECLINED;
     }
     if (type == Type.FLOAT) {
-      return fraction(text, end, end - at - minus, minus);
+      int plainEnd = fraction(text, end, end - at - minus, minus);
+      return plainEnd == DECLINED || isExponent(text[plainEnd])
+          ? anyFloat(text, at, plainEnd == DECLINED ? end : plainEnd)
+          : plainEnd;
     }
     // Random ids make the sign unpredictable, so it is applied without a branch.
     value = (value ^ -minus) + minus;
     return end;
+  }
+
+  /** Reads a float with many digits or an exponent. It goes on at least as far as {@code known}. */
+  private int anyFloat(byte[] text, int start, int known) {
+    int end = text[known] == '.' ? afterDigits(text, known + 1) : known;
+    if (isExponent(text[end])) {
+      end = afterDigits(text, end + (text[end + 1] == '-' || text[end + 1] == '+' ? 2 : 1));
+    }
+    try {
+      double parsed = JavaDoubleParser.parseDouble(text, start, end - start);
+      value = Double.doubleToRawLongBits(parsed);
+      return Double.isFinite(parsed) ? end : DECLINED;
+    } catch (NumberFormatException _) {
+      return DECLINED;
+    }
+  }
+
+  private static boolean isExponent(byte letter) {
+    return letter == 'e' || letter == 'E';
+  }
+
+  private static int afterDigits(byte[] text, int start) {
+    int at = start;
+    for (int count = 8; count == 8; at += count) {
+      count = leadingDigits((long) WORDS.get(text, at) ^ ZEROS);
+    }
+    return at;
   }
 
   /** Both operands of the division are exact, so its one rounding is the right one. */

@@ -3,11 +3,16 @@ package org.accrete.formats.text;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.accrete.core.columns.Type;
+import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.common.ColumnConversion;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileErrors;
 
 /**
  * Which field of a file's rows holds each column of a relation.
@@ -24,11 +29,12 @@ record FieldMapping(
     int width,
     int mostFields,
     List<String> names) {
-  private static final List<List<String>> CONSISTENT_TREES_NAMES =
+  private static final List<List<String>> HALO_FINDER_NAMES =
       List.of(
-          List.of("halo", "id"),
-          List.of("descendant", "desc_id"),
-          List.of("host", "upid"),
+          List.of("halo", "id", "ID"),
+          List.of("descendant", "desc_id", "DescID"),
+          List.of("host", "upid", "hostHalo", "PID"),
+          List.of("particles", "npart", "Np", "num_p"),
           List.of("mass", "mvir", "Mvir"),
           List.of("snapshot", "Snap_num", "Snap_idx"));
 
@@ -40,10 +46,11 @@ record FieldMapping(
           "columns are chosen by name, but no header is expected",
           "Add headers=true, or give positions counted from 0, as in columns=\"2:0\".");
     }
+    if (positions.isEmpty() && names.size() == 1 && directive.schema().arity() > 1) {
+      refuseOtherDelimiter(file, names.getFirst());
+    }
     List<List<String>> synonyms =
-        dialect.header() == TextDialect.Header.CONSISTENT_TREES
-            ? CONSISTENT_TREES_NAMES
-            : List.of();
+        dialect.header() == TextDialect.Header.HALO_FINDER ? HALO_FINDER_NAMES : List.of();
     List<Integer> fieldOf =
         positions.orElseGet(
             () -> new ColumnNames(file, names, synonyms).findOrCount(directive.wantedColumns()));
@@ -63,6 +70,16 @@ record FieldMapping(
         endsWithDelimiter ? Math.max(width, most - 1) : most,
         most,
         names);
+  }
+
+  private static void refuseOtherDelimiter(Path file, String header) {
+    Matcher found = Pattern.compile("[;\t,|]").matcher(header);
+    if (found.find()) {
+      throw new InputError(
+          file.toString(),
+          "its header is one field: " + FileErrors.excerpt(header),
+          "Give the .input delimiter=\"" + FileErrors.excerpt(found.group()) + "\".");
+    }
   }
 
   /** A mask that is read too is left to the rules. */
@@ -85,6 +102,12 @@ record FieldMapping(
 
   RelationSchema schema() {
     return directive.schema();
+  }
+
+  boolean isSymbol(int field) {
+    return IntStream.range(0, fieldOf.size())
+        .anyMatch(
+            column -> fieldOf.get(column) == field && schema().types().get(column) == Type.SYMBOL);
   }
 
   /** Whether a row is just the relation's columns, in order. */

@@ -81,6 +81,35 @@ final class FieldTokenizer {
     return true;
   }
 
+  /** Whether the record is a comment but for the blanks before it. */
+  boolean isIndentedComment() {
+    int at = starts[0];
+    while (text[at] == ' ' || text[at] == '\t') {
+      at++;
+    }
+    return comment.length > 0 && startsWith(comment, at);
+  }
+
+  /**
+   * Drops a comment that begins in this field or a later one. It must follow a blank, unless it is
+   * in this field and that holds a number.
+   */
+  void dropComment(int first, boolean isNumeric) {
+    for (int field = first; field < count && comment.length > 0; field++) {
+      boolean isQuoted = quoted && text[starts[field]] == '"';
+      for (int at = starts[field]; at < ends[field] && !isQuoted; at++) {
+        if (at > starts[0]
+            && startsWith(comment, at)
+            && (isNumeric && field == first
+                ? at > starts[field]
+                : text[at - 1] == ' ' || text[at - 1] == '\t')) {
+          ends[field] = at;
+          count = field + 1;
+        }
+      }
+    }
+  }
+
   /** A copy of the field, without its quotes. */
   byte[] bytes(int field) {
     if (!quoted || text[starts[field]] != '"') {

@@ -16,7 +16,6 @@ import org.accrete.formats.common.FileDirective;
 record HeaderChecks(FileDirective directive, TextDialect dialect) {
   private static final Pattern NUMBER =
       Pattern.compile("(?i)[-+]?(\\.?\\d[-+.\\da-fpx]*|nan|inf|infinity)");
-  private static final Pattern MISSING = Pattern.compile("(?i)|-+|\\?|#?n/?a|null|none");
   private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}_]+");
 
   /** A number or a unit after a name, as in {@code id(1)} and {@code mass [Msun]}. */
@@ -27,11 +26,25 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
 
   /** Whether a field could stand in a numeric column, if only as a mark for a missing value. */
   static boolean mayBeNumeric(String field) {
-    return NUMBER.matcher(field).matches() || MISSING.matcher(field).matches();
+    return NUMBER.matcher(field).matches() || NumberSpellings.isMissing(field);
+  }
+
+  static boolean isNumeric(String field) {
+    return NUMBER.matcher(field).matches();
+  }
+
+  /** The text of a comment, without a label before its names or the units after them. */
+  static String bareNames(String comment) {
+    return withoutAnnotations(LABEL.matcher(comment).replaceFirst(""));
+  }
+
+  /** Whether the first line with fields is the header, whatever it holds. */
+  boolean mustSkip() {
+    return directive.option("headers").orElse("").equals(TextDialect.SKIP);
   }
 
   void checkHeader(List<String> names, boolean isFirstLine) {
-    if (directive.option("headers").orElse("").equals(TextDialect.SKIP)) {
+    if (mustSkip()) {
       return;
     }
     if (mayBeRow(names, isFirstLine)) {
@@ -51,7 +64,7 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
 
   /** A comment that lists just the declared names is a header, as numpy writes one. */
   void checkComment(String comment) {
-    String names = withoutAnnotations(LABEL.matcher(comment).replaceFirst(""));
+    String names = bareNames(comment);
     List<String> words =
         Arrays.stream(PUNCTUATION.split(names)).filter(word -> !word.isEmpty()).toList();
     if (plain(words).stream().sorted().toList().equals(declared().stream().sorted().toList())) {

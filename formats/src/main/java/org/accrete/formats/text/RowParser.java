@@ -9,9 +9,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
-import org.accrete.core.columns.Values;
 import org.accrete.formats.common.BlockBuilder;
-import org.accrete.formats.common.ColumnConversion;
 import org.accrete.formats.common.DeclaredColumn;
 import org.accrete.formats.common.FileErrors;
 
@@ -20,13 +18,17 @@ import org.accrete.formats.common.FileErrors;
  * into fields first, which is also where every error is found and explained.
  */
 final class RowParser {
-  private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#+|#[A-Z/0]+[!?]");
+  private static final Pattern SPREADSHEET_ERROR = Pattern.compile("##+|#[A-Z/0]+[!?]");
   private static final String JOINED_REMEDY =
       "If files were joined, remove it, or read them with a pattern such as \"*.csv\".";
 
   private final TextDialect dialect;
   private final FieldMapping mapping;
   private final Type[] types;
+  private final DeclaredColumn[] declared;
+  private final boolean beginsWithSymbol;
+  private final boolean endsWithSymbol;
+  private final boolean endsWithNumber;
   private final int[] fieldOf;
   private final int[] maskOf;
   private final boolean plainNumbers;
@@ -46,6 +48,13 @@ final class RowParser {
     types = columnTypes.toArray(Type[]::new);
     fieldOf = mapping.fieldOf().stream().mapToInt(Integer::intValue).toArray();
     maskOf = mapping.maskOf().stream().mapToInt(Integer::intValue).toArray();
+    declared =
+        IntStream.range(0, types.length)
+            .mapToObj(mapping.directive()::declared)
+            .toArray(DeclaredColumn[]::new);
+    beginsWithSymbol = mapping.isSymbol(0);
+    endsWithSymbol = mapping.width() == 0 || mapping.isSymbol(mapping.width() - 1);
+    endsWithNumber = !endsWithSymbol && mapping.fieldOf().contains(mapping.width() - 1);
     fields = new FieldTokenizer(dialect);
     uncommented = new FieldTokenizer(dialect.withoutComments());
     boolean isCsv = dialect.quoted() && dialect.header() == TextDialect.Header.NAMES;
@@ -77,7 +86,7 @@ final class RowParser {
         }
       }
       int next = lines.tokenizeInto(fields);
-      if (fields.count() > 0) {
+      if (fields.count() > 0 && !isIndentedComment()) {
         if (TextEncoding.hasByteOrderMarkAt(lines.text, lines.position)) {
           throw new BadFieldException(0, "this line begins with a byte order mark", JOINED_REMEDY);
         }
@@ -112,9 +121,27 @@ final class RowParser {
     return lineStart;
   }
 
+  /** A symbol may begin with blanks and a comment's mark, so a line that could be a row is one. */
+  private boolean isIndentedComment() {
+    boolean mayBeData =
+        beginsWithSymbol || dialect.commentIsAssumed() || fields.start(0) == fields.end(0);
+    return fields.isIndentedComment() && !(mayBeData && mayBeRow(fields));
+  }
+
+  /** A spreadsheet writes its empty rows as delimiters alone. Only symbols can all be empty. */
+  private boolean isEmptyRow() {
+    return fields.blankFrom(0)
+        && (fields.count() == 1
+            ? !emptyLineIsRow
+            : Arrays.stream(types).anyMatch(type -> type != Type.SYMBOL));
+  }
+
   private void anyRow(byte[] text) {
-    if (fields.count() == 1 && !emptyLineIsRow && fields.blankFrom(0)) {
+    if (isEmptyRow()) {
       return;
+    }
+    if (endsWithNumber || fields.count() > mapping.mostFields()) {
+      fields.dropComment(mapping.width() - (endsWithSymbol ? 0 : 1), endsWithNumber);
     }
     checkWidth();
     if (repeatsHeader(text)) {
@@ -123,13 +150,13 @@ final class RowParser {
     for (int column = 0; column < types.length; column++) {
       int field = fieldOf[column];
       if (isMasked(column)) {
-        rows.set(column, masked(column));
+        putMissing(column, "the value is masked");
       } else if (types[column] == Type.SYMBOL) {
         rows.setSymbol(column, fields.bytes(field));
       } else if (decimals.read(types[column], text, fields.start(field)) == fields.end(field)) {
         rows.set(column, decimals.value);
       } else {
-        rows.set(column, unusualNumber(column, field));
+        putUnusualNumber(column, fields.string(field));
       }
     }
     rows.endRow();
@@ -140,10 +167,15 @@ final class RowParser {
     return 0 <= mask && mask < fields.count() && fields.string(mask).equalsIgnoreCase("true");
   }
 
-  private long masked(int column) {
-    return ColumnConversion.masked(
-        mapping.directive().declared(column),
-        (problem, remedy) -> new BadFieldException(fieldOf[column], problem, remedy));
+  private void putMissing(int column, String problem) {
+    declared[column].putMissing(
+        rows,
+        column,
+        remedy ->
+            new BadFieldException(
+                fieldOf[column],
+                problem,
+                "Column " + mapping.schema().columns().get(column) + " needs a value. " + remedy));
   }
 
   /** Other tools know no comments in CSV, and write a first field that begins with # unquoted. */
@@ -221,34 +253,28 @@ final class RowParser {
         : "Complete or remove the row. If it is the last, the file may have been cut short.";
   }
 
-  private long unusualNumber(int column, int field) {
-    String text = fields.string(field);
-    DeclaredColumn declared = mapping.directive().declared(column);
-    if (declared.type() == Type.FLOAT && text.matches("(?i)[-+]?nan")) {
-      if (!declared.passesNaN()) {
-        throw new BadFieldException(
-            field,
-            "'" + text + "' is not a float",
-            "Column "
-                + mapping.schema().columns().get(column)
-                + " cannot hold NaN. "
-                + FileErrors.NAN_REMEDY);
-      }
-      return Double.doubleToRawLongBits(Double.NaN);
+  private void putUnusualNumber(int column, String text) {
+    Type type = types[column];
+    if (NumberSpellings.isMissing(text)) {
+      putMissing(column, "'" + text + "' is not a " + (type == Type.FLOAT ? "float" : "number"));
+      return;
     }
     boolean wraps =
-        declared.type() == Type.NUMBER && declared.wrapsUnsigned() && !text.startsWith("-");
+        type == Type.NUMBER && declared[column].wrapsUnsigned() && !text.startsWith("-");
     try {
-      return Values.parseNumeric(wraps ? Type.UNSIGNED : types[column], text);
+      rows.set(column, NumberSpellings.parse(wraps ? Type.UNSIGNED : type, text));
     } catch (NumberFormatException e) {
       throw new BadFieldException(
-          field,
+          fieldOf[column],
           String.valueOf(e.getMessage()).replace(text, FileErrors.excerpt(text)),
-          "Column %s of %s is declared %s. Correct the value or the type; if this is a header, say headers=true."
+          "Column %s of %s is declared %s. %s"
               .formatted(
                   mapping.schema().columns().get(column),
                   mapping.schema().relation(),
-                  types[column].name().toLowerCase(Locale.ROOT)));
+                  type.name().toLowerCase(Locale.ROOT),
+                  e instanceof NumberSpellings.Rounded
+                      ? FileErrors.ROUNDING_REMEDY
+                      : NumberSpellings.remedy(text)));
     }
   }
 }

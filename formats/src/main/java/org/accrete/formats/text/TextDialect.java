@@ -2,6 +2,7 @@ package org.accrete.formats.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.accrete.core.columns.Type;
 import org.accrete.formats.common.FileDirective;
 
 /**
@@ -24,16 +25,22 @@ public record TextDialect(
     SKIPPED,
     /** A line whose names choose the columns. */
     NAMES,
-    /** Names in the first comment, then more comments, then a count of trees. */
-    CONSISTENT_TREES
+    /** Names in the first comment, then more comments, then perhaps a count of trees. */
+    HALO_FINDER
   }
 
   public static TextDialect facts(FileDirective directive) {
     boolean quoted = directive.flag("rfc4180", false);
+    // Soufflé has no comments, but no row that begins with a number can be taken for one.
+    boolean assumesComments =
+        directive.option("comment").isEmpty()
+            && !hasHeader(directive, false)
+            && directive.option("columns").isEmpty()
+            && directive.schema().types().stream().limit(1).anyMatch(type -> type != Type.SYMBOL);
     return new TextDialect(
         delimiter(directive, quoted ? "," : "\t"),
-        directive.option("comment").orElse(""),
-        false,
+        directive.option("comment").orElse(assumesComments ? "#" : ""),
+        assumesComments,
         quoted,
         hasHeader(directive, false) ? Header.SKIPPED : Header.NONE);
   }
@@ -47,13 +54,13 @@ public record TextDialect(
         hasHeader(directive, true) ? Header.NAMES : Header.NONE);
   }
 
-  public static TextDialect consistentTrees() {
-    return new TextDialect("", "#", false, false, Header.CONSISTENT_TREES);
+  public static TextDialect haloFinder() {
+    return new TextDialect("", "#", false, false, Header.HALO_FINDER);
   }
 
   /** Whether the header describes the rows even if the directive names none of its columns. */
   boolean alwaysHasNames() {
-    return header == Header.NAMES || header == Header.CONSISTENT_TREES;
+    return header == Header.NAMES || header == Header.HALO_FINDER;
   }
 
   byte[] delimiterBytes() {

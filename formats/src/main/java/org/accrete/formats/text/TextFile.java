@@ -1,5 +1,7 @@
 package org.accrete.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -46,6 +48,11 @@ record TextFile(Path path, long size, boolean gzipped, TextEncoding encoding) {
 
   private static TextEncoding encodingOf(InputStream in) throws IOException {
     return TextEncoding.of(in.readNBytes(TextEncoding.SIGNATURE_BYTES));
+  }
+
+  /** Where the text begins, after UTF-8's byte order mark if there is one. */
+  long firstLineOffset() {
+    return encoding == TextEncoding.UTF_8 ? 3 : 0;
   }
 
   /** Whether an offset can be reached without reading all that precedes it. */

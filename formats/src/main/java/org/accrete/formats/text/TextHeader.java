@@ -17,18 +17,17 @@ import org.accrete.formats.common.FileErrors;
  * @param trees how many a consistent-trees file says that it has
  */
 record TextHeader(List<String> names, long end, OptionalLong trees) {
-  private static final int UTF_8_MARK_BYTES = 3;
 
   static TextHeader read(TextFile file, FileDirective directive, TextDialect dialect) {
     HeaderChecks checks = new HeaderChecks(directive, dialect);
-    return file.read(
-        file.encoding() == TextEncoding.UTF_8 ? UTF_8_MARK_BYTES : 0,
-        lines ->
-            switch (dialect.header()) {
-              case NONE -> none(lines, checks);
-              case SKIPPED, NAMES -> header(lines, checks);
-              case CONSISTENT_TREES -> consistentTrees(file, lines, dialect);
-            });
+    long start = file.firstLineOffset();
+    return switch (dialect.header()) {
+      case NONE -> file.read(start, lines -> none(lines, checks));
+      case SKIPPED, NAMES ->
+          file.read(start, lines -> new HeaderSearch(lines, checks).displaced())
+              .orElseGet(() -> file.read(start, lines -> new HeaderSearch(lines, checks).first()));
+      case HALO_FINDER -> file.read(start, lines -> consistentTrees(file, lines, dialect));
+    };
   }
 
   private static TextHeader none(LineBuffer lines, HeaderChecks checks) throws IOException {
@@ -36,30 +35,13 @@ record TextHeader(List<String> names, long end, OptionalLong trees) {
     long start = lines.offset();
     while (!checks.dialect().comment().isEmpty() && lines.hasNext()) {
       int next = lines.tokenizeInto(fields);
-      if (fields.count() > 0) {
+      if (!fields.blankFrom(0) && !fields.isIndentedComment()) {
         break;
       }
       checks.checkComment(new String(lines.text, lines.position, next - lines.position, UTF_8));
       lines.position = next;
     }
     return new TextHeader(List.of(), start, OptionalLong.empty());
-  }
-
-  /** A header may follow comments and blank lines. */
-  private static TextHeader header(LineBuffer lines, HeaderChecks checks) throws IOException {
-    FieldTokenizer fields = new FieldTokenizer(checks.dialect());
-    long start = lines.offset();
-    List<String> names = List.of();
-    while (names.isEmpty() && lines.hasNext()) {
-      int next = lines.tokenizeInto(fields);
-      if (fields.count() > 0
-          && (!fields.blankFrom(0) || checks.directive().schema().arity() == 0)) {
-        names = fields.strings();
-        checks.checkHeader(names, lines.offset() == start);
-      }
-      lines.position = next;
-    }
-    return new TextHeader(names, lines.offset(), OptionalLong.empty());
   }
 
   /** Names look like {@code #scale(0) id(1)}. The numbers are optional and can be wrong. */
@@ -69,7 +51,8 @@ record TextHeader(List<String> names, long end, OptionalLong trees) {
       throw new BadFieldException(
           0,
           "the first line is not a comment that names the columns",
-          "Check that this is a consistent-trees file, such as tree_0_0_0.dat.");
+          "Check that this is a consistent-trees file, such as tree_0_0_0.dat, or a list of"
+              + " Rockstar's or AHF's.");
     }
     lines.position++;
     FieldTokenizer fields = new FieldTokenizer(dialect);

@@ -62,7 +62,7 @@ public final class TextSplits {
   }
 
   private void read(long start, long end, Consumer<RowBlock> blocks) {
-    BlockBuilder rows = new BlockBuilder(mapping.schema().types(), blocks);
+    BlockBuilder rows = new BlockBuilder(mapping.directive().readTypes(), blocks);
     RowParser parser = new RowParser(dialect, mapping, rows);
     // The byte before the range tells whether a line begins exactly at its start.
     file.read(

@@ -66,12 +66,12 @@ record TreeCountCheck(TextFile file, TextHeader header, long announced) implemen
   }
 
   private static boolean hasRow(LineBuffer lines) throws IOException {
-    return !lines.nextRecord(new FieldTokenizer(TextDialect.consistentTrees())).isEmpty();
+    return !lines.nextRecord(new FieldTokenizer(TextDialect.haloFinder())).isEmpty();
   }
 
   /** A tree has its root, and the progenitors that each of its rows counts. */
   private boolean lacksHaloes(LineBuffer lines) throws IOException {
-    FieldTokenizer fields = new FieldTokenizer(TextDialect.consistentTrees());
+    FieldTokenizer fields = new FieldTokenizer(TextDialect.haloFinder());
     int progenitors = header.names().indexOf("num_prog");
     long missing = 1;
     while (lines.hasNext()) {

@@ -121,7 +121,7 @@ class SimulationSurveyTest {
   /** Reads every row, and returns the record. */
   private SimulationRecord read(String snapshots) {
     SimulationSurvey.Rows rows =
-        SimulationSurvey.of(folder, SnapshotList.parse(snapshots), null, null, null, null)
+        SimulationSurvey.of(folder, SnapshotList.parse(snapshots), null, null, null, null, null)
             .open(Optional.empty())
             .orElseThrow();
     rows.sources().forEach(source -> source.readAll(_ -> {}));
@@ -129,7 +129,7 @@ class SimulationSurveyTest {
   }
 
   private Optional<SimulationRecord> append(SimulationRecord loaded) {
-    return SimulationSurvey.of(folder, SnapshotList.ALL, null, numbers(loaded), loaded, null)
+    return SimulationSurvey.of(folder, SnapshotList.ALL, null, null, numbers(loaded), loaded, null)
         .open(Optional.empty())
         .map(rows -> rows.simulation().extend(loaded));
   }

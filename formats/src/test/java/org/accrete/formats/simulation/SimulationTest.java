@@ -205,7 +205,7 @@ class SimulationTest {
 
   private SimulationLoad unrecorded(List<Integer> types, Map<Integer, Double> scale) {
     return SimulationSurvey.of(
-            folder, SnapshotList.ALL, types, List.copyOf(scale.keySet()), null, scale)
+            folder, SnapshotList.ALL, types, null, List.copyOf(scale.keySet()), null, scale)
         .open(Optional.empty())
         .orElseThrow()
         .simulation();
@@ -453,6 +453,8 @@ class SimulationTest {
         TestInputs.print(block).forEach(row -> assertTrue(rows.add(row), row));
       });
     }
+    // FieldsTest checks these.
+    relations.remove("header");
     return relations;
   }
 }

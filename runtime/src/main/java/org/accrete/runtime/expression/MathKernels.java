@@ -17,6 +17,9 @@ final class MathKernels {
   /** Scaling by 2 to this power makes any subnormal float normal. */
   private static final int SUBNORMAL_SHIFT = 54;
 
+  /** Beyond this, 1 adds nothing to a square, which could overflow. */
+  private static final double LARGE = 0x1p28;
+
   private MathKernels() {}
 
   static ExpressionKernel of(ScalarOperator operator) {
@@ -35,6 +38,9 @@ final class MathKernels {
       case SINH -> unary(StrictMath::sinh);
       case COSH -> unary(StrictMath::cosh);
       case TANH -> unary(StrictMath::tanh);
+      case ASINH -> unary(MathKernels::asinh);
+      case ACOSH -> unary(MathKernels::acosh);
+      case ATANH -> unary(MathKernels::atanh);
       case FLOOR -> unary(StrictMath::floor);
       case CEIL -> unary(StrictMath::ceil);
       case LOG2 -> unary(MathKernels::log2);
@@ -62,6 +68,26 @@ final class MathKernels {
       exponent++;
     }
     return exponent + StrictMath.log(Math.scalb(value, -exponent)) / LOG_OF_2;
+  }
+
+  private static double asinh(double value) {
+    double size = Math.abs(value);
+    return Math.copySign(
+        size > LARGE
+            ? StrictMath.log(size) + LOG_OF_2
+            : StrictMath.log1p(size + size * size / (1 + StrictMath.sqrt(1 + size * size))),
+        value);
+  }
+
+  private static double acosh(double value) {
+    double excess = value < 1 ? Double.NaN : value - 1;
+    return value > LARGE
+        ? StrictMath.log(value) + LOG_OF_2
+        : StrictMath.log1p(excess + StrictMath.sqrt(excess * (excess + 2)));
+  }
+
+  private static double atanh(double value) {
+    return (StrictMath.log1p(value) - StrictMath.log1p(-value)) / 2;
   }
 
   /** Halves go away from zero, as in C. */

@@ -32,7 +32,7 @@ record FileFingerprint(long sizes, long samples, long versions) {
 
   static FileFingerprint of(
       List<Path> files, InputVersions input, int sampleCount, boolean everyByte) {
-    return input.call(() -> sample(files, input, sampleCount, everyByte));
+    return input.call(() -> sample(input.withLinked(files), input, sampleCount, everyByte));
   }
 
   private static FileFingerprint sample(

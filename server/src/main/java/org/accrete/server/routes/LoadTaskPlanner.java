@@ -39,7 +39,6 @@ import org.accrete.formats.InputFiles;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.InputVersions;
 import org.accrete.formats.common.SplitRows;
-import org.accrete.formats.simulation.PartialRelations;
 import org.accrete.formats.simulation.SimulationSurvey;
 import org.accrete.formats.simulation.SnapshotFiles;
 import org.accrete.formats.simulation.SnapshotSelection;
@@ -222,6 +221,7 @@ final class LoadTaskPlanner {
             Path.of(folder),
             simulation.chosen(),
             simulation.types(),
+            simulation.fields(),
             simulation.skipSnapshots(),
             simulation.recorded(),
             simulation.scaleFactors());
@@ -242,8 +242,13 @@ final class LoadTaskPlanner {
         plan(
             origins,
             opened,
-            PartialRelations.of(
-                found, opened.stream().map(Opened::sources).toList(), simulation.appendedTo()),
+            load.map(each ->
+                    survey.leftOut(
+                        found,
+                        opened.stream().map(Opened::sources).toList(),
+                        each,
+                        simulation.appendedTo()))
+                .orElse(Set.of()),
             Optional.of(SimulationListing.of(folder, selection, found, opening, allowed)));
     return load.isPresent() && found.isEmpty()
         ? source.of(List.of(SimulationSurvey.NO_SNAPSHOTS.schema()), load)

@@ -25,6 +25,19 @@ final class RealFunctions {
       case SINH -> StrictMath.sinh(x);
       case COSH -> StrictMath.cosh(x);
       case TANH -> StrictMath.tanh(x);
+      case ASINH ->
+          x < 0
+              ? -apply(function, -x, y)
+              : x > 0x1p28
+                  ? logOfTwice(x)
+                  : StrictMath.log1p(x + x * x / (1 + StrictMath.sqrt(1 + x * x)));
+      case ACOSH ->
+          x < 1
+              ? Double.NaN
+              : x > 0x1p28
+                  ? logOfTwice(x)
+                  : StrictMath.log1p(x - 1 + StrictMath.sqrt((x - 1) * (x - 1 + 2)));
+      case ATANH -> (StrictMath.log1p(x) - StrictMath.log1p(-x)) / 2;
       case FLOOR -> StrictMath.floor(x);
       case CEIL -> StrictMath.ceil(x);
       case ATAN2 -> StrictMath.atan2(x, y);
@@ -37,6 +50,10 @@ final class RealFunctions {
                   new BigDecimal(x).setScale(0, RoundingMode.HALF_UP).doubleValue(), x);
       default -> throw new IllegalArgumentException(function + " of floats");
     };
+  }
+
+  private static double logOfTwice(double x) {
+    return StrictMath.log(x) + StrictMath.log(2);
   }
 
   /** Halves or doubles, which is exact, until the logarithm of what is left is within 1/2 of 0. */

@@ -160,7 +160,7 @@ public final class LoadCommand extends Subcommand {
       throw CommandFailure.badInput(
           file.source().name() + " has no .input, so there is nothing to load.");
     }
-    List<RowSource> sources = input.open(file);
+    List<RowSource> sources = input.openToStore(file);
     List<Relation> missing = InputOptions.missing(program, sources);
     if (sources.isEmpty()) {
       throw CommandFailure.badInput(

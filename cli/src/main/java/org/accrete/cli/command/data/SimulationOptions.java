@@ -44,9 +44,18 @@ final class SimulationOptions {
       description = "Only these particle types of the simulation, such as 1,4. Default: all.")
   private List<Integer> types = new ArrayList<>();
 
+  @Option(
+      names = "--fields",
+      paramLabel = "FIELD",
+      split = ",",
+      description =
+          "Also load these fields of the simulation, such as 'Group/*,PartType1/Coordinates'.")
+  private List<String> fields = new ArrayList<>();
+
   boolean given() {
-    if (folder == null && (snapshots != null || !types.isEmpty())) {
-      throw CommandFailure.badInput("--snapshots and --types go with --simulation FOLDER.");
+    if (folder == null && (snapshots != null || !types.isEmpty() || !fields.isEmpty())) {
+      throw CommandFailure.badInput(
+          "--fields, --snapshots and --types go with --simulation FOLDER.");
     }
     return folder != null;
   }
@@ -73,6 +82,7 @@ final class SimulationOptions {
         recorded.orElse(null),
         unrecorded,
         types,
+        fields,
         null);
   }
 
@@ -96,6 +106,7 @@ final class SimulationOptions {
             Path.of(request.folder()),
             request.chosen(),
             request.types(),
+            request.fields(),
             request.skipSnapshots(),
             request.recorded(),
             request.scaleFactors())

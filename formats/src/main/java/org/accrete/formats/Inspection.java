@@ -1,0 +1,151 @@
+package org.accrete.formats;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.accrete.core.columns.Type;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
+import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileOpener;
+import org.accrete.formats.common.FileTable;
+import org.accrete.formats.common.InputVersions;
+import org.accrete.formats.hdf5.Hdf5Inspection;
+import org.accrete.formats.parquet.ParquetInspection;
+import org.accrete.formats.text.TextInspection;
+
+/** Writes the {@code .decl} and {@code .input} that would read each table in a file. */
+public final class Inspection {
+  /** Says whether the language takes a word as a relation's name. */
+  private final Predicate<String> isName;
+
+  private final Path given;
+  private final Set<String> relations = new HashSet<>();
+
+  private Inspection(Path given, Predicate<String> isName) {
+    this.given = given;
+    this.isName = isName;
+  }
+
+  /**
+   * The program for a file, or for a folder of Parquet files. Every failure is an {@link
+   * InputError}.
+   */
+  public static String of(Path given, Predicate<String> isName) {
+    List<Path> files = PartitionFolders.expand(given);
+    List<FileTable> tables =
+        new InputVersions(files.subList(0, 1), FileOpener.ANY_FILE)
+            .call(() -> tables(given, files));
+    if (tables.stream().allMatch(table -> table.columns().isEmpty())) {
+      throw new InputError(
+          given.toString(),
+          "it holds no columns of numbers or strings",
+          tables.stream()
+              .flatMap(table -> table.remarks().stream())
+              .findFirst()
+              .orElse("Inspect a file that has rows."));
+    }
+    return tables.stream()
+        .map(new Inspection(given, isName)::program)
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static List<FileTable> tables(Path given, List<Path> files) {
+    Path file = files.getFirst();
+    return switch (FileFormat.ofInput(
+        file, new FileDirective(RelationSchema.ofNumbers(""), Map.of()))) {
+      case HDF5 -> Hdf5Inspection.tables(file);
+      case PARQUET ->
+          List.of(
+              withFolders(
+                  ParquetInspection.table(file), files.stream().map(given::relativize).toList()));
+      default -> List.of(TextInspection.trees(file).orElseGet(() -> TextInspection.table(file)));
+    };
+  }
+
+  private static FileTable withFolders(FileTable table, List<Path> files) {
+    List<FileTable.Column> columns = new ArrayList<>(table.columns());
+    for (String key : PartitionFolders.of(files.getFirst()).keySet()) {
+      boolean isWhole =
+          files.stream()
+              .allMatch(
+                  file -> PartitionFolders.of(file).getOrDefault(key, "").matches("-?\\d{1,18}"));
+      if (columns.stream().noneMatch(column -> column.name().equals(key))) {
+        columns.add(new FileTable.Column(key, isWhole ? Type.NUMBER : Type.SYMBOL));
+      }
+    }
+    return new FileTable(table.name(), columns, table.options(), table.remarks());
+  }
+
+  private String program(FileTable table) {
+    String remarks =
+        table.remarks().stream()
+            .map(remark -> "// " + remark.replaceAll("\\s*\\p{Cc}\\s*", " ") + "\n")
+            .collect(Collectors.joining());
+    if (table.columns().isEmpty()) {
+      return remarks;
+    }
+    String stem = String.valueOf(given.getFileName()).replaceFirst("(?s)\\..*", "");
+    String relation = identifier(table.name().isEmpty() ? stem : table.name(), relations, isName);
+    Set<String> taken = new HashSet<>();
+    List<String> names =
+        table.columns().stream()
+            .map(column -> identifier(column.name(), taken, _ -> true))
+            .toList();
+    List<String> sources = table.columns().stream().map(FileTable.Column::source).toList();
+    Map<String, String> options = new LinkedHashMap<>(Map.of("filename", given.toString()));
+    options.putAll(table.options());
+    boolean isInOrder =
+        !options.containsKey("format")
+            && IntStream.range(0, names.size())
+                .allMatch(at ->
+                    names.get(at).equals("column" + at)
+                        && sources.get(at).equals(Integer.toString(at)));
+    if (!sources.equals(names) && !isInOrder) {
+      options.put("columns", String.join(":", sources));
+    }
+    List<String> columns =
+        IntStream.range(0, names.size())
+            .mapToObj(at ->
+                names.get(at)
+                    + ": "
+                    + table.columns().get(at).type().name().toLowerCase(Locale.ROOT))
+            .toList();
+    List<String> parameters =
+        options.entrySet().stream()
+            .map(each -> each.getKey() + "=" + quoted(each.getValue()))
+            .toList();
+    return "%s.decl %s(%s)\n.input %s(%s)\n"
+        .formatted(
+            remarks, relation, String.join(", ", columns), relation, String.join(", ", parameters));
+  }
+
+  /** A name that is like the file's, and unlike those taken. */
+  private static String identifier(String name, Set<String> taken, Predicate<String> isFree) {
+    String word = name.replaceAll("^\\W+|\\W+$", "").replaceAll("\\W+", "_");
+    String stem = word.matches("[A-Za-z]\\w*") && isFree.test(word) ? word : "the_" + word;
+    String unique = stem;
+    for (int copy = 2; !taken.add(unique); copy++) {
+      unique = stem + "_" + copy;
+    }
+    return unique;
+  }
+
+  private static String quoted(String text) {
+    return '"'
+        + text.replace("\\", "\\\\")
+            .replace("\"", "\\\"")
+            .replace("\t", "\\t")
+            .replace("\n", "\\n")
+            .replace("\r", "\\r")
+        + '"';
+  }
+}

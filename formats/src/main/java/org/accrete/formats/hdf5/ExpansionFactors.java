@@ -1,0 +1,58 @@
+package org.accrete.formats.hdf5;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.Function;
+import org.accrete.core.columns.Type;
+import org.accrete.core.columns.Values;
+import org.accrete.formats.common.ColumnNames;
+import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileSplit;
+
+/** A Galacticus file gives its times as redshifts or as expansion factors. Each gives the other. */
+final class ExpansionFactors {
+  private static final String REDSHIFT = "redshift";
+  private static final String FACTOR = "expansionFactor";
+
+  private ExpansionFactors() {}
+
+  /**
+   * The directive's splits, from a function that cuts a file of these datasets for any directive.
+   */
+  static List<FileSplit> splits(
+      FileDirective directive,
+      List<String> datasets,
+      Function<FileDirective, List<FileSplit>> cut) {
+    boolean hasFactor = datasets.contains(FACTOR);
+    List<String> wanted = new ArrayList<>(directive.wantedColumns());
+    int column =
+        wanted.stream()
+            .map(ColumnNames::plain)
+            .toList()
+            .indexOf(ColumnNames.plain(hasFactor ? REDSHIFT : FACTOR));
+    if (hasFactor == datasets.contains(REDSHIFT)
+        || column < 0
+        || directive.schema().types().get(column) != Type.FLOAT) {
+      return cut.apply(directive);
+    }
+    wanted.set(column, hasFactor ? FACTOR : REDSHIFT);
+    Map<String, String> options = new HashMap<>(directive.options());
+    options.put("columns", String.join(":", wanted));
+    DoubleUnaryOperator convert =
+        hasFactor ? factor -> 1 / factor - 1 : redshift -> 1 / (1 + redshift);
+    return cut.apply(new FileDirective(directive.schema(), options)).stream()
+        .map(split ->
+            split.map(block -> {
+              long[] values = block.columns()[column];
+              for (int row = 0; row < block.rows(); row++) {
+                values[row] =
+                    Values.ofFloat(convert.applyAsDouble(Double.longBitsToDouble(values[row])));
+              }
+              return block;
+            }))
+        .toList();
+  }
+}

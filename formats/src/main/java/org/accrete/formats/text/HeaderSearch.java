@@ -1,0 +1,116 @@
+package org.accrete.formats.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.accrete.formats.common.ColumnNames;
+import org.accrete.formats.common.FileDirective;
+
+/**
+ * Finds the line that names a file's columns. It is the first that is neither blank nor a comment,
+ * unless that lacks the wanted names, and they stand below a title or in a comment above a row.
+ */
+final class HeaderSearch {
+  static final int MOST_TITLES = 20;
+
+  private final LineBuffer lines;
+  private final HeaderChecks checks;
+  private final FieldTokenizer fields;
+  private final List<String> wanted;
+  private List<String> commented = List.of();
+  private int next;
+
+  HeaderSearch(LineBuffer lines, HeaderChecks checks) {
+    this.lines = lines;
+    this.checks = checks;
+    fields = new FieldTokenizer(checks.dialect());
+    FileDirective directive = checks.directive();
+    List<String> names =
+        directive.wantedColumns().stream().filter(name -> !ColumnNames.isPosition(name)).toList();
+    wanted =
+        (names.isEmpty() ? directive.schema().columns() : names)
+            .stream().map(ColumnNames::plain).toList();
+  }
+
+  /** The header, if the wanted names show that it is not in the usual place. */
+  Optional<TextHeader> displaced() throws IOException {
+    List<String> line = nextLine();
+    int titles = 0;
+    for (; mayBeTitle(line) && !hasWantedNames(line) && titles < MOST_TITLES; titles++) {
+      lines.position = next;
+      line = nextLine();
+    }
+    if (titles > 0 && line.size() > 1 && hasWantedNames(line)) {
+      return Optional.of(take(line, false));
+    }
+    boolean isRow =
+        line.isEmpty()
+            || (!hasWantedNames(line) && line.stream().anyMatch(HeaderChecks::isNumeric));
+    if (titles > 0 || commented.isEmpty() || !isRow || checks.mustSkip()) {
+      return Optional.empty();
+    }
+    checks.checkHeader(commented, true);
+    return Optional.of(new TextHeader(commented, lines.offset(), OptionalLong.empty()));
+  }
+
+  /** The header in the usual place. */
+  TextHeader first() throws IOException {
+    long start = lines.offset();
+    List<String> line = nextLine();
+    return line.isEmpty()
+        ? new TextHeader(line, lines.offset(), OptionalLong.empty())
+        : take(line, lines.offset() == start);
+  }
+
+  private TextHeader take(List<String> names, boolean isFirstLine) {
+    checks.checkHeader(names, isFirstLine);
+    lines.position = next;
+    return new TextHeader(names, lines.offset(), OptionalLong.empty());
+  }
+
+  /** Moves to the next line that has fields, and returns them. None at the file's end. */
+  private List<String> nextLine() throws IOException {
+    for (; lines.hasNext(); lines.position = next) {
+      next = lines.tokenizeInto(fields);
+      if (fields.count() == 0 || fields.isIndentedComment()) {
+        String comment = new String(lines.text, lines.position, next - lines.position, UTF_8);
+        List<String> names = namesIn(comment, checks.dialect());
+        commented = hasWantedNames(names) ? names : commented;
+      } else if (!fields.blankFrom(0) || checks.directive().schema().arity() == 0) {
+        return fields.strings();
+      }
+    }
+    return List.of();
+  }
+
+  /** numpy writes the header that it is given, which may have blanks where the rows have commas. */
+  static List<String> namesIn(String comment, TextDialect dialect) {
+    String names =
+        HeaderChecks.bareNames(
+                comment.replaceFirst("^\\s*+(?:" + Pattern.quote(dialect.comment()) + ")++", ""))
+            .strip();
+    boolean isDelimited = !dialect.delimiter().isBlank() && names.contains(dialect.delimiter());
+    return Arrays.stream(
+            names.split(isDelimited ? Pattern.quote(dialect.delimiter()) : "[,\\s]+", -1))
+        .map(name -> name.strip().replace("\"", ""))
+        .toList();
+  }
+
+  /** A title is text in the first cell alone. */
+  static boolean mayBeTitle(List<String> line) {
+    return !line.isEmpty()
+        && !HeaderChecks.mayBeNumeric(line.getFirst())
+        && line.stream().skip(1).allMatch(String::isEmpty);
+  }
+
+  private boolean hasWantedNames(List<String> names) {
+    return !wanted.isEmpty()
+        && names.stream().map(ColumnNames::plain).collect(Collectors.toSet()).containsAll(wanted);
+  }
+}

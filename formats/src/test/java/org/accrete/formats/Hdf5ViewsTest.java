@@ -1,0 +1,112 @@
+package org.accrete.formats;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.accrete.formats.TestInputs.sample;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.accrete.core.rows.InputError;
+import org.accrete.formats.common.FileOpener;
+import org.accrete.formats.common.InputVersions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Datasets whose values lie in other datasets, in other files, or inside compound elements. */
+class Hdf5ViewsTest {
+  private static TestInputs views(String columns, String... options) throws URISyntaxException {
+    return TestInputs.of(sample("views.hdf5"), columns, options);
+  }
+
+  @Test
+  void aVirtualDatasetJoinsPartsOfOtherFiles() throws URISyntaxException {
+    assertEquals(
+        List.of("0|1.5", "1|3.5", "2|5.5", "11|13.5", "12|15.5"),
+        views("id y:float", "columns=id:position[1]").rows());
+    assertEquals(
+        List.of("10|0|1.5", "11|1|3.5", "12|2|5.5"),
+        views("a b c:float", "columns=beside[1]:beside[0]:second").rows());
+    assertEquals(List.of("10", "11", "12"), views("id", "group=linked").rows());
+  }
+
+  @Test
+  void noRowIsFilledIn(@TempDir Path folder) throws Exception {
+    views("gap").fails("takes row 3 from no dataset");
+    views("overlap").fails("takes row 2 from two datasets");
+    views("strided").fails("scattered");
+    views("longer").fails("viewed.0.hdf5", "another shape");
+    Files.copy(sample("viewed.0.hdf5"), folder.resolve("viewed.0.hdf5"));
+    TestInputs.of(Files.copy(sample("views.hdf5"), folder.resolve("views.hdf5")), "id")
+        .fails("viewed.1.hdf5", "no such file");
+  }
+
+  @Test
+  void everyOtherFileIsShownToTheOpenerAndListed() throws URISyntaxException {
+    List<Path> files = List.of(sample("views.hdf5"));
+    InputVersions versions = new InputVersions(files, FileOpener.ANY_FILE);
+    InputFiles.open(files, TestInputs.schema("id"), Map.of(), versions);
+    assertEquals(
+        List.of(sample("views.hdf5"), sample("viewed.0.hdf5"), sample("viewed.1.hdf5")),
+        versions.withLinked(files));
+    FileOpener onlyTheView =
+        new FileOpener() {
+          @Override
+          public <T> T with(Path name, Use<T> use) throws IOException {
+            if (!files.contains(name)) {
+              throw new AccessDeniedException(name.toString());
+            }
+            return use.of(name);
+          }
+        };
+    for (String group : List.of("/", "linked")) {
+      InputError error =
+          assertThrows(
+              InputError.class,
+              () ->
+                  InputFiles.open(
+                      files,
+                      TestInputs.schema("id"),
+                      Map.of("group", group),
+                      new InputVersions(files, onlyTheView)));
+      assertTrue(
+          String.valueOf(error.getMessage()).contains("permission denied"), error::getMessage);
+    }
+  }
+
+  @Test
+  void galacticusMayGiveReferencesAndExpansionFactors() throws URISyntaxException {
+    assertEquals(
+        List.of("1|2|1|3", "2|-1|2|0"),
+        views("id descendant host redshift:float", "format=galacticus").rows());
+  }
+
+  @Test
+  void aCompoundMayHoldStringsVectorsAndBooleans() throws URISyntaxException {
+    assertEquals(
+        List.of("M31|3|1", "M33|6.5|0"),
+        views("name:symbol z:float bound", "group=haloes", "columns=name:position[2]:bound")
+            .rows());
+    views("x:float", "columns=haloes/position[3]").fails("[2, 3]");
+    views("position:float", "group=haloes").fails("[2, 3]");
+  }
+
+  @Test
+  void aFloatIsAnIntegerOnlyWhileItsNeighboursAreFloatsToo() throws URISyntaxException {
+    views("whole").fails("whole[1]", "may have been rounded");
+  }
+
+  @Test
+  void theFirstBytesOutweighAnUnusualName(@TempDir Path folder) throws Exception {
+    Path file = Files.copy(sample("viewed.0.hdf5"), folder.resolve("haloes.properties.0"));
+    assertEquals(List.of("0", "1", "2"), TestInputs.of(file, "id").rows());
+    TestInputs.of(file, "id", "format=csv").fails("format=\"hdf5\"");
+    TestInputs.of(Files.writeString(file, "\223NUMPY", ISO_8859_1), "id").fails("numpy");
+  }
+}

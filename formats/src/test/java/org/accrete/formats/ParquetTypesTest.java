@@ -1,0 +1,100 @@
+package org.accrete.formats;
+
+import static org.accrete.formats.TestInputs.sample;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Parquet as DuckDB and pyarrow write it: with nulls, lists, decimals and partition folders. */
+class ParquetTypesTest {
+  @TempDir Path folder;
+
+  private Path write(String query, String options) throws SQLException {
+    Path file = folder.resolve("r.parquet");
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duck.createStatement()) {
+      statement.execute("COPY (%s) TO '%s' (FORMAT parquet%s)".formatted(query, file, options));
+    }
+    return file;
+  }
+
+  @Test
+  void nullsAndShortListsAreSkippedOrReplacedAndStillCounted() throws SQLException {
+    Path file =
+        write(
+            "SELECT if(i % 7 = 0, NULL, i) n, if(i % 5 = 0, NULL, range(i, i + i % 4)) list FROM"
+                + " range(300000) t(i)",
+            "");
+    IntPredicate hasElement = i -> i % 5 != 0 && i % 4 >= 2;
+    assertEquals(
+        IntStream.range(0, 300_000)
+            .filter(hasElement.and(i -> i % 7 != 0))
+            .mapToObj(i -> i + "|" + i + "|" + (i + 1))
+            .toList(),
+        TestInputs.of(file, "row n second", "columns=@row:n:list[1]", "nan=skip").rows());
+    assertEquals(
+        IntStream.range(0, 300_000)
+            .mapToObj(i -> (i % 7 == 0 ? -1 : i) + "|" + (hasElement.test(i) ? i + 1 : -1))
+            .toList(),
+        TestInputs.of(file, "n second", "columns=n:list[1]", "nan=-1").rows());
+    TestInputs.of(file, "n", "nan=0.5").fails("null", "'0.5' is not a number");
+    TestInputs.of(file, "list").fails("holds lists", "[0]");
+    TestInputs.of(file, "n", "columns=n[0]").fails("holds no lists");
+  }
+
+  @Test
+  void decimalsAreExactIntegersOrTheNearestFloats() throws SQLException {
+    Path file =
+        write(
+            "SELECT -1.1::DECIMAL(4, 1) a, 12::DECIMAL(18, 3) b, -9007199254740993::DECIMAL(38, 0)"
+                + " c, 1e30::DECIMAL(38, 0) d, 3::DOUBLE e",
+            "");
+    assertEquals(
+        List.of("-1.1|12|-9007199254740993|3"), TestInputs.of(file, "a:float b c e").rows());
+    TestInputs.of(file, "c:float").fails("does not fit");
+    TestInputs.of(file, "d").fails("64 bits");
+  }
+
+  @Test
+  void pyarrowsOwnTypesAreRead() throws URISyntaxException {
+    assertEquals(
+        List.of("5|2|0.5|b", "18446744073709551615|-1|1.5|-1", "7|6|-2|-1"),
+        TestInputs.of(
+                sample("arrow_types.parquet"),
+                "id:unsigned y:float half:float name:symbol",
+                "columns=id:position[1]:half:names[1]",
+                "nan=-1")
+            .rows());
+    TestInputs.of(sample("arrow_types.parquet"), "id").fails("id[1]", "wrap");
+  }
+
+  @Test
+  void foldersGiveTheColumnsThatTheFilesLack() throws Exception {
+    Path set =
+        write(
+            "SELECT i id, i // 2 AS snapshot, 'a b+/' || i % 2 run FROM range(4) t(i)",
+            ", PARTITION_BY (snapshot, run)");
+    Files.createFile(set.resolve("_SUCCESS"));
+    assertEquals(
+        List.of("0|0|a b+/0", "0|1|a b+/1", "1|2|a b+/0", "1|3|a b+/1"),
+        TestInputs.of(set, "snapshot id run:symbol").rows());
+    TestInputs.of(set, "id run").fails("in its folder for run");
+    assertTrue(
+        Inspection.of(set, _ -> true)
+            .contains(".decl r(id: number, snapshot: number, run: symbol)"));
+    Files.createFile(set.resolve("snapshot=0/more.csv"));
+    TestInputs.of(set, "id").fails("not an ordinary file");
+  }
+}
