@@ -76,9 +76,9 @@ class FieldsTest {
   })
   void fieldsJoinWithTheCatalogueAndBeginWithTheFirstHaloes(Code code, String lengths)
       throws IOException {
-    ToySimulation run = new ToySimulation(folder, code, 3, 1).add(0, 0, 9);
-    load("*/*Len", "Group/*", "PartType4/Masses");
-    run.add(1, 30, 9).add(2, 30, 9);
+    ToySimulation run = new ToySimulation(folder, code, 3, 1).add(0, 0, 9).add(1, 0, 9);
+    load(lengths.startsWith("Sub") ? "Sub*/*Len" : "Groups/*", "Group/*", "PartType4/Masses");
+    run.add(2, 30, 9).add(3, 30, 9);
     load();
     assertTrue(column(lengths, 0, 1).size() > 30);
     assertEquals(column("catalogue", 0, 2), column(lengths, 0, 1));
@@ -111,16 +111,16 @@ class FieldsTest {
 
   @Test
   void aFieldIsLoadedForEverySnapshotOrRefused() throws IOException {
-    ToySimulation run = new ToySimulation(folder, Code.AREPO, 0, 3).add(0, 9, 9);
+    ToySimulation run = new ToySimulation(folder, Code.AREPO, 0, 3).add(0, 9, 9).add(1, 9, 9);
     assertRefused("matches Group/Mas", "Group/Mas");
     assertRefused("names no field", "Halo/*");
     load("Group/GroupMass");
-    run.add(1, 9, 9).strip("GroupMass", 1);
+    run.add(2, 9, 9).strip("GroupMass", 1);
     assertRefused("with --fields Group/GroupMass", "Group/GroupLen");
     assertRefused("lack GroupMass");
     stored.remove("GroupMass");
     load();
-    assertEquals(2, column("scale", 0, 1).size());
+    assertEquals(3, column("scale", 0, 1).size());
     stored.clear();
     recorded = null;
     assertRefused("lack GroupMass", "Group/*");
