@@ -63,6 +63,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [recipes](recipes.md) | How saved relations are found to be stale |
 | [client](client.md) | Riding out a silent node, and starting quickly |
 | [release](release.md) | An archive that needs nothing installed, and backups as Parquet |
+| [ordinary files](ordinary-files.md) | What other tools write, what stays ambiguous, and how a simulation's fields are keyed |
 | [formats](formats.md) | Fast text, and distrust of HDF5 and Parquet libraries |
 | [files as saved](files-as-saved.md) | Line ends, encodings, headers, masks and short files: what is read and what is refused |
 | [catalogue assumptions](catalogue-assumptions.md) | Hosts of hosts, links to nothing, and what else the library checks of a catalogue |

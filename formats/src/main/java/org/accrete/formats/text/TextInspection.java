@@ -77,7 +77,7 @@ public final class TextInspection {
     Optional<List<String>> names =
         hasHeader
             ? Optional.of(lines.getFirst())
-            : sample.comments().stream()
+            : sample.comments().reversed().stream()
                 .filter(comment ->
                     comment.size() == sample.width()
                         && comment.stream().noneMatch(HeaderChecks::isNumeric))
