@@ -84,7 +84,9 @@ class OtherToolsTextTest {
                 Stream.of(
                     x.toString(),
                     String.format(Locale.ROOT, "%.18e", x),
-                    Double.toString(Math.sin(x))))
+                    Double.toString(Math.sin(x)),
+                    (Double.doubleToLongBits(x) >> 9) + ".0",
+                    (Double.doubleToLongBits(x) >> 10) + ".5"))
             .toList();
     assertEquals(
         floats.stream().map(Double::valueOf).toList(),

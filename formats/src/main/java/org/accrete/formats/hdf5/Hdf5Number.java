@@ -68,15 +68,6 @@ record Hdf5Number(Type type, int size, ByteOrder order, LongUnaryOperator decode
     return value;
   }
 
-  private static boolean isIeee(FloatingPoint real, int bits, int precision, int bias) {
-    return real.getSignLocation() == bits - 1
-        && real.getMantissaLocation() == 0
-        && real.getMantissaSize() == precision - 1
-        && real.getExponentLocation() == precision - 1
-        && real.getExponentSize() == bits - precision
-        && real.getExponentBias() == bias;
-  }
-
   private static LongUnaryOperator decoder(FixedPoint integer) {
     int unused = Long.SIZE - integer.getBitPrecision();
     int above = unused - integer.getBitOffset();
@@ -84,11 +75,6 @@ record Hdf5Number(Type type, int size, ByteOrder order, LongUnaryOperator decode
   }
 
   private static LongUnaryOperator decoder(FloatingPoint real) {
-    if (isIeee(real, Double.SIZE, Double.PRECISION, Double.MAX_EXPONENT)) {
-      return bits -> bits;
-    } else if (isIeee(real, Float.SIZE, Float.PRECISION, Float.MAX_EXPONENT)) {
-      return bits -> Double.doubleToRawLongBits(Float.intBitsToFloat((int) bits));
-    }
     int mantissaBits = real.getMantissaSize();
     long largestExponent = (1L << real.getExponentSize()) - 1;
     return bits -> {

@@ -1,6 +1,5 @@
 package org.accrete.formats.text;
 
-import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -19,8 +18,10 @@ final class DecimalParser {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long ZEROS = 0x3030303030303030L;
-  private static final long[] POWERS_OF_TEN = new long[16];
-  private static final int MOST_EXACT_DIGITS = 15;
+  private static final long[] POWERS_OF_TEN = new long[19];
+
+  /** So many fit in 64 bits. numpy writes exactly as many. */
+  private static final int MOST_DIGITS = 19;
 
   /** The first sixteen of the twenty digits of 2^64. */
   private static final long LARGEST_PREFIX = 1844674407370955L;
@@ -45,57 +46,53 @@ final class DecimalParser {
     if (end == DECLINED || value < 0) {
       return DECLINED;
     }
-    if (type == Type.FLOAT) {
-      int plainEnd = fraction(text, end, end - at - minus, minus);
-      return plainEnd == DECLINED || isExponent(text[plainEnd])
-          ? anyFloat(text, at, plainEnd == DECLINED ? end : plainEnd)
-          : plainEnd;
+    if (type == Type.FLOAT || text[end] == '.') {
+      return fraction(type, text, end, value == 0 ? 0 : end - at - minus, minus);
     }
     // Random ids make the sign unpredictable, so it is applied without a branch.
     value = (value ^ -minus) + minus;
     return end;
   }
 
-  /** Reads a float with many digits or an exponent. It goes on at least as far as {@code known}. */
-  private int anyFloat(byte[] text, int start, int known) {
-    int end = text[known] == '.' ? afterDigits(text, known + 1) : known;
-    if (isExponent(text[end])) {
-      end = afterDigits(text, end + (text[end + 1] == '-' || text[end + 1] == '+' ? 2 : 1));
-    }
-    try {
-      double parsed = JavaDoubleParser.parseDouble(text, start, end - start);
-      value = Double.doubleToRawLongBits(parsed);
-      return Double.isFinite(parsed) ? end : DECLINED;
-    } catch (NumberFormatException _) {
-      return DECLINED;
-    }
-  }
-
-  private static boolean isExponent(byte letter) {
-    return letter == 'e' || letter == 'E';
-  }
-
-  private static int afterDigits(byte[] text, int start) {
-    int at = start;
-    for (int count = 8; count == 8; at += count) {
-      count = leadingDigits((long) WORDS.get(text, at) ^ ZEROS);
-    }
-    return at;
-  }
-
-  /** Both operands of the division are exact, so its one rounding is the right one. */
-  private int fraction(byte[] text, int point, int wholeDigits, int minus) {
+  /** Reads what follows the whole digits. */
+  private int fraction(Type type, byte[] text, int point, int wholeDigits, int minus) {
     long whole = value;
     boolean hasPoint = text[point] == '.';
     int end = hasPoint ? magnitude(text, point + 1) : point;
     int places = hasPoint ? end - point - 1 : 0;
-    if (end == DECLINED || wholeDigits + places > MOST_EXACT_DIGITS) {
+    if (end == DECLINED || Math.max(1, wholeDigits) + places > MOST_DIGITS) {
       return DECLINED;
     }
-    long scaled = hasPoint ? whole * POWERS_OF_TEN[places] + value : whole;
-    value =
-        Double.doubleToRawLongBits((double) scaled / POWERS_OF_TEN[places]) | (long) minus << 63;
-    return end;
+    long digits = hasPoint ? whole * POWERS_OF_TEN[places] + value : whole;
+    long power = -places;
+    if (text[end] == 'e' || text[end] == 'E') {
+      byte sign = text[end + 1];
+      end = magnitude(text, end + (sign == '-' || sign == '+' ? 2 : 1));
+      if (end == DECLINED || value != (value & 0xFFF)) {
+        return DECLINED;
+      }
+      power += sign == '-' ? -value : value;
+    }
+    return (type == Type.FLOAT
+            ? takeFloat(digits, (int) power, minus)
+            : takeWhole(digits, (int) -power, minus))
+        ? end
+        : DECLINED;
+  }
+
+  private boolean takeFloat(long digits, int power, int minus) {
+    double nearest = NearestFloat.of(digits, power);
+    value = Double.doubleToRawLongBits(nearest) | (long) minus << 63;
+    return !Double.isNaN(nearest);
+  }
+
+  private boolean takeWhole(long digits, int places, int minus) {
+    if (places < 0 || places >= POWERS_OF_TEN.length) {
+      return false;
+    }
+    long units = Long.divideUnsigned(digits, POWERS_OF_TEN[places]);
+    value = minus == 0 ? units : -units;
+    return units * POWERS_OF_TEN[places] == digits && units >>> Double.PRECISION == 0;
   }
 
   private int magnitude(byte[] text, int at) {

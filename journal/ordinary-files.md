@@ -1,0 +1,44 @@
+# Ordinary files, and a simulation's fields
+
+**Problem.** The readers refused what numpy, pandas, Fortran and spreadsheets write by default, most of Galacticus's tree files, SWIFT's joined files, and Parquet with nulls, lists or decimals.
+Every refusal had been there to prevent a silent change of value, so each kind needed a rule that admits the ordinary file and still refuses the doubtful one.
+
+## What is admitted
+
+| kind | the rule | what was set aside |
+| --- | --- | --- |
+| Integers written as floats | Whole, below 2^53, and with digits down to the units. | Accepting any whole value: `%g` writes 1234567 as `1.23457e+06`, which is whole and wrong. In binary files the limit follows the float's own precision. |
+| A header elsewhere than first | It must have every wanted name. A comment counts only above a line with a number, and a title fills only its first cell. | Guessing a header from types. Only `inspect` guesses, and a person reads its output. |
+| Comments | Only where the text could not be a symbol. | Cutting every line at `#`, which would change symbols that load today. |
+| Missing values | Under `nan`, in every type. | Dropping rows in each reader: `@row` must still count them, so they are marked in an extra column. |
+| Virtual datasets, references | One mechanism, `Hdf5View`. Other files open through the input's opener, and join its fingerprint. | Fill values. HDF5 gives zeros for a missing source file, which is the very error to catch. |
+| Edge lists | `default` applies only if the file is exactly one column short. | Applying it whenever the name is absent: a header `from,to,cost` would lose its weights. |
+| Fractional weights | Ignored if the program's rules never read the column (`ColumnUse`), and only when nothing is stored. | An option in the library's directive. A program that includes `components` and reads weights would have got 1 for each. |
+
+Still refused, with the cause named: strided or nested virtual datasets, lists of lists, decimal commas, and fractional weights in a stored `edge`.
+
+## Floats in text
+
+A million rows of three values in numpy's `%.18e`, on one core of a busy machine. Six timings each, old and new in turns.
+
+| parser | ns for a float | ns for an integer written so |
+| --- | --- | --- |
+| a regular expression and `Double.parseDouble` (`d8849938`) | 1,640 to 2,000 | refused |
+| FastDoubleParser 2.0.1, with `BigDecimal` for integers | 360 to 430 | 700 to 830 |
+| our digits, then `NearestFloat` | FLOATS | WHOLES |
+
+We expected the library to take about 30 ns. Our guess, not traced, is that it falls back to the JDK for values that lie very close to a float, as all of numpy's do.
+The digits were being read already, so what remained was one product in double-double arithmetic, with the JDK deciding near ties.
+
+Decoding HDF5's IEEE floats by their bits, and not by the general formula, gained nothing measurable: about 45 ns a value either way. It was taken out again. That reader and Parquet's (33 ns) work a value at a time, which is the next thing to change.
+
+## Fields
+
+One wide relation for each table was the first idea. A NaN in any field would then drop the halo from all, and a run whose first snapshots have no groups could not say what the columns are.
+So each dataset is a relation under the file's own name.
+
+Groups were first to have ids of their own, made as halo ids are. Then `catalogue(h, ...), Group_M_Crit200(h, m)` would join a subhalo with an unrelated group, and say nothing. Keyed by its host, a group joins
+only with its central subhalo.
+
+The data set records the patterns, so an append repeats them. Inferring them from the relations' names would have mistaken a user's own `SubhaloMass` for a field.
+The age that `header` computes for the GADGET-4 run agrees to ten digits with the one that SWIFT wrote for the same cosmology.
