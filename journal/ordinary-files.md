@@ -25,7 +25,7 @@ A million rows of three values in numpy's `%.18e`, on one core of a busy machine
 | --- | --- | --- |
 | a regular expression and `Double.parseDouble` (`d8849938`) | 1,640 to 2,000 | refused |
 | FastDoubleParser 2.0.1, with `BigDecimal` for integers | 360 to 430 | 700 to 830 |
-| our digits, then `NearestFloat` | FLOATS | WHOLES |
+| our digits, then `NearestFloat` | 85 to 120 | 93 to 136 |
 
 We expected the library to take about 30 ns. Our guess, not traced, is that it falls back to the JDK for values that lie very close to a float, as all of numpy's do.
 The digits were being read already, so what remained was one product in double-double arithmetic, with the JDK deciding near ties.

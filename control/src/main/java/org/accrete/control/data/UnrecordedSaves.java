@@ -75,12 +75,12 @@ final class UnrecordedSaves {
             version));
   }
 
-  /** Takes the presumed recipe from each relation to which the load has added no rows. */
+  /** Takes the presumed recipe from a load's only relation, if it has added no rows to it. */
   private static DatasetEntry confirm(
       WorkingState workingState, DatasetEntry dataset, Set<String> loaded) {
     Predicate<DatasetEntry.StoredRelation> isConfirmed =
         stored ->
-            loaded.contains(stored.name())
+            loaded.equals(Set.of(stored.name()))
                 && stored.version() < dataset.version()
                 && workingState
                     .state()
