@@ -30,7 +30,22 @@ A million rows of three values in numpy's `%.18e`, on one core of a busy machine
 We expected the library to take about 30 ns. Our guess, not traced, is that it falls back to the JDK for values that lie very close to a float, as all of numpy's do.
 The digits were being read already, so what remained was one product in double-double arithmetic, with the JDK deciding near ties.
 
-Decoding HDF5's IEEE floats by their bits, and not by the general formula, gained nothing measurable: about 45 ns a value either way. It was taken out again. That reader and Parquet's (33 ns) work a value at a time, which is the next thing to change.
+## Columns at a time
+
+Decoding HDF5's IEEE floats by their bits, and not by the general formula, gained nothing by itself: the readers made several calls for each value. They now copy stretches of a column (`BlockBuilder.add`).
+Text that has unread fields, or blanks between them, now takes the single pass too (`PlainRows`). These are nanoseconds of one thread for each of 2 million rows of two integers and a float of 17 digits, three timings each, on a busy machine.
+
+| | `d8849938` | now | DuckDB |
+| --- | --- | --- | --- |
+| reading CSV | 1,560 to 1,630 | 118 to 144 | 250 to 361 |
+| the same, among 11 columns | 1,620 to 1,750 | 245 to 336 | 561 to 664 |
+| reading Parquet | 79 to 92 | 36 to 45 | 29 to 49 |
+| reading HDF5 | 98 to 107 | 74 to 79 | |
+| writing Parquet | 119 to 148 | 105 to 122 | 46 to 56 |
+| writing text | 258 to 278 | 272 to 313 | 453 to 491 |
+
+A file this small is cut into 192 splits, each of which opens the HDF5 file again, and that is probably what remains there. We write Parquet with Zstandard, and DuckDB with Snappy.
+Printing floats without `BigDecimal` gained nothing on these values, which have no exponent.
 
 ## Fields
 

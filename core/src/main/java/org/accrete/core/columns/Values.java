@@ -7,7 +7,6 @@ import java.math.MathContext;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
-import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
@@ -50,18 +49,37 @@ public final class Values {
     if (value == 0 || !Double.isFinite(value)) {
       return Double.isNaN(value) ? "nan" : sign + (value == 0 ? "0" : "inf");
     }
-    BigDecimal decimal = BigDecimal.valueOf(Math.abs(value)).stripTrailingZeros();
+    String shortest = Double.toString(Math.abs(value));
     if (Math.abs(value) < Double.MIN_NORMAL) {
       // Java gives two digits where they are closer than one, even if one is enough.
       BigDecimal oneDigit = new BigDecimal(Math.abs(value)).round(new MathContext(1));
-      decimal = oneDigit.doubleValue() == Math.abs(value) ? oneDigit : decimal;
+      shortest = oneDigit.doubleValue() == Math.abs(value) ? oneDigit.toString() : shortest;
     }
-    int exponent = decimal.precision() - decimal.scale() - 1;
-    if (exponent >= -4 && exponent < 17) {
-      return sign + decimal.toPlainString();
+    int mark = shortest.indexOf('E');
+    int end = mark < 0 ? shortest.length() : mark;
+    String digits = shortest.substring(0, shortest.startsWith(".0", end - 2) ? end - 2 : end);
+    return sign
+        + (mark < 0
+            ? digits
+            : scaled(digits, Integer.parseInt(shortest, mark + 1, shortest.length(), 10)));
+  }
+
+  /** Lays out a mantissa such as 1.5 with its exponent. */
+  private static String scaled(String mantissa, int exponent) {
+    if (exponent < -4 || exponent >= 17) {
+      return mantissa
+          + (exponent < 0 ? "e-" : "e+")
+          + (Math.abs(exponent) < 10 ? "0" : "")
+          + Math.abs(exponent);
     }
-    String digits = decimal.movePointLeft(exponent).stripTrailingZeros().toPlainString();
-    return sign + digits + String.format(Locale.ROOT, "e%+03d", exponent);
+    String digits = mantissa.replace(".", "");
+    int whole = exponent + 1;
+    if (whole <= 0) {
+      return "0." + "0".repeat(-whole) + digits;
+    }
+    return digits.length() <= whole
+        ? digits + "0".repeat(whole - digits.length())
+        : digits.substring(0, whole) + "." + digits.substring(whole);
   }
 
   private static double parseFloat(String text) {

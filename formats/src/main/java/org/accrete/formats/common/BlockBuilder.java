@@ -8,7 +8,7 @@ import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.RowSource;
 
-/** Collects rows one at a time, and hands on a block whenever it has grown large enough. */
+/** Collects rows, and hands on a block whenever it has grown large enough. */
 public final class BlockBuilder {
   private static final int FIRST_CAPACITY = 1024;
 
@@ -17,6 +17,18 @@ public final class BlockBuilder {
    */
   public static final int MOST_SYMBOL_BYTES = 8 << 20;
 
+  /** Columns are copied so many rows at a time, which keeps them in the cache. */
+  private static final int BATCH_ROWS = 2048;
+
+  /** A file that is stored by columns. */
+  public interface Columns<E extends Exception> {
+    /**
+     * Sets a column from the row being built on, for 1 to {@code most} rows, and returns how many.
+     */
+    int copy(int column, long row, int most) throws E;
+  }
+
+  private final long[] scratch = new long[BATCH_ROWS];
   private final List<Type> types;
   private final Consumer<RowBlock> blocks;
   private final int mostRows;
@@ -54,12 +66,49 @@ public final class BlockBuilder {
     set(column, symbols.intern(bytes));
   }
 
+  /** Room for as many values as {@link Columns} is asked for. */
+  public long[] scratch() {
+    return scratch;
+  }
+
+  void setAll(int column, long[] values, int from, int count) {
+    System.arraycopy(values, from, columns[column], rows, count);
+  }
+
+  /**
+   * Adds a range of a file's rows. With symbols they go singly, since any one may fill the block.
+   */
+  public <E extends Exception> void add(long from, long to, int width, Columns<E> file) throws E {
+    int batchRows = types.contains(Type.SYMBOL) ? 1 : BATCH_ROWS;
+    for (long row = from; row < to; ) {
+      int wanted = (int) Math.min(to - row, mostRows - rows);
+      if (batchRows > 1 && rows + wanted > capacity) {
+        grow(Math.max(rows + wanted, 2 * capacity));
+      }
+      int first = rows;
+      int count = Math.min(batchRows, wanted);
+      for (int column = 0; column < width; column++) {
+        for (int done = 0; done < count; ) {
+          rows = first + done;
+          done += file.copy(column, row + done, count - done);
+        }
+      }
+      rows = first + count - 1;
+      endRow();
+      row += count;
+    }
+  }
+
+  private void grow(int wanted) {
+    capacity = Math.min(mostRows, wanted);
+    Arrays.setAll(columns, column -> Arrays.copyOf(columns[column], capacity));
+  }
+
   public void endRow() {
     if (++rows == mostRows || Math.max(symbolBytes, dictionaryBytes) > MOST_SYMBOL_BYTES) {
       flush();
     } else if (rows == capacity) {
-      capacity = Math.min(mostRows, capacity * 4);
-      Arrays.setAll(columns, column -> Arrays.copyOf(columns[column], capacity));
+      grow(capacity * 4);
     }
   }
 

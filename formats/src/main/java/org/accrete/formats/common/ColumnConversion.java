@@ -50,7 +50,38 @@ public record ColumnConversion(
     }
   }
 
-  /** The same for a value that the file lacks. The problem is reported if nothing stands in. */
+  /**
+   * The same for as many consecutive values as go over unchanged, or else for one. Returns how
+   * many.
+   */
+  public int putAll(long[] values, int from, int most, long row, BlockBuilder rows, int into) {
+    int count = 0;
+    if (stored == Type.FLOAT && column.type() == Type.FLOAT) {
+      while (count < most && !Double.isNaN(Double.longBitsToDouble(values[from + count]))) {
+        count++;
+      }
+    } else if (stored == column.type()
+        || (keepsBits() && column.type() == Type.NUMBER && column.wrapsUnsigned())) {
+      count = most;
+    } else if (keepsBits()) {
+      while (count < most && values[from + count] >= 0) {
+        count++;
+      }
+    }
+    if (count == 0) {
+      put(values[from], row, rows, into);
+      return 1;
+    }
+    rows.setAll(into, values, from, count);
+    return count;
+  }
+
+  /** Whether ordinary values go over unchanged. */
+  public boolean keepsBits() {
+    return (stored == Type.FLOAT) == (column.type() == Type.FLOAT);
+  }
+
+  /** Stands in for a value that the file lacks. The problem is reported if nothing stands in. */
   public void putMissing(String problem, long row, BlockBuilder rows, int into) {
     column.putMissing(rows, into, remedy -> error(row, problem, remedy));
   }

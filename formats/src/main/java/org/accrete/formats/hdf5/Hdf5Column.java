@@ -50,8 +50,10 @@ public sealed interface Hdf5Column permits StoredColumn, MappedColumn, MaskedCol
   /** The value in a row of a numeric column. */
   long value(long row);
 
-  /** Sets a column of the row being built. */
-  void copy(long row, BlockBuilder rows, int column);
+  /**
+   * Sets a column from the row being built on, for 1 to {@code most} rows, and returns how many.
+   */
+  int copy(long row, int most, BlockBuilder rows, int column);
 
   /** Fails now if rows that lie in other files could not be read. */
   default void checkSources() {}

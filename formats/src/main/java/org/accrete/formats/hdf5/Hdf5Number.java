@@ -21,6 +21,7 @@ import org.accrete.core.columns.Type;
  */
 record Hdf5Number(Type type, int size, ByteOrder order, LongUnaryOperator decoder) {
   private static final int IMPLIED_LEADING_BIT = 2;
+  private static final LongUnaryOperator AS_IT_IS = LongUnaryOperator.identity();
 
   /** Empty for anything but an integer, an enumeration or a float of 1, 2, 4 or 8 bytes. */
   static Optional<Hdf5Number> of(DataType element) {
@@ -55,6 +56,25 @@ record Hdf5Number(Type type, int size, ByteOrder order, LongUnaryOperator decode
         });
   }
 
+  /**
+   * Reads several, which lie {@code stride} bytes apart. The usual types have loops of their own.
+   */
+  void readAll(ByteBuffer bytes, int at, int stride, int count, long[] out) {
+    if (decoder.equals(AS_IT_IS) && size == Long.BYTES) {
+      for (int i = 0; i < count; i++) {
+        out[i] = bytes.getLong(at + i * stride);
+      }
+    } else if (decoder.equals(AS_IT_IS) && size == Integer.BYTES) {
+      for (int i = 0; i < count; i++) {
+        out[i] = bytes.getInt(at + i * stride);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        out[i] = read(bytes, at + i * stride);
+      }
+    }
+  }
+
   /** A narrow integer stays an {@link Integer}, since some codes write unsigned counts as such. */
   Number boxed(ByteBuffer bytes, int at) {
     long value = read(bytes, at);
@@ -68,13 +88,32 @@ record Hdf5Number(Type type, int size, ByteOrder order, LongUnaryOperator decode
     return value;
   }
 
+  private static boolean isIeee(FloatingPoint real, int bits, int precision, int bias) {
+    return real.getSignLocation() == bits - 1
+        && real.getMantissaLocation() == 0
+        && real.getMantissaSize() == precision - 1
+        && real.getExponentLocation() == precision - 1
+        && real.getExponentSize() == bits - precision
+        && real.getExponentBias() == bias;
+  }
+
   private static LongUnaryOperator decoder(FixedPoint integer) {
+    if (integer.getBitOffset() == 0
+        && integer.getBitPrecision()
+            == (integer.isSigned() ? integer.getSize() * Byte.SIZE : Long.SIZE)) {
+      return AS_IT_IS;
+    }
     int unused = Long.SIZE - integer.getBitPrecision();
     int above = unused - integer.getBitOffset();
     return integer.isSigned() ? bits -> bits << above >> unused : bits -> bits << above >>> unused;
   }
 
   private static LongUnaryOperator decoder(FloatingPoint real) {
+    if (isIeee(real, Double.SIZE, Double.PRECISION, Double.MAX_EXPONENT)) {
+      return AS_IT_IS;
+    } else if (isIeee(real, Float.SIZE, Float.PRECISION, Float.MAX_EXPONENT)) {
+      return bits -> Double.doubleToRawLongBits(Float.intBitsToFloat((int) bits));
+    }
     int mantissaBits = real.getMantissaSize();
     long largestExponent = (1L << real.getExponentSize()) - 1;
     return bits -> {

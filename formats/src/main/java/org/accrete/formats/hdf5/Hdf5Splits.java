@@ -95,12 +95,11 @@ public record Hdf5Splits(Path path, FileDirective directive, TreeFormatPreset pr
     try (Hdf5File file = Hdf5File.open(path)) {
       List<Hdf5Column> columns = new Hdf5Paths(file.root(), directive, preset).columns();
       BlockBuilder rows = new BlockBuilder(directive.readTypes(), blocks);
-      for (long row = from; row < to; row++) {
-        for (int column = 0; column < columns.size(); column++) {
-          columns.get(column).copy(row, rows, column);
-        }
-        rows.endRow();
-      }
+      rows.add(
+          from,
+          to,
+          columns.size(),
+          (column, row, most) -> columns.get(column).copy(row, most, rows, column));
       rows.flush();
     }
   }

@@ -38,7 +38,7 @@ record Hyperslab(long firstRow, long rows, long firstComponent, long components)
         () -> {
           long number = 0;
           for (int place = 0; place < size; place++) {
-            number |= Byte.toUnsignedLong(bytes.get()) << Byte.SIZE * place;
+            number |= Byte.toUnsignedLong(bytes.get()) << (Byte.SIZE * place);
           }
           require(number >= 0);
           return number;

@@ -88,8 +88,8 @@ final class MappedColumn implements Hdf5Column {
   }
 
   @Override
-  public void copy(long row, BlockBuilder rows, int column) {
-    sourceOf(row).copy(row + shift, rows, column);
+  public int copy(long row, int most, BlockBuilder rows, int column) {
+    return sourceOf(row).copy(row + shift, (int) Math.min(most, endRow - row), rows, column);
   }
 
   private long sliceBytesOf(Hdf5View.Mapping mapping) {

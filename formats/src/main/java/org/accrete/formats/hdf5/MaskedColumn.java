@@ -55,12 +55,12 @@ record MaskedColumn(Hdf5Column values, Hdf5Column mask, ColumnConversion convers
   }
 
   @Override
-  public void copy(long row, BlockBuilder rows, int column) {
+  public int copy(long row, int most, BlockBuilder rows, int column) {
     if (mask.value(row) != 0) {
       conversion.putMissing("the value is masked", row, rows, column);
-    } else {
-      values.copy(row, rows, column);
+      return 1;
     }
+    return values.copy(row, 1, rows, column);
   }
 
   @Override

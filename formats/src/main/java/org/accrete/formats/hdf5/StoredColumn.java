@@ -25,6 +25,7 @@ final class StoredColumn implements Hdf5Column {
   private final ColumnConversion conversion;
   private final int component;
   private final int memberOffset;
+  private int stretch = 1;
   private Hdf5Slice slice = Hdf5Slice.NONE;
   private @Nullable Hdf5Chunks chunks;
 
@@ -113,7 +114,7 @@ final class StoredColumn implements Hdf5Column {
   }
 
   @Override
-  public void copy(long row, BlockBuilder rows, int column) {
+  public int copy(long row, int most, BlockBuilder rows, int column) {
     seek(row);
     int at = slice.position(row);
     if (maskOffset.isPresent() && slice.bytes().get(at + maskOffset.getAsInt()) != 0) {
@@ -122,8 +123,16 @@ final class StoredColumn implements Hdf5Column {
       rows.setSymbol(
           column, guard.call(place(), () -> strings.read(slice.bytes(), at + memberOffset)));
     } else {
-      conversion.put(number.read(slice.bytes(), at + memberOffset), row, rows, column);
+      // Values are decoded only a little beyond the last stretch, in case the next is short too.
+      int count =
+          maskOffset.isPresent()
+              ? 1
+              : (int) Math.min(Math.min(most, 2 * stretch), slice.endRow() - row);
+      number.readAll(slice.bytes(), at + memberOffset, slice.stride(), count, rows.scratch());
+      stretch = conversion.putAll(rows.scratch(), 0, count, row, rows, column);
+      return stretch;
     }
+    return 1;
   }
 
   private void seek(long row) {

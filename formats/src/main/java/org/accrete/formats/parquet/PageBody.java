@@ -16,7 +16,6 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
 import java.util.PrimitiveIterator;
-import java.util.function.IntToLongFunction;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
@@ -99,25 +98,31 @@ record PageBody(
     return runs(values, bits, count);
   }
 
-  /** Floats are given as a double's bits, and narrow integers with their sign. */
-  IntToLongFunction numbers(PhysicalType type) throws IOException {
+  /** Floats are given as a double's bits. A narrow integer gets its sign, and then the mask. */
+  long[] numbers(PhysicalType type, long mask) throws IOException {
+    long[] wide = new long[count];
     if (type == PhysicalType.BOOLEAN && encoding == Encoding.RLE) {
       int[] flags = runs(take(values, values.getInt()), 1, count);
-      return row -> flags[row];
+      Arrays.setAll(wide, at -> flags[at]);
     } else if (type == PhysicalType.BOOLEAN) {
       boolean[] flags = new boolean[count];
       decoder(type).readBooleans(flags, null, 0);
-      return row -> flags[row] ? 1 : 0;
-    } else if (type == PhysicalType.INT64 || type == PhysicalType.DOUBLE) {
-      long[] wide = new long[count];
+      Arrays.setAll(wide, at -> flags[at] ? 1 : 0);
+    } else if (type != PhysicalType.INT64 && type != PhysicalType.DOUBLE) {
+      int[] narrow = new int[count];
+      decoder(PhysicalType.INT32).readInts(narrow, null, 0);
+      for (int at = 0; at < count; at++) {
+        wide[at] =
+            type == PhysicalType.FLOAT
+                ? Double.doubleToRawLongBits(Float.intBitsToFloat(narrow[at]))
+                : narrow[at] & mask;
+      }
+    } else if (encoding == Encoding.PLAIN) {
+      values.asLongBuffer().get(wide);
+    } else {
       decoder(PhysicalType.INT64).readLongs(wide, null, 0);
-      return row -> wide[row];
     }
-    int[] narrow = new int[count];
-    decoder(PhysicalType.INT32).readInts(narrow, null, 0);
-    return type == PhysicalType.FLOAT
-        ? row -> Double.doubleToRawLongBits(Float.intBitsToFloat(narrow[row]))
-        : row -> narrow[row];
+    return wide;
   }
 
   /** Strings that share prefixes can be far larger than their page, so all are made one by one. */

@@ -2,6 +2,7 @@ package org.accrete.formats.parquet;
 
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
@@ -9,8 +10,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NoSuchElementException;
-import java.util.function.IntToLongFunction;
 import org.accrete.core.columns.Type;
 import org.accrete.formats.common.BlockBuilder;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +33,13 @@ final class ParquetColumn {
   private long heldBytes;
   private long decodingBytes;
   private long nextPage;
-  private IntToLongFunction dictionaryNumbers =
-      _ -> {
-        throw new NoSuchElementException();
-      };
+  private long[] dictionaryNumbers = {};
   private List<byte[]> dictionaryStrings = List.of();
-  private IntToLongFunction numbers = _ -> 0;
+  private long[] numbers = {};
+
+  /** Whether each of the page's entries is a row's number, as it stands. */
+  private boolean isPlain;
+
   private PageBody.Strings strings = NO_STRINGS;
   private int[] definitions = {};
   private int[] repetitions = {};
@@ -101,8 +101,26 @@ final class ParquetColumn {
         "the pages of " + chunk.pathInSchema() + " disagree with the footer");
   }
 
-  /** Copies the value of the next row, which is row {@code position} of the file. */
-  void copy(long position, BlockBuilder rows, int column) throws IOException {
+  /**
+   * Copies 1 to {@code most} of the next rows, from row {@code position} of the file, and returns
+   * how many.
+   */
+  int copy(long position, int most, BlockBuilder rows, int column) throws IOException {
+    loadPages();
+    if (!isPlain) {
+      copyRow(position, rows, column);
+      return 1;
+    }
+    int count =
+        field
+            .conversion()
+            .putAll(numbers, next, Math.min(most, entries - entry), position, rows, column);
+    next += count;
+    entry += count;
+    return count;
+  }
+
+  private void copyRow(long position, BlockBuilder rows, int column) throws IOException {
     boolean isMasked = masking != null && masking.nextFlag();
     if (!seekElement()) {
       field
@@ -135,7 +153,7 @@ final class ParquetColumn {
     if (!seekElement()) {
       return false;
     }
-    boolean flag = !isNull() && numbers.applyAsLong(next) != 0;
+    boolean flag = !isNull() && numbers[next] != 0;
     skipEntry();
     skipRestOfList();
     return flag;
@@ -190,7 +208,7 @@ final class ParquetColumn {
 
   private long nextNumber() {
     entry++;
-    return numbers.applyAsLong(next++) & mask;
+    return numbers[next++];
   }
 
   private void loadPages() throws IOException {
@@ -201,7 +219,7 @@ final class ParquetColumn {
 
   private void loadPage() throws IOException {
     // The last page can be collected while the next is decoded.
-    numbers = _ -> 0;
+    numbers = new long[0];
     strings = NO_STRINGS;
     definitions = new int[0];
     repetitions = definitions;
@@ -218,6 +236,12 @@ final class ParquetColumn {
     definitions = page.definitions();
     repetitions = page.repetitions();
     entries = extent.values();
+    isPlain =
+        page.count() == entries
+            && masking == null
+            && !holdsLists
+            && !holdsBytes
+            && !(schema.logicalType() instanceof LogicalType.DecimalType);
     entry = 0;
     next = 0;
     if (page.count() > 0) {
@@ -228,18 +252,21 @@ final class ParquetColumn {
   private void takeValues(PageBody page) throws IOException {
     if (page.refersToDictionary()) {
       int[] positions = page.positions();
-      numbers = row -> dictionaryNumbers.applyAsLong(positions[row]);
+      numbers = new long[holdsBytes ? 0 : positions.length];
+      for (int at = 0; at < numbers.length; at++) {
+        numbers[at] = dictionaryNumbers[positions[at]];
+      }
       strings = holdsBytes ? () -> dictionaryStrings.get(positions[next]) : NO_STRINGS;
     } else if (holdsBytes) {
       strings = page.strings(schema);
     } else {
-      numbers = page.numbers(schema.type());
+      numbers = page.numbers(schema.type(), mask);
     }
   }
 
   private void takeDictionary(PageBody page) throws IOException {
     if (!holdsBytes) {
-      dictionaryNumbers = page.numbers(schema.type());
+      dictionaryNumbers = page.numbers(schema.type(), mask);
       return;
     }
     PageBody.Strings words = page.strings(schema);

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32;
 import org.accrete.core.columns.ByteSink;
@@ -35,14 +37,18 @@ record ParquetPages(byte[] bytes, long plainBytes, boolean isBinary) {
     boolean isBinary = false;
     for (int row = 0; row < block.rows(); ) {
       int first = row;
+      if (!symbols) {
+        row = Math.min(block.rows(), first + PAGE_BYTES / Long.BYTES);
+        ByteBuffer numbers =
+            ByteBuffer.allocate((row - first) * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        numbers.asLongBuffer().put(values, first, row - first);
+        saved += append(numbers.array(), row - first, pages);
+        continue;
+      }
       for (; row < block.rows() && page.size() < PAGE_BYTES; row++) {
-        if (symbols) {
-          byte[] symbol = block.symbols().bytes(values[row]);
-          page.putInt(symbol.length).put(symbol);
-          isBinary = isBinary || !isUtf8(symbol);
-        } else {
-          page.putLong(values[row]);
-        }
+        byte[] symbol = block.symbols().bytes(values[row]);
+        page.putInt(symbol.length).put(symbol);
+        isBinary = isBinary || !isUtf8(symbol);
       }
       saved += append(page.take(), row - first, pages);
     }

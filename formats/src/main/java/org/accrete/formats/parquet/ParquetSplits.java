@@ -74,12 +74,12 @@ public final class ParquetSplits {
         long position = firstRow;
         for (RowGroup group : groups) {
           List<ParquetColumn> columns = columns(file, group);
-          for (long end = position + group.numRows(); position < end; position++) {
-            for (int column = 0; column < columns.size(); column++) {
-              columns.get(column).copy(position, builder, column);
-            }
-            builder.endRow();
-          }
+          builder.add(
+              position,
+              position + group.numRows(),
+              columns.size(),
+              (column, row, most) -> columns.get(column).copy(row, most, builder, column));
+          position += group.numRows();
         }
       }
       builder.flush();

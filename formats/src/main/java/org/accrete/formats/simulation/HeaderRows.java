@@ -40,7 +40,7 @@ final class HeaderRows {
   private static final String AGE = "Age_in_Gyr";
 
   private static final double SECONDS_PER_GYR = 3.15576e16;
-  private static final double KILOMETRES_PER_MEGAPARSEC = 3.0856775814913673e19;
+  private static final double KILOMETRES_PER_MEGAPARSEC = 3.085677581491367e19;
   private static final int INTEGRATION_STEPS = 1 << 14;
 
   private HeaderRows() {}

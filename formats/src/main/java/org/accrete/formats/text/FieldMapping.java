@@ -109,9 +109,4 @@ record FieldMapping(
         .anyMatch(
             column -> fieldOf.get(column) == field && schema().types().get(column) == Type.SYMBOL);
   }
-
-  /** Whether a row is just the relation's columns, in order. */
-  boolean isWholeRow() {
-    return width == fieldOf.size() && IntStream.range(0, width).allMatch(i -> fieldOf.get(i) == i);
-  }
 }

@@ -100,7 +100,7 @@ final class FieldTokenizer {
       for (int at = starts[field]; at < ends[field] && !isQuoted; at++) {
         if (at > starts[0]
             && startsWith(comment, at)
-            && (isNumeric && field == first
+            && ((isNumeric && field == first)
                 ? at > starts[field]
                 : text[at - 1] == ' ' || text[at - 1] == '\t')) {
           ends[field] = at;

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
@@ -31,8 +32,7 @@ final class RowParser {
   private final boolean endsWithNumber;
   private final int[] fieldOf;
   private final int[] maskOf;
-  private final boolean plainNumbers;
-  private final byte delimiter;
+  private final Optional<PlainRows> plain;
   private final boolean emptyLineIsRow;
   private final FieldTokenizer fields;
   private final FieldTokenizer uncommented;
@@ -62,14 +62,7 @@ final class RowParser {
         isCsv && mapping.names().size() > 1
             ? mapping.names().getFirst().getBytes(UTF_8)
             : new byte[0];
-    String separator = dialect.delimiter().isEmpty() ? " " : dialect.delimiter();
-    delimiter = (byte) separator.charAt(0);
-    plainNumbers =
-        mapping.isWholeRow()
-            && types.length > 0
-            && !columnTypes.contains(Type.SYMBOL)
-            && separator.matches("[\t ,;:|]")
-            && !dialect.comment().matches("[-0-9].*");
+    plain = PlainRows.of(dialect, mapping, rows);
     emptyLineIsRow =
         types.length == 0 || (mapping.width() == 1 && types[0] == Type.SYMBOL && !isCsv);
   }
@@ -77,10 +70,10 @@ final class RowParser {
   /** Parses every record that begins before the offset {@code end}. */
   void parse(LineBuffer lines, long end) throws IOException {
     while (lines.offset() < end && lines.hasNext()) {
-      if (plainNumbers) {
+      if (plain.isPresent()) {
         int stop =
             lines.position + (int) Math.min(lines.limit - lines.position, end - lines.offset());
-        lines.position = plainRows(lines.text, lines.position, stop);
+        lines.position = plain.get().read(lines.text, lines.position, stop);
         if (lines.position >= stop) {
           continue;
         }
@@ -96,29 +89,6 @@ final class RowParser {
       }
       lines.position = next;
     }
-  }
-
-  /** Returns the start of the first line that is not plain, or not before {@code stop}. */
-  private int plainRows(byte[] text, int lineStart, int stop) {
-    int last = types.length - 1;
-    while (lineStart < stop) {
-      int at = lineStart;
-      for (int column = 0; column <= last; column++) {
-        at = decimals.read(types[column], text, at);
-        if (at == DecimalParser.DECLINED) {
-          return lineStart;
-        }
-        if (column == last && text[at] == '\r') {
-          at += text[at + 1] == '\n' ? 2 : 1;
-        } else if (text[at++] != (column == last ? '\n' : delimiter)) {
-          return lineStart;
-        }
-        rows.set(column, decimals.value);
-      }
-      rows.endRow();
-      lineStart = at;
-    }
-    return lineStart;
   }
 
   /** A symbol may begin with blanks and a comment's mark, so a line that could be a row is one. */
