@@ -32,16 +32,32 @@ public final class NativeAccess {
     ALL.set(LONG, address, value);
   }
 
+  // The JDK's copies to and from arrays ask for the array's type, which costs more than a short
+  // copy.
   public static void getLongs(long address, long[] values, int from, int count) {
-    MemorySegment.copy(ALL, LONG, address, values, from, count);
+    MemorySegment.copy(
+        ALL,
+        LONG,
+        address,
+        MemorySegment.ofArray(values),
+        ValueLayout.JAVA_LONG,
+        (long) from * Long.BYTES,
+        count);
   }
 
   public static void putLongs(long address, long[] values, int from, int count) {
-    MemorySegment.copy(values, from, ALL, LONG, address, count);
+    MemorySegment.copy(
+        MemorySegment.ofArray(values),
+        ValueLayout.JAVA_LONG,
+        (long) from * Long.BYTES,
+        ALL,
+        LONG,
+        address,
+        count);
   }
 
-  public static void getBytes(long address, byte[] bytes, int from, int count) {
-    MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, bytes, from, count);
+  public static void getBytes(long address, byte[] bytes, int count) {
+    MemorySegment.copy(ALL, address, MemorySegment.ofArray(bytes), 0, count);
   }
 
   /** Reads a word in each cache line of a stretch. The caller must keep the result. */

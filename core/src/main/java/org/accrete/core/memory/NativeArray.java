@@ -55,9 +55,9 @@ public final class NativeArray implements AutoCloseable {
     block.getLongs(offsetOf(index, count), Long.BYTES, values, from, count);
   }
 
-  /** Begins to bring the first longs into the processor's cache. */
-  public void prefetch(int count) {
-    touched = block.touch(offsetOf(0, count), (long) count * Long.BYTES);
+  /** Begins to bring some longs into the processor's cache. */
+  public void prefetch(int index, int count) {
+    touched = block.touch(offsetOf(index, count), (long) count * Long.BYTES);
   }
 
   /** Begins to bring the ints {@code indexes[chosen[0..count)]} into the processor's cache. */

@@ -12,8 +12,8 @@ import java.util.Objects;
  * again, on the range of keys that is left or on the next level.
  */
 final class BatchSorter {
-  private static final int ROW_BITS = 16;
-  private static final long ROW_MASK = (1 << ROW_BITS) - 1;
+  static final int ROW_BITS = 16;
+  static final long ROW_MASK = (1 << ROW_BITS) - 1;
   private static final int KEY_BITS = Long.SIZE - 1 - ROW_BITS;
   private static final int MOST_INSERTED = 12;
 
@@ -22,6 +22,7 @@ final class BatchSorter {
   private final long[] entries;
   private final long[] spare;
   private final int[] counts;
+  private final ShortTies shortTies;
   private final ValueRange range = new ValueRange();
   private int size;
   private int next;
@@ -32,11 +33,8 @@ final class BatchSorter {
     rows = new RowBatch(width, Objects.checkIndex(capacity, (1 << ROW_BITS) + 1));
     entries = new long[capacity];
     spare = new long[capacity];
-    counts = new int[1 << bucketBits(capacity)];
-  }
-
-  private static int bucketBits(int count) {
-    return KeyColumns.bitsFor(count + count / 2);
+    counts = new int[1 << KeyColumns.bitsFor(capacity)];
+    shortTies = new ShortTies(order, rows, entries, spare, counts);
   }
 
   /** Sorts the first rows, which must have their hashes, and agree at all earlier levels. */
@@ -83,10 +81,6 @@ final class BatchSorter {
   }
 
   private void sort(int from, int to, int firstLevel) {
-    if (to - from == 2) {
-      sortPair(from, firstLevel);
-      return;
-    }
     int level = firstLevel;
     while (level < order.levels() && !loadSortKeys(from, to, level)) {
       level++;
@@ -100,20 +94,16 @@ final class BatchSorter {
       makeEntries(from, to, keyBits, spare);
     } else {
       makeEntries(from, to, keyBits, entries);
-      int bits = Math.min(keyBits, bucketBits(to - from));
+      int bits = Math.min(keyBits, KeyColumns.bitsFor(to - from));
       sortedBits = distribute(from, to, bits) ? KEY_BITS : bits;
     }
-    insert(from, to);
-    sortTies(from, to, keyBits <= sortedBits ? level + 1 : level);
-  }
-
-  private void sortPair(int at, int level) {
-    long first = entries[at] & ROW_MASK;
-    long second = entries[at + 1] & ROW_MASK;
-    long swap =
-        (first ^ second) & order.compare(level, rows, (int) second, rows, (int) first) >> 31;
-    entries[at] = first ^ swap;
-    entries[at + 1] = second ^ swap;
+    insert(spare, entries, from, to);
+    if (sortedBits < KEY_BITS) {
+      sortTiesOver(MOST_INSERTED, from, to, keyBits <= sortedBits ? level + 1 : level);
+    }
+    if (!shortTies.sort(from, to, level, keyBits <= KEY_BITS)) {
+      sortTiesOver(1, from, to, level);
+    }
   }
 
   /** Puts the sort keys in {@link #spare} and their range in {@link #range}; says if any differ. */
@@ -180,33 +170,45 @@ final class BatchSorter {
     }
   }
 
-  /** An insertion sort from {@link #spare} into the entries. */
-  private void insert(int from, int to) {
-    entries[from] = spare[from];
-    for (int i = from + 1; i < to; i++) {
-      long entry = spare[i];
-      int at = i;
-      for (; at > from && entries[at - 1] > entry; at--) {
-        entries[at] = entries[at - 1];
+  /** An insertion sort. The two arrays may be one. */
+  static void insert(long[] unsorted, long[] sorted, int from, int to) {
+    long greatest = Long.MIN_VALUE;
+    for (int i = from; i < to; i++) {
+      long entry = unsorted[i];
+      if (entry >= greatest) {
+        sorted[i] = entry;
+        greatest = entry;
+        continue;
       }
-      entries[at] = entry;
+      int at = i;
+      do {
+        sorted[at] = sorted[at - 1];
+      } while (--at > from && sorted[at - 1] > entry);
+      sorted[at] = entry;
     }
   }
 
-  private void sortTies(int from, int to, int level) {
-    for (int start = nextTie(from, to); start < to && level < order.levels(); ) {
-      int end = start + 2;
-      while (end < to && (entries[start] ^ entries[end]) <= ROW_MASK) {
+  static boolean tie(long entry, long other) {
+    return (entry ^ other) >>> ROW_BITS == 0;
+  }
+
+  /** Sorts each tie of more than so many entries by itself. Afterwards they tie with nothing. */
+  private void sortTiesOver(int length, int from, int to, int level) {
+    for (int start = nextTie(length, from, to), end; start < to; start = nextTie(length, end, to)) {
+      end = start + length + 1;
+      while (end < to && tie(entries[start], entries[end])) {
         end++;
       }
       sort(start, end, level);
-      start = nextTie(end, to);
+      for (int i = start; i < end; i++) {
+        entries[i] = (~(long) i << ROW_BITS) | (entries[i] & ROW_MASK);
+      }
     }
   }
 
-  private int nextTie(int from, int to) {
-    for (int i = from; i < to - 1; i++) {
-      if ((entries[i] ^ entries[i + 1]) <= ROW_MASK) {
+  private int nextTie(int length, int from, int to) {
+    for (int i = from; i < to - length; i++) {
+      if (tie(entries[i], entries[i + length])) {
         return i;
       }
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BinCursor implements RowCursor, AutoCloseable {
   /** Small bins are sorted together, up to this share of a batch. */
-  private static final int BATCH_SHARE = 4;
+  private static final int BATCH_SHARE = 2;
 
   private final ColumnPages pages;
   private final RowOrder order;

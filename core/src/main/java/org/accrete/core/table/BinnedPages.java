@@ -11,6 +11,7 @@ import org.accrete.core.query.Cancellation;
  */
 final class BinnedPages {
   private static final int MOST_BIN_BITS = 10;
+  private static final int PAGES_TOUCHED = 16;
 
   final ColumnPages pages;
   private final RowOrder order;
@@ -61,6 +62,9 @@ final class BinnedPages {
   int fetch(int firstBin, int endBin) {
     int rows = 0;
     for (int page = 0; page < starts.length; page++) {
+      if (page % PAGES_TOUCHED == 0) {
+        touch(page, Math.min(starts.length, page + PAGES_TOUCHED), firstBin, endBin);
+      }
       rows += fetch(page, firstBin, endBin, rows);
     }
     return rows;
@@ -95,6 +99,18 @@ final class BinnedPages {
       pages.column(page, column).read(starts[page][firstBin], rows, room.columns[column], at);
     }
     return rows;
+  }
+
+  /**
+   * Pieces are too short for the processor to read ahead in, so their cache misses must overlap.
+   */
+  private void touch(int firstPage, int endPage, int firstBin, int endBin) {
+    for (int page = firstPage; page < endPage; page++) {
+      int first = starts[page][firstBin];
+      for (int column = 0; column < pages.width; column++) {
+        pages.column(page, column).prefetch(first, starts[page][endBin] - first);
+      }
+    }
   }
 
   private void dropBefore(int page, int firstBin) {

@@ -1,5 +1,7 @@
 package org.accrete.core.table;
 
+import org.accrete.core.columns.ColumnCodec;
+
 /** Unsigned values of one width, end to end, lowest bits first. Each can be read with one load. */
 final class BitPacker {
   /** A wider value might not lie within eight bytes, so it takes a whole word. */
@@ -30,15 +32,30 @@ final class BitPacker {
         Lines.LONGS.set(out, start + i * Long.BYTES, values[i] - base);
       }
     } else if (width > 0) {
-      packNarrow(values, count, base, width, out, start);
+      int done = width <= WIDEST_PACKED / 4 ? count & -Byte.SIZE : 0;
+      packFours(values, done, base, width, out, start);
+      packEach(values, done, count, base, width, out, start);
     }
     return start + bytes(count, width);
   }
 
-  private static void packNarrow(
+  private static void packFours(
       long[] values, int count, long base, int width, byte[] out, int start) {
     long pending = 0;
-    for (int i = 0, bit = 0; i < count; i++, bit += width) {
+    for (int i = 0, bit = 0; i < count; i += 4, bit += 4 * width) {
+      long low = (values[i] - base) | (values[i + 1] - base) << width;
+      long high = (values[i + 2] - base) | (values[i + 3] - base) << width;
+      pending |= (low | high << (2 * width)) << (bit & 7);
+      Lines.LONGS.set(out, start + (bit >>> 3), pending);
+      pending >>>= ((bit & 7) + 4 * width) & ~7;
+    }
+  }
+
+  /** The first value must begin a byte. */
+  private static void packEach(
+      long[] values, int from, int to, long base, int width, byte[] out, int start) {
+    long pending = 0;
+    for (int i = from, bit = from * width; i < to; i++, bit += width) {
       pending |= (values[i] - base) << (bit & 7);
       Lines.LONGS.set(out, start + (bit >>> 3), pending);
       pending >>>= ((bit & 7) + width) & ~7;
@@ -47,9 +64,27 @@ final class BitPacker {
 
   /** The bytes must go on for a word after the last value's start. */
   static void unpack(byte[] bytes, int firstBit, int width, int count, long[] out, int at) {
+    if (width == Long.SIZE) {
+      ColumnCodec.reader(bytes).position(firstBit / Byte.SIZE).asLongBuffer().get(out, at, count);
+      return;
+    }
+    int done = width <= WIDEST_PACKED / 4 ? count & -4 : 0;
+    unpackFours(bytes, firstBit, width, done, out, at);
     long mask = mask(width);
-    for (int i = 0, bit = firstBit; i < count; i++, bit += width) {
+    for (int i = done, bit = firstBit + done * width; i < count; i++, bit += width) {
       out[at + i] = ((long) Lines.LONGS.get(bytes, bit >>> 3) >>> (bit & 7)) & mask;
+    }
+  }
+
+  private static void unpackFours(
+      byte[] bytes, int firstBit, int width, int count, long[] out, int at) {
+    long mask = mask(width);
+    for (int i = at, bit = firstBit; i < at + count; i += 4, bit += 4 * width) {
+      long four = (long) Lines.LONGS.get(bytes, bit >>> 3) >>> (bit & 7);
+      out[i] = four & mask;
+      out[i + 1] = (four >>> width) & mask;
+      out[i + 2] = (four >>> (2 * width)) & mask;
+      out[i + 3] = (four >>> (3 * width)) & mask;
     }
   }
 }

@@ -1,7 +1,9 @@
 package org.accrete.core.table;
 
+import java.util.stream.IntStream;
+
 /**
- * The five words that describe one block of a {@link Series}. Its value number i is
+ * The five words that describe one block of a {@link PackedSeries}. Its value number i is
  *
  * <pre>
  * base + (i * slope &gt;&gt; fraction bits) + residual i
@@ -26,9 +28,10 @@ final class BlockDescriptor {
   static final int GREATEST = 4;
 
   static final int OFFSET_SHIFT = 16;
+  static final int FRACTION_BITS = 16;
 
   /** The slope is in units of 2^-16. */
-  static final long FRACTIONAL = 1 << 12;
+  static final long FRACTIONAL = FRACTION_BITS << Byte.SIZE;
 
   /** The values are routing hashes, from which the keys are computed. */
   static final long HASHED = 1 << 9;
@@ -40,18 +43,24 @@ final class BlockDescriptor {
    */
   static final long RUN_LENGTH = 1 << 8;
 
-  static final int FRACTION_BITS = 16;
   static final int VALUES_PER_MARK = 32;
   static final int MARK_BITS = 48;
 
+  private static final long[] MASKS =
+      IntStream.rangeClosed(0, 0x7F).mapToLong(BitPacker::mask).toArray();
+
   private BlockDescriptor() {}
+
+  static long mask(long layout) {
+    return MASKS[width(layout)];
+  }
 
   static int width(long layout) {
     return (int) layout & 0x7F;
   }
 
   static int fractionBits(long layout) {
-    return (int) ((layout & FRACTIONAL) / (FRACTIONAL / FRACTION_BITS));
+    return ((int) layout >>> Byte.SIZE) & FRACTION_BITS;
   }
 
   static long firstBit(long layout) {

@@ -8,6 +8,7 @@ import static org.accrete.core.table.BlockDescriptor.VALUES_PER_MARK;
 
 import java.util.Optional;
 import org.accrete.core.columns.Hashing;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes one block at a time as {@link BlockDescriptor} says, in whichever way is smallest. */
 final class BlockEncoder {
@@ -26,6 +27,10 @@ final class BlockEncoder {
   int residualStart;
 
   private long[] residuals = new long[0];
+
+  /** The fit that the residuals are from, if they are still there. */
+  private @Nullable Fit residualsOf;
+
   private long[] marks = new long[0];
 
   /** The narrower of a level line and one through the first and last values. */
@@ -47,26 +52,34 @@ final class BlockEncoder {
     }
     ValueRange left = ValueRange.of(subtractLine(values, count, slope, shift), count);
     Fit sloping = new Fit(left.least, slope, flags, BitPacker.width(left.span()));
+    residualsOf = sloping;
     return sloping.width < level.width ? sloping : level;
   }
 
   /** Encodes the values as they were fitted, or in runs if that is much smaller, and says how. */
-  Fit encode(long[] values, int count, Fit fit) {
+  Fit encode(long[] values, int count, Fit fit, boolean mayUseRuns) {
     if (bytes.length < (count + 2) * Long.BYTES) {
       bytes = new byte[(count + 2) * Long.BYTES];
     }
-    for (int step = 0; step <= 1 && fit.width > 2; step++) {
+    for (int step = 0; mayUseRuns && step <= 1 && fit.width > 2; step++) {
       Optional<Fit> inRuns =
           oftenSteps(values, count, step) ? encodeRuns(values, count, step, fit) : Optional.empty();
       if (inRuns.isPresent()) {
         return inRuns.get();
       }
     }
-    int shift = BlockDescriptor.fractionBits(fit.flags);
-    long[] left = fit.slope == 0 ? values : subtractLine(values, count, fit.slope, shift);
+    if (fit.slope != 0 && !fit.equals(residualsOf)) {
+      subtractLine(values, count, fit.slope, BlockDescriptor.fractionBits(fit.flags));
+    }
+    long[] left = fit.slope == 0 ? values : residuals;
     residualStart = 0;
     length = BitPacker.pack(left, count, fit.base, fit.width, bytes, 0);
     return fit;
+  }
+
+  /** The values that were last fitted will not be encoded after all. */
+  void forgetFit() {
+    residualsOf = null;
   }
 
   private long[] subtractLine(long[] values, int count, long slope, int shift) {
@@ -74,6 +87,7 @@ final class BlockEncoder {
       residuals = new long[count];
       marks = new long[Math.ceilDiv(count, VALUES_PER_MARK)];
     }
+    residualsOf = null;
     long[] out = residuals;
     long line = 0;
     for (int i = 0; i < count; i++, line += slope) {

@@ -129,7 +129,7 @@ final class CountingSortBuffer implements AutoCloseable {
 
   /** Reads a column in order, which costs less than missing the cache for each row later. */
   void prefetch(int column) {
-    columns[column].prefetch(size);
+    columns[column].prefetch(0, size);
   }
 
   /** Reads one column of consecutive places. */

@@ -1,6 +1,6 @@
 package org.accrete.core.table;
 
-import org.accrete.core.columns.SelectionVectors;
+import java.util.Arrays;
 
 /**
  * Leads from a hash to the few groups of a run that may have it. Groups are in order of their
@@ -12,21 +12,33 @@ final class KeyDirectory {
   static final int FENCE_WORDS = 3;
 
   private static final int GROUPS_PER_BUCKET = 2;
+  private static final int GUESSES_PER_BLOCK = 16;
 
   private final long[] fences;
   private final int blocks;
   private final int buckets;
   private final int bucketsPerBlock;
-  private final long blockFactor;
+
+  /** For each of some equal steps of the hash, the first block that ends in it or later. */
+  private final int[] guesses;
+
+  private final long guessFactor;
 
   /** The run must have a group. */
-  KeyDirectory(Series stored, int groups, int blockBits) {
+  KeyDirectory(PackedSeries stored, int groups, int blockBits) {
     fences = new long[(int) stored.size()];
     stored.read(0, fences.length, fences, 0);
     blocks = fences.length / FENCE_WORDS;
     buckets = bucketsFor(groups);
     bucketsPerBlock = bucketsFor(1 << blockBits);
-    blockFactor = blocks < 3 ? 0 : factor(lastHash(blocks - 2) - lastHash(0), blocks - 2);
+    guesses = new int[blocks * GUESSES_PER_BLOCK];
+    // The first and last blocks may reach far out, to hubs.
+    guessFactor = factor(lastHash(Math.max(0, blocks - 2)) - fences[1], guesses.length - 1);
+    for (int block = 0, step = 0; block < blocks; block++) {
+      int end = block == blocks - 1 ? guesses.length : stepOf(lastHash(block)) + 1;
+      Arrays.fill(guesses, step, end, block);
+      step = end;
+    }
   }
 
   static int bucketsFor(int groups) {
@@ -52,7 +64,19 @@ final class KeyDirectory {
 
   /** No group with this hash comes before the bucket, and none with a lesser one after it. */
   int bucketOf(long hash) {
-    int block = blockOf(hash);
+    return bucketIn(blockOf(hash), hash);
+  }
+
+  void bucketsOf(long[] hashes, int from, int count, int[] out) {
+    for (int i = 0; i < count; i++) {
+      out[i] = blockOf(hashes[from + i]);
+    }
+    for (int i = 0; i < count; i++) {
+      out[i] = bucketIn(out[i], hashes[from + i]);
+    }
+  }
+
+  private int bucketIn(int block, long hash) {
     int first = block * bucketsPerBlock;
     int at = block * FENCE_WORDS;
     return first
@@ -67,26 +91,15 @@ final class KeyDirectory {
 
   /** The first block that reaches the hash, or else the last. */
   private int blockOf(long hash) {
-    if (blocks == 1 || reaches(0, hash)) {
-      return 0;
+    int block = guesses[stepOf(hash)];
+    while (lastHash(block) + Long.MIN_VALUE < hash + Long.MIN_VALUE && block < blocks - 1) {
+      block++;
     }
-    int guess = 1 + interpolate(hash, fences[0], blockFactor, blocks - 1);
-    return reaches(guess, hash) && !reaches(guess - 1, hash) ? guess : search(hash);
+    return block;
   }
 
-  private int search(long hash) {
-    int low = 0;
-    for (int left = blocks; left > 1; left -= left / 2) {
-      long before = lastHash(low + left / 2 - 1);
-      low +=
-          (left / 2)
-              & -(int) SelectionVectors.isLess(before ^ Long.MIN_VALUE, hash ^ Long.MIN_VALUE);
-    }
-    return low;
-  }
-
-  private boolean reaches(int block, long hash) {
-    return Long.compareUnsigned(hash, lastHash(block)) <= 0;
+  private int stepOf(long hash) {
+    return interpolate(hash, fences[1], guessFactor, guesses.length);
   }
 
   private long lastHash(int block) {

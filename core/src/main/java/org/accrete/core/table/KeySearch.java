@@ -1,7 +1,11 @@
 package org.accrete.core.table;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
 
 /** Finds keys and hashes among the groups of a run that has a key and some rows. */
 final class KeySearch {
@@ -15,60 +19,74 @@ final class KeySearch {
   /** For each key that is still sought: its number, its next candidate, and its bucket's end. */
   private static final class Scratch {
     final int[] sought = new int[PIECE];
-    final int[] candidates = new int[2 * PIECE];
+    final int[] candidates = new int[PIECE];
     final int[] ends = new int[PIECE];
-    final long[] values = new long[2 * PIECE];
+    final long[] values = new long[PIECE];
     final long[] differences = new long[PIECE];
   }
 
   private final Run run;
-  private final Series buckets;
   private final KeyDirectory directory;
   private final int[] key;
+
+  /** Which key column is compared first: the widest that is no symbol, or else -1. */
+  private final int lead;
+
   private final RowOrder order;
   private final boolean hashesMayRepeat;
 
-  KeySearch(Run run, Series buckets, KeyDirectory directory, SymbolDictionary symbols) {
+  KeySearch(Run run, KeyDirectory directory, SymbolDictionary symbols) {
     this.run = run;
-    this.buckets = buckets;
     this.directory = directory;
     key = run.schema().key().stream().mapToInt(Integer::intValue).toArray();
+    lead =
+        IntStream.range(0, key.length)
+            .filter(k -> run.types().get(key[k]) != Type.SYMBOL)
+            .boxed()
+            .max(Comparator.comparingInt(k -> run.width(key[k])))
+            .orElse(-1);
     order = new RowOrder(run.schema().ofKey(), symbols);
     hashesMayRepeat = !run.schema().hashIdentifiesKey();
   }
 
-  /** As {@link TableFile#find}. Each round tries the next group of every bucket that is left. */
+  /** As {@link TableFile#find}. Each round tries the next groups of every bucket that is left. */
   void find(long[][] keys, long[] hashes, int count, int[] groups) {
     Scratch scratch = SCRATCH.get();
     for (int first = 0; first < count; first += PIECE) {
       int some = Math.min(PIECE, count - first);
-      listBuckets(hashes, first, some, scratch.candidates);
-      buckets.gather(scratch.candidates, 2 * some, scratch.values);
+      directory.bucketsOf(hashes, first, some, scratch.candidates);
+      run.forProbes(RunHeader.Extra.BUCKETS, some)
+          .gatherPairs(scratch.candidates, some, scratch.values, scratch.differences);
       for (int left = begin(keys, hashes, first, some, groups, scratch); left > 0; ) {
-        Arrays.fill(scratch.differences, 0, left, 0);
-        for (int k = 0; k < key.length; k++) {
-          run.gather(key[k], scratch.candidates, left, scratch.values);
-          compare(keys[k], left, scratch);
-        }
+        tryCandidates(keys, left, scratch);
         left = advance(left, groups, scratch);
       }
     }
   }
 
-  private void listBuckets(long[] hashes, int first, int count, int[] positions) {
-    for (int i = 0; i < count; i++) {
-      int bucket = directory.bucketOf(hashes[first + i]);
-      positions[2 * i] = bucket;
-      positions[2 * i + 1] = bucket + 1;
+  private void tryCandidates(long[][] keys, int count, Scratch scratch) {
+    if (lead < 0) {
+      Arrays.fill(scratch.differences, 0, count, 0);
+    } else {
+      SelectionVectors.gather(keys[lead], scratch.sought, count, scratch.differences);
+      run.forProbes(key[lead], count)
+          .seek(scratch.candidates, scratch.ends, count, scratch.differences);
+    }
+    for (int k = 0; k < key.length; k++) {
+      if (k != lead) {
+        run.gather(key[k], scratch.candidates, count, scratch.values);
+        compare(keys[k], count, scratch);
+      }
     }
   }
 
+  /** The buckets' starts are in the scratch's values, and their ends in its differences. */
   private int begin(
       long[][] keys, long[] hashes, int first, int count, int[] groups, Scratch scratch) {
     int left = 0;
     for (int i = 0; i < count; i++) {
-      int start = (int) scratch.values[2 * i];
-      int end = (int) scratch.values[2 * i + 1];
+      int start = (int) scratch.values[i];
+      int end = (int) scratch.differences[i];
       groups[first + i] = TableFile.ABSENT;
       if (hashesMayRepeat && directory.endsBlock(hashes[first + i])) {
         end = run.groups();
@@ -127,6 +145,7 @@ final class KeySearch {
   /** The first group whose hash is not below this one, or the number of groups. */
   int firstFrom(long hash) {
     RowBatch one = new RowBatch(key.length, 1);
+    Series buckets = run.forProbes(RunHeader.Extra.BUCKETS, 1);
     int bucket = directory.bucketOf(hash);
     return BinarySearch.first(
         (int) buckets.get(bucket),

@@ -4,8 +4,11 @@ import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.core.memory.MemoryBlock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,8 +145,8 @@ final class LegacyFile implements TableFile {
   }
 
   @Override
-  public TableFile copyTo(MemorySegment memory) {
-    throw onlyScanned();
+  public TableFile unpackingInto(LongFunction<Optional<MemoryBlock>> memory) {
+    return this;
   }
 
   @Override
@@ -153,6 +156,11 @@ final class LegacyFile implements TableFile {
 
   @Override
   public void starts(int[] groups, int count, long[] out) {
+    throw onlyScanned();
+  }
+
+  @Override
+  public void ranges(int[] groups, int count, long[] firstRows, long[] endRows) {
     throw onlyScanned();
   }
 

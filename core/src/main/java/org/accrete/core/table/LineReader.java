@@ -2,6 +2,8 @@ package org.accrete.core.table;
 
 import static org.accrete.core.table.Lines.BODY_BYTES;
 import static org.accrete.core.table.Lines.LINE_BYTES;
+import static org.accrete.core.table.Lines.LONGS;
+import static org.accrete.core.table.ReadBuffer.MOST_LINES;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -10,18 +12,16 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.memory.NativeAccess;
+import org.accrete.core.memory.RowList;
 
 /**
  * Reads a body from its {@link Lines}. The file is mapped, so the system may read a page from disk
  * again at any moment, and get other bytes. No line is therefore trusted for having passed before:
- * each call copies the lines that it needs, verifies them together, and reads the copy.
+ * each call copies the lines that it needs, verifies them together, and reads the copy. Safe for
+ * any thread.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after an exception.
-final class LineReader implements RunBody {
-  /** So many stay in the processor's nearest cache. */
-  private static final int MOST_LINES = 192;
-
-  private static final int MOST_GATHERED = MOST_LINES / 2;
+final class LineReader {
   private static final int BODY_BITS = BODY_BYTES * Byte.SIZE;
 
   /** By the number of lines. Sound lines have the CRC that zeros would. */
@@ -30,15 +30,8 @@ final class LineReader implements RunBody {
           .map(lines -> Lines.crc(new byte[lines * LINE_BYTES], 0, lines * LINE_BYTES))
           .toArray();
 
-  /** A node has thousands of files open, which could not each have their own. */
-  private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
-
-  private static final class Scratch {
-    final byte[] copy = new byte[(MOST_LINES + 1) * LINE_BYTES];
-    final long[] lines = new long[MOST_LINES + 1];
-    final int[] tags = new int[MOST_LINES];
-    final int[] places = new int[MOST_GATHERED];
-  }
+  /** Tells the compiler that an address is small, so that it drops its own checks of bounds. */
+  private static final long ADDRESS_MASK = Long.MAX_VALUE >>> 1;
 
   private final Part part;
   private final MemorySegment file;
@@ -63,106 +56,112 @@ final class LineReader implements RunBody {
     ColumnCodec.reader(stored).asIntBuffer().get(salts);
   }
 
-  @Override
-  public long bytes() {
+  long bytes() {
     return bytes;
   }
 
-  @Override
-  public void unpack(long firstBit, int width, int count, long[] out, int at) {
-    byte[] copy = SCRATCH.get().copy;
-    int most = (MOST_LINES - 1) * BODY_BITS / Math.max(1, width);
-    for (int done = 0; done < count; done += most) {
-      int some = Math.min(most, count - done);
-      long bit = firstBit + (long) done * width;
-      int skipped = (int) (bit % BODY_BITS);
-      load(bit / BODY_BITS, Math.ceilDiv(skipped + some * width, BODY_BITS), copy);
-      BitPacker.unpack(copy, skipped, width, some, out, at + done);
-    }
+  /** Unpacks at most {@link RowList#BLOCK_ROWS} consecutive values to {@code out[at..]}. */
+  void unpack(long firstBit, int width, int count, long[] out, int at) {
+    ReadBuffer buffer = ReadBuffer.ofThread();
+    BitPacker.unpack(buffer.bytes, fetch(firstBit, count * width, buffer), width, count, out, at);
   }
 
-  /** Copies the whole body, and up to a line of zeros after it. */
-  void copyTo(MemorySegment memory) {
-    byte[] copy = SCRATCH.get().copy;
-    for (long first = 0; first < lines; first += MOST_LINES) {
-      int count = (int) Math.min(MOST_LINES, lines - first);
-      load(first, count, copy);
-      MemorySegment.copy(
-          copy, 0, memory, ValueLayout.JAVA_BYTE, first * BODY_BYTES, count * BODY_BYTES);
+  /** Whole words, from an offset in bytes. */
+  long[] words(long offset, int count) {
+    Objects.checkFromIndexSize(offset, (long) count * Long.BYTES, bytes());
+    long[] words = new long[count];
+    for (int done = 0; done < count; done += RowList.BLOCK_ROWS) {
+      long bit = offset * Byte.SIZE + (long) done * Long.SIZE;
+      unpack(bit, Long.SIZE, Math.min(RowList.BLOCK_ROWS, count - done), words, done);
     }
+    return words;
   }
 
-  /** Leaves the bytes of consecutive lines end to end. */
-  private void load(long first, int count, byte[] copy) {
+  /** Copies one stretch, and returns its place in the copy. */
+  private int fetch(long firstBit, int length, ReadBuffer buffer) {
+    long first = firstBit / BODY_BITS;
+    int place = (int) (firstBit % BODY_BITS);
+    int count = Math.ceilDiv(place + length, BODY_BITS);
     Objects.checkFromIndexSize(first, count, lines);
-    NativeAccess.getBytes(address + first * LINE_BYTES, copy, 0, count * LINE_BYTES);
+    NativeAccess.getBytes(address + first * LINE_BYTES, buffer.bytes, count * LINE_BYTES);
     for (int i = 0; i < count; i++) {
-      Lines.toggle(copy, i, tag(first + i));
+      Lines.toggle(buffer.bytes, i, tag(first + i));
     }
-    verify(copy, count, first);
-    for (int i = 1; i < count; i++) {
-      System.arraycopy(copy, i * LINE_BYTES, copy, i * BODY_BYTES, BODY_BYTES);
-    }
+    verify(buffer.bytes, count, first);
+    Lines.restride(
+        buffer.bytes, LINE_BYTES, LINE_BYTES, buffer.bytes, BODY_BYTES, BODY_BYTES, count - 1);
+    return place;
   }
 
-  @Override
-  public void gather(long[] bits, int count, int width) {
-    Scratch scratch = SCRATCH.get();
-    for (int from = 0; from < count; from += MOST_GATHERED) {
-      int some = Math.min(MOST_GATHERED, count - from);
-      int listed = listLines(bits, from, some, width, scratch.lines, scratch.places);
-      readCheckWords(scratch.lines, listed, scratch.tags);
-      copyLines(scratch.lines, scratch.tags, listed, scratch.copy);
-      verify(scratch.copy, listed, scratch.lines[0]);
-      extract(scratch.copy, scratch.places, some, bits, from);
-    }
+  /** Copies the first of the stretches that the buffer lists, and fills in their places. */
+  void fetchEach(int count, ReadBuffer buffer) {
+    long sizes = listLines(count, buffer);
+    int listed = (int) sizes;
+    buffer.touched = touch(buffer.lines, listed);
+    copyLines(buffer.lines, listed, buffer.bytes);
+    verify(buffer.bytes, listed, buffer.lines[0]);
+    closeUp(buffer.continuations, (int) (sizes >>> Integer.SIZE), buffer.bytes);
   }
 
   /**
-   * Lists the lines that hold the values, without a branch. Neighbours share a line, and a value
-   * may go on in the next. Each value's place is its first bit in a copy of those lines.
+   * Lists the lines that hold the stretches, without a branch. Neighbours share a line. Returns the
+   * number of lines, and in the high half the number of continuations.
    */
-  private static int listLines(
-      long[] bits, int from, int count, int width, long[] listed, int[] places) {
+  private static long listLines(int count, ReadBuffer buffer) {
     int size = 0;
+    int continuations = 0;
     long last = -1;
     for (int i = 0; i < count; i++) {
-      long line = bits[from + i] / BODY_BITS;
-      int within = (int) (bits[from + i] - line * BODY_BITS);
-      listed[size] = line;
+      long line = buffer.firstBits[i] / BODY_BITS;
+      int within = (int) (buffer.firstBits[i] - line * BODY_BITS);
+      buffer.lines[size] = line;
       size += (int) (((line - last) | (last - line)) >>> 63);
-      places[i] = (size - 1) * LINE_BYTES * Byte.SIZE + within;
-      int goesOn = (BODY_BITS - within - width) >>> 31;
-      listed[size] = line + 1;
-      size += goesOn;
-      last = line + goesOn;
+      buffer.places[i] = (size - 1) * LINE_BYTES * Byte.SIZE + within;
+      int goesOn = (BODY_BITS - within - buffer.lengths[i]) >> 31;
+      buffer.lines[size] = line + 1;
+      buffer.continuations[continuations] = size;
+      size -= goesOn;
+      continuations -= goesOn;
+      last = line | goesOn;
     }
-    return size;
+    return (long) continuations << Integer.SIZE | size;
   }
 
   /** So short a loop lets the processor overlap the cache misses. */
-  private void readCheckWords(long[] listed, int count, int[] untagged) {
+  private long touch(long[] listed, int count) {
+    long sum = 0;
     for (int i = 0; i < count; i++) {
-      long line = Objects.checkIndex(listed[i], lines);
-      untagged[i] = NativeAccess.getInt(address + line * LINE_BYTES + BODY_BYTES) ^ tag(line);
+      sum +=
+          NativeAccess.getLong(
+              (address + Objects.checkIndex(listed[i], lines) * LINE_BYTES) & ADDRESS_MASK);
+    }
+    return sum;
+  }
+
+  /** Eight words take a quarter of the time of a call that copies them. */
+  private void copyLines(long[] listed, int count, byte[] copy) {
+    for (int i = 0; i < count; i++) {
+      long from = (address + listed[i] * LINE_BYTES) & ADDRESS_MASK;
+      int to = i * LINE_BYTES;
+      LONGS.set(copy, to, NativeAccess.getLong(from));
+      LONGS.set(copy, to + 8, NativeAccess.getLong(from + 8));
+      LONGS.set(copy, to + 16, NativeAccess.getLong(from + 16));
+      LONGS.set(copy, to + 24, NativeAccess.getLong(from + 24));
+      LONGS.set(copy, to + 32, NativeAccess.getLong(from + 32));
+      LONGS.set(copy, to + 40, NativeAccess.getLong(from + 40));
+      LONGS.set(copy, to + 48, NativeAccess.getLong(from + 48));
+      LONGS.set(
+          copy, to + 56, NativeAccess.getLong(from + 56) ^ ((long) tag(listed[i]) << Integer.SIZE));
     }
   }
 
-  private void copyLines(long[] listed, int[] untagged, int count, byte[] copy) {
+  /** Moves each continuation over the check word before it. */
+  private static void closeUp(int[] continuations, int count, byte[] copy) {
     for (int i = 0; i < count; i++) {
-      NativeAccess.getBytes(address + listed[i] * LINE_BYTES, copy, i * LINE_BYTES, LINE_BYTES);
-      Lines.INTS.set(copy, i * LINE_BYTES + BODY_BYTES, untagged[i]);
-    }
-  }
-
-  private static void extract(byte[] copy, int[] places, int count, long[] out, int at) {
-    for (int i = 0; i < count; i++) {
-      int start = places[i] >>> 3;
-      int inLine = Math.min(Long.BYTES, BODY_BYTES - (start & (LINE_BYTES - 1))) * Byte.SIZE;
-      long here = (long) Lines.LONGS.get(copy, start);
-      long pastCheckWord = (long) Lines.LONGS.get(copy, start + Integer.BYTES);
-      long word = here ^ ((here ^ pastCheckWord) & (-2L << (inLine - 1)));
-      out[at + i] = word >>> (places[i] & 7);
+      int start = continuations[i] * LINE_BYTES;
+      for (int at = 0; at < LINE_BYTES; at += Long.BYTES) {
+        LONGS.set(copy, start + at - Integer.BYTES, (long) LONGS.get(copy, start + at));
+      }
     }
   }
 

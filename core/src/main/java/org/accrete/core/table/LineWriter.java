@@ -43,11 +43,14 @@ final class LineWriter {
 
   private void spread(byte[] bytes, int from, int length, int filled) {
     int at = filled + filled / Lines.BODY_BYTES * Integer.BYTES;
-    int room = Lines.BODY_BYTES - filled % Lines.BODY_BYTES;
-    for (int done = 0;
-        done < length;
-        done += room, at += room + Integer.BYTES, room = Lines.BODY_BYTES) {
-      System.arraycopy(bytes, from + done, frame, at, Math.min(room, length - done));
+    int head = Math.min(length, Lines.BODY_BYTES - filled % Lines.BODY_BYTES);
+    System.arraycopy(bytes, from, frame, at, head);
+    at += head + Integer.BYTES;
+    int whole = (length - head) / Lines.BODY_BYTES;
+    Lines.restride(bytes, from + head, Lines.BODY_BYTES, frame, at, Lines.LINE_BYTES, whole);
+    int tail = (length - head) % Lines.BODY_BYTES;
+    if (tail > 0) {
+      System.arraycopy(bytes, from + length - tail, frame, at + whole * Lines.LINE_BYTES, tail);
     }
   }
 

@@ -80,6 +80,20 @@ final class Lines {
     return (int) crc.getValue();
   }
 
+  /** Copies the 60 bytes of each of some lines, from one spacing to another. */
+  static void restride(
+      byte[] from, int fromStart, int fromStride, byte[] to, int toStart, int toStride, int lines) {
+    for (int line = 0; line < lines; line++) {
+      int source = fromStart + line * fromStride;
+      int target = toStart + line * toStride;
+      for (int at = 0; at < BODY_BYTES - Integer.BYTES; at += Long.BYTES) {
+        LONGS.set(to, target + at, (long) LONGS.get(from, source + at));
+      }
+      int last = BODY_BYTES - Integer.BYTES;
+      INTS.set(to, target + last, (int) INTS.get(from, source + last));
+    }
+  }
+
   /** Puts the tags on a frame's lines, or takes them off. */
   static void toggleTags(byte[] frame, int lines, int salt, long firstLine) {
     for (int line = 0; line < lines; line++) {

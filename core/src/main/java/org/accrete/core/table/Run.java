@@ -1,20 +1,32 @@
 package org.accrete.core.table;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.core.memory.MemoryBlock;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a file that a {@link RunWriter} wrote. See {@link RunHeader} for its layout. */
 final class Run implements TableFile {
+  /** Unpacking so many values takes as long as it then saves in reading one. */
+  private static final int UNPACKED_PER_PROBE = 4;
+
   private final Part part;
-  private final RunBody body;
+  private final LineReader body;
   private final SymbolDictionary symbols;
   private final RunHeader header;
+  private final PackedSeries[] packed;
+
+  /** The same, or their unpacked copies. */
   private final Series[] series;
-  private final Series starts;
+
+  /** For each series, how many scattered values have been read since it last asked for memory. */
+  private final long[] probes;
+
+  private final LongFunction<Optional<MemoryBlock>> memory;
   private final SymbolListReader listed;
   private final KeyRepeater repeater;
   private final boolean[] isKey;
@@ -25,25 +37,53 @@ final class Run implements TableFile {
 
   private @Nullable KeySearch search;
 
-  Run(Part part, RunBody body, SymbolDictionary symbols) {
+  Run(Part part, LineReader body, SymbolDictionary symbols) {
+    this(part, body, symbols, _ -> Optional.empty());
+  }
+
+  private Run(
+      Part part,
+      LineReader body,
+      SymbolDictionary symbols,
+      LongFunction<Optional<MemoryBlock>> memory) {
+    this.memory = memory;
     this.part = part;
     this.body = body;
     this.symbols = symbols;
     header = RunHeader.read(body);
-    series = header.series(body);
-    starts = extra(RunHeader.Extra.STARTS);
+    packed = header.series(body);
+    series = Arrays.copyOf(packed, packed.length, Series[].class);
+    probes = new long[packed.length];
     listed =
         new SymbolListReader(
             extra(RunHeader.Extra.SYMBOL_STARTS), extra(RunHeader.Extra.TEXT), symbols);
-    repeater = new KeyRepeater(this, starts);
+    repeater = new KeyRepeater(this, extra(RunHeader.Extra.STARTS));
     isKey = new boolean[schema().width()];
     schema().key().forEach(column -> isKey[column] = true);
     keyed = !schema().key().isEmpty();
     rowsPerGroup = rows() == groups() ? 1 : keyed ? 0 : rows();
   }
 
-  private Series extra(RunHeader.Extra which) {
-    return series[header.schema().width() + which.ordinal()];
+  private PackedSeries extra(RunHeader.Extra which) {
+    return packed[schema().width() + which.ordinal()];
+  }
+
+  /** A series of the index, of which the caller will read so many scattered values. */
+  Series forProbes(RunHeader.Extra which, int count) {
+    return forProbes(schema().width() + which.ordinal(), count);
+  }
+
+  /** The same for a column. */
+  Series forProbes(int column, int count) {
+    probes[column] += count;
+    if (series[column] instanceof PackedSeries stored
+        && probes[column] * UNPACKED_PER_PROBE > stored.size()) {
+      probes[column] = 0;
+      memory
+          .apply(stored.size() * Long.BYTES)
+          .ifPresent(block -> series[column] = new UnpackedSeries(stored, block));
+    }
+    return series[column];
   }
 
   @Override
@@ -52,10 +92,8 @@ final class Run implements TableFile {
   }
 
   @Override
-  public TableFile copyTo(MemorySegment memory) {
-    return body instanceof LineReader file
-        ? new Run(part, new VerifiedCopy(file, memory), symbols)
-        : this;
+  public TableFile unpackingInto(LongFunction<Optional<MemoryBlock>> room) {
+    return new Run(part, body, symbols, room);
   }
 
   @Override
@@ -93,6 +131,11 @@ final class Run implements TableFile {
     return isKey[column];
   }
 
+  /** About how many bits a value takes. It must have rows. */
+  int width(int column) {
+    return packed[column].firstWidth();
+  }
+
   int blockRows() {
     return 1 << header.blockBits();
   }
@@ -106,19 +149,21 @@ final class Run implements TableFile {
   @Override
   public Statistics.ColumnBounds bounds(int column, int fromRow, int toRow) {
     return isKey[column]
-        ? series[column].bounds(0, groups())
-        : series[column].bounds(fromRow, toRow);
+        ? packed[column].bounds(0, groups())
+        : packed[column].bounds(fromRow, toRow);
   }
 
   @Override
   public int start(int group) {
-    return rowsPerGroup > 0 ? group * rowsPerGroup : (int) starts.get(group);
+    return rowsPerGroup > 0
+        ? group * rowsPerGroup
+        : (int) forProbes(RunHeader.Extra.STARTS, 1).get(group);
   }
 
   @Override
   public void starts(int[] groups, int count, long[] out) {
     if (rowsPerGroup == 0) {
-      starts.gather(groups, count, out);
+      forProbes(RunHeader.Extra.STARTS, count).gather(groups, count, out);
     }
     for (int i = 0; rowsPerGroup > 0 && i < count; i++) {
       out[i] = (long) groups[i] * rowsPerGroup;
@@ -126,9 +171,20 @@ final class Run implements TableFile {
   }
 
   @Override
+  public void ranges(int[] groups, int count, long[] firstRows, long[] endRows) {
+    if (rowsPerGroup == 0) {
+      forProbes(RunHeader.Extra.STARTS, count).gatherPairs(groups, count, firstRows, endRows);
+    }
+    for (int i = 0; rowsPerGroup > 0 && i < count; i++) {
+      firstRows[i] = (long) groups[i] * rowsPerGroup;
+      endRows[i] = firstRows[i] + rowsPerGroup;
+    }
+  }
+
+  @Override
   public void readStarts(int fromGroup, int count, long[] out) {
     if (rowsPerGroup == 0) {
-      starts.read(fromGroup, count, out, 0);
+      forProbes(RunHeader.Extra.STARTS, 0).read(fromGroup, count, out, 0);
     }
     for (int i = 0; rowsPerGroup > 0 && i < count; i++) {
       out[i] = (long) (fromGroup + i) * rowsPerGroup;
@@ -152,7 +208,7 @@ final class Run implements TableFile {
 
   @Override
   public void gather(int column, int[] positions, int count, long[] out) {
-    series[column].gather(positions, count, out);
+    forProbes(column, count).gather(positions, count, out);
     translate(column, out, 0, count);
   }
 
@@ -179,7 +235,7 @@ final class Run implements TableFile {
     if (search == null) {
       KeyDirectory directory =
           new KeyDirectory(extra(RunHeader.Extra.FENCES), groups(), header.blockBits());
-      search = new KeySearch(this, extra(RunHeader.Extra.BUCKETS), directory, symbols);
+      search = new KeySearch(this, directory, symbols);
     }
     return search;
   }

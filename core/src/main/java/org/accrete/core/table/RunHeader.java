@@ -13,8 +13,9 @@ import org.accrete.core.columns.Type;
  * blocks, in any order | each series' descriptors | types | key | the eight words below
  * </pre>
  *
- * <p>Rows with one key form a group. A key column's {@link Series} has one value for each group,
- * and any other column's has one for each row. After the columns come the {@link Extra} series.
+ * <p>Rows with one key form a group. A key column's {@link PackedSeries} has one value for each
+ * group, and any other column's has one for each row. After the columns come the {@link Extra}
+ * series.
  *
  * @param ordered whether the rows are in the {@link RowOrder}. If not, the key is empty
  */
@@ -42,7 +43,7 @@ record RunHeader(
     TEXT
   }
 
-  static RunHeader read(RunBody body) {
+  static RunHeader read(LineReader body) {
     long start = body.bytes() - FIXED_WORDS * Long.BYTES;
     long[] fixed = body.words(start, FIXED_WORDS);
     int width = Math.toIntExact(fixed[0]);
@@ -70,19 +71,19 @@ record RunHeader(
   }
 
   /** The columns' series, and then the others. */
-  Series[] series(RunBody body) {
+  PackedSeries[] series(LineReader body) {
     long[] sizes =
         LongStream.concat(
                 IntStream.range(0, schema.width())
                     .mapToLong(column -> schema.key().contains(column) ? groups : rows),
                 Arrays.stream(Extra.values()).mapToLong(this::size))
             .toArray();
-    Series[] series = new Series[sizes.length];
+    PackedSeries[] series = new PackedSeries[sizes.length];
     long offset =
         body.bytes() - (long) (FIXED_WORDS + schema.width() + schema.key().size()) * Long.BYTES;
     for (int i = sizes.length - 1; i >= 0; i--) {
-      offset -= (long) Series.descriptorWords(sizes[i], blockBits) * Long.BYTES;
-      series[i] = new Series(body, offset, sizes[i], blockBits);
+      offset -= (long) PackedSeries.descriptorWords(sizes[i], blockBits) * Long.BYTES;
+      series[i] = new PackedSeries(body, offset, sizes[i], blockBits);
     }
     return series;
   }

@@ -72,8 +72,10 @@ public final class RunWriter implements RowList.Sink, AutoCloseable {
     SeriesWriter.Shared shared =
         new SeriesWriter.Shared(out, new BlockEncoder(), blockBits, stretchBytes, context.memory());
     for (int column = 0; column < width; column++) {
-      boolean isWholeKey = schema.hashIdentifiesKey() && schema.key().contains(column);
-      series.add(new SeriesWriter(shared, schema.types().get(column), isWholeKey));
+      SeriesWriter.Role ofKey =
+          schema.hashIdentifiesKey() ? SeriesWriter.Role.WHOLE_KEYS : SeriesWriter.Role.INDEX;
+      SeriesWriter.Role role = schema.key().contains(column) ? ofKey : SeriesWriter.Role.VALUES;
+      series.add(new SeriesWriter(shared, schema.types().get(column), role));
     }
     Stream.of(RunHeader.Extra.values()).forEach(_ -> series.add(new SeriesWriter(shared)));
     values = schema.values();

@@ -11,19 +11,29 @@ import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryBlock;
 
 /**
- * Writes one {@link Series}. Its encoded blocks may wait in memory and then go out together, so
- * that a scan of a few columns of a wide table reads long stretches of the disk.
+ * Writes one {@link PackedSeries}. Its encoded blocks may wait in memory and then go out together,
+ * so that a scan of a few columns of a wide table reads long stretches of the disk.
  */
 final class SeriesWriter implements AutoCloseable {
   /** What all the series of one run write with. */
   record Shared(
       LineWriter out, BlockEncoder encoder, int blockBits, long stretchBytes, Memory memory) {}
 
+  /** What a series holds, which decides how it may be encoded. */
+  enum Role {
+    /** A column outside the key. It may be in runs. */
+    VALUES,
+    /** Something that every probe reads, and that must therefore take only one step to read. */
+    INDEX,
+    /** As {@link #INDEX}, for whole keys in order of their hashes, which may stand for them. */
+    WHOLE_KEYS
+  }
+
   private record Waiting(int block, MemoryBlock bytes) {}
 
   private final Shared shared;
   private final Type type;
-  private final boolean mayStoreHashes;
+  private final Role role;
   private final List<Waiting> waiting = new ArrayList<>();
   private long waitingBytes;
   private long[] values = new long[0];
@@ -33,14 +43,13 @@ final class SeriesWriter implements AutoCloseable {
   private long size;
 
   SeriesWriter(Shared shared) {
-    this(shared, Type.NUMBER, false);
+    this(shared, Type.NUMBER, Role.INDEX);
   }
 
-  /** It {@code mayStoreHashes} if its values are whole keys, in order of their hashes. */
-  SeriesWriter(Shared shared, Type type, boolean mayStoreHashes) {
+  SeriesWriter(Shared shared, Type type, Role role) {
     this.shared = shared;
     this.type = type;
-    this.mayStoreHashes = mayStoreHashes;
+    this.role = role;
   }
 
   long size() {
@@ -96,8 +105,8 @@ final class SeriesWriter implements AutoCloseable {
     Statistics.ColumnBounds bounds = bounds(range);
     BlockEncoder.Fit fit = encoder.fit(values, filled, range);
     Optional<BlockEncoder.Fit> hashed =
-        mayStoreHashes ? hashIfNarrower(fit.width()) : Optional.empty();
-    fit = encoder.encode(values, filled, hashed.orElse(fit));
+        role == Role.WHOLE_KEYS ? hashIfNarrower(fit.width()) : Optional.empty();
+    fit = encoder.encode(values, filled, hashed.orElse(fit), role == Role.VALUES);
     descriptors[at + BlockDescriptor.LAYOUT] =
         fit.width() | fit.flags() | (hashed.isPresent() ? BlockDescriptor.HASHED : 0);
     descriptors[at + BlockDescriptor.BASE] = fit.base();
@@ -111,7 +120,7 @@ final class SeriesWriter implements AutoCloseable {
 
   /** The bounds of all its blocks so far. */
   Statistics.ColumnBounds bounds() {
-    return Series.bounds(descriptors, 0, blocks);
+    return PackedSeries.bounds(descriptors, 0, blocks);
   }
 
   private Statistics.ColumnBounds bounds(ValueRange range) {
@@ -134,6 +143,7 @@ final class SeriesWriter implements AutoCloseable {
     if (fit.width() < width) {
       return Optional.of(fit);
     }
+    shared.encoder.forgetFit();
     Hashing.invertEach(values, 0, filled);
     return Optional.empty();
   }

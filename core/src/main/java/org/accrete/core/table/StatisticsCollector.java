@@ -75,13 +75,21 @@ final class StatisticsCollector {
 
   private void drawSample(RowBlock block) {
     long winning = winningTicket();
-    for (int i = 0; i < block.rows(); i++) {
-      long ticket = hashes[i] >>> 1;
-      if (ticket <= winning || ticket < lowestTicket) {
-        sample.add(sampled(block, i));
-        lowestTicket = Math.min(lowestTicket, ticket);
+    int count = block.rows();
+    for (int i = 0; (i = next(i, count, Math.max(winning, lowestTicket - 1))) < count; i++) {
+      sample.add(sampled(block, i));
+      lowestTicket = Math.min(lowestTicket, hashes[i] >>> 1);
+    }
+  }
+
+  /** The next row whose hash, less its last bit, is at most this. */
+  private int next(int from, int count, long most) {
+    for (int i = from; i < count; i++) {
+      if (hashes[i] >>> 1 <= most) {
+        return i;
       }
     }
+    return count;
   }
 
   private Statistics.Sampled sampled(RowBlock block, int row) {

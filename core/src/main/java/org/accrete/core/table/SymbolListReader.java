@@ -17,14 +17,14 @@ final class SymbolListReader {
   private static final int BATCH_BYTES = 256 << 10;
   private static final int PAGE_BITS = 10;
 
-  private final Series starts;
-  private final Series text;
+  private final PackedSeries starts;
+  private final PackedSeries text;
   private final SymbolDictionary symbols;
 
   /** By place, in pages that are made at first use. It is 0 for a symbol that has not been read. */
   private long[][] ids = new long[0][];
 
-  SymbolListReader(Series starts, Series text, SymbolDictionary symbols) {
+  SymbolListReader(PackedSeries starts, PackedSeries text, SymbolDictionary symbols) {
     this.starts = starts;
     this.text = text;
     this.symbols = symbols;

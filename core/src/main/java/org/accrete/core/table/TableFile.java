@@ -2,10 +2,13 @@ package org.accrete.core.table;
 
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.core.memory.MemoryBlock;
 
 /**
  * Reads one part of a table where it lies, touching only the columns and keys asked for. For one
@@ -31,8 +34,11 @@ public sealed interface TableFile permits Run, LegacyFile {
   /** Another reader of the same bytes, for another thread. */
   TableFile reopen();
 
-  /** A reader of a copy in memory, which is verified whole and so needs no further checks. */
-  TableFile copyTo(MemorySegment memory);
+  /**
+   * Another reader, which asks for memory for each column that it has probed often. If it gets so
+   * many bytes it decodes the column into them, and reads it there with no further checks.
+   */
+  TableFile unpackingInto(LongFunction<Optional<MemoryBlock>> memory);
 
   long bytes();
 
@@ -67,6 +73,9 @@ public sealed interface TableFile permits Run, LegacyFile {
 
   /** The first rows of several groups. */
   void starts(int[] groups, int count, long[] out);
+
+  /** Where several groups start and end. */
+  void ranges(int[] groups, int count, long[] firstRows, long[] endRows);
 
   /** The first rows of consecutive groups. */
   void readStarts(int fromGroup, int count, long[] out);

@@ -13,14 +13,8 @@ final class ValueRange {
     long low = least;
     long high = greatest;
     for (int i = from; i < to; i++) {
-      long value = values[i];
-      // These branches are seldom taken, which makes them quicker than a chain of minima.
-      if (value < low) {
-        low = value;
-      }
-      if (value > high) {
-        high = value;
-      }
+      low = Math.min(low, values[i]);
+      high = Math.max(high, values[i]);
     }
     return set(low, high);
   }

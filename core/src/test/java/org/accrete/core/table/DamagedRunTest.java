@@ -10,7 +10,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.Digest;
@@ -112,7 +114,10 @@ class DamagedRunTest {
               .unverified()
               .copyFrom(MemorySegment.ofArray(written.take()));
       LineReader reader = new LineReader(new Part(1, 0, 0, 1, file.byteSize(), 0), file, footer);
-      Runnable read = () -> reader.gather(new long[] {0, 600, 0, 600}, 4, 1);
+      ReadBuffer buffer = ReadBuffer.ofThread();
+      Arrays.setAll(buffer.firstBits, i -> i % 2 * 600L);
+      Arrays.fill(buffer.lengths, 1);
+      Runnable read = () -> reader.fetchEach(4, buffer);
       read.run();
       for (int first = 0; first < bits; first++) {
         flip(file, first);
@@ -128,13 +133,18 @@ class DamagedRunTest {
   }
 
   @Test
-  void aCopyIsVerifiedWholeAndOutlivesDamageToTheFile() {
+  void anUnpackedColumnIsVerifiedWholeAndOutlivesDamageToTheFile() {
     TableImage image = index(0);
-    TableFile file = image.open(symbols);
-    TableFile copy = file.copyTo(memory.allocate(file.bytes()).unverified());
+    Supplier<TableFile> unpacking =
+        () -> image.open(symbols).unpackingInto(bytes -> Optional.of(memory.allocate(bytes)));
+    TableFile file = unpacking.get();
+    int[] firstRow = new int[file.rows()];
+    long[] values = new long[file.rows()];
+    file.gather(1, firstRow, firstRow.length, values);
     flip(image.bytes(), file.bytes() * 4);
-    assertEquals(image.statistics().digest(), Digest.of(copy.read(0, copy.rows())));
-    assertThrows(CorruptBlock.class, () -> file.copyTo(memory.allocate(file.bytes()).unverified()));
+    assertEquals(image.statistics().digest(), Digest.of(file.read(0, file.rows())));
+    assertThrows(
+        CorruptBlock.class, () -> unpacking.get().gather(1, firstRow, firstRow.length, values));
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,7 +36,7 @@ class RunListTest {
         files.add(
             any.random.nextBoolean()
                 ? file
-                : file.copyTo(any.memory.allocate(file.bytes()).unverified()));
+                : file.unpackingInto(bytes -> Optional.of(any.memory.allocate(bytes))));
       }
       rows = any.merged(all, RowMerge.SET);
       runs = RunList.of(seed % 4 == 0 ? fill(1 + rows.size() / 3) : files);

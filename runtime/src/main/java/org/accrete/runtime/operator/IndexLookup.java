@@ -59,7 +59,7 @@ final class IndexLookup {
 
   /** Fills {@link #groups}, and returns the runs that they are in. */
   RunList run(PartitionContext partition) {
-    RunList index = partition.indexForProbes(table, vector.rows);
+    RunList index = partition.index(table);
     passedFilter = -1;
     if (index.runs().isEmpty()) {
       Arrays.fill(groups, 0, vector.rows, TableFile.ABSENT);
@@ -103,7 +103,7 @@ final class IndexLookup {
   /** See {@link RunList#addGroupSizes}. */
   void addGroupSizes(PartitionContext partition, long[] totals) {
     key.hashAll(vector.registers, vector.rows, hashes);
-    partition.indexForProbes(table, vector.rows).addGroupSizes(keys, hashes, vector.rows, totals);
+    partition.index(table).addGroupSizes(keys, hashes, vector.rows, totals);
   }
 
   private boolean isWorthFiltering(RunList index) {

@@ -14,9 +14,6 @@ public interface PartitionContext {
   /** This partition's runs of a keyed table. */
   RunList index(long table);
 
-  /** The same rows, in which the caller will look up so many keys. */
-  RunList indexForProbes(long table, int keys);
-
   StoreIndex lookup(int store, int lookup);
 
   Optional<HeavyHitterSketch> heavyHitters(int store);

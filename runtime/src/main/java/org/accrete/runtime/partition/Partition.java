@@ -188,11 +188,6 @@ public final class Partition implements PartitionContext, AutoCloseable {
   }
 
   @Override
-  public RunList indexForProbes(long table, int keys) {
-    return probedTables.forProbes(table, keys);
-  }
-
-  @Override
   public StoreIndex lookup(int store, int lookup) {
     return indexes.get(store).get(lookup);
   }
