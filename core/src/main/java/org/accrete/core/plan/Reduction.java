@@ -1,5 +1,6 @@
 package org.accrete.core.plan;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.List;
 import org.accrete.core.columns.Type;
@@ -9,8 +10,9 @@ import org.accrete.core.columns.Type;
  * once however often they arrived, so replay cannot count twice.
  *
  * @param type of the values summed; a number for {@code COUNT}
+ * @param groupColumns how many leading columns are the key
  */
-public record Reduction(Function function, Type type, Phase phase) {
+public record Reduction(Function function, Type type, int groupColumns, Phase phase) {
   /** {@code min} and {@code max} need no reduction: they are merges. */
   public enum Function {
     COUNT,
@@ -22,17 +24,28 @@ public record Reduction(Function function, Type type, Phase phase) {
   public enum Phase {
     /** (key, anything, value) to (key, result, error code). {@code COUNT} needs no value. */
     WHOLE,
-    /** (key, anything, value) to several rows of (key, partition, limb, amount), all numbers. */
+    /**
+     * (key, anything, value) to several rows of (key, limb, slice, amount), all numbers. The slice
+     * says which rows were reduced. {@code COUNT} has no limb.
+     */
     PARTIAL,
     /** The rows of {@code PARTIAL} to (key, result, error code). */
     TOTAL
   }
 
-  /** The types of the reduced rows. */
-  public List<Type> reducedTypes(List<Type> keyTypes) {
-    List<Type> types = new ArrayList<>(keyTypes);
+  public Reduction in(Phase other) {
+    return new Reduction(function, type, groupColumns, other);
+  }
+
+  public boolean hasLimbs() {
+    return function != Function.COUNT;
+  }
+
+  /** The types of the reduced rows, given those of any rows that begin with the key. */
+  public List<Type> reducedTypes(List<Type> rowTypes) {
+    List<Type> types = new ArrayList<>(rowTypes.subList(0, groupColumns));
     if (phase == Phase.PARTIAL) {
-      types.addAll(List.of(Type.NUMBER, Type.NUMBER, Type.NUMBER));
+      types.addAll(Collections.nCopies(hasLimbs() ? 3 : 2, Type.NUMBER));
     } else {
       types.addAll(List.of(function == Function.MEAN ? Type.FLOAT : type, Type.NUMBER));
     }

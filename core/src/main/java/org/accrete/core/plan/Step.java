@@ -83,4 +83,14 @@ public sealed interface Step {
 
   /** Sends these registers as a row to a store, along the store's route. The row also goes on. */
   record Emit(int store, List<Integer> registers) implements Step {}
+
+  /**
+   * Reduces the distinct rows of these registers where they are made, and sends the store only
+   * their {@linkplain Reduction.Phase#PARTIAL partial aggregates}. It is the last step.
+   *
+   * <p>All pipelines that accumulate for one store scan the same keyed table, bind its key, have no
+   * exchange, and put that key in the same places among these registers. So equal rows follow from
+   * one key of the table, and slices of its keys have no row in common.
+   */
+  record Accumulate(int store, List<Integer> registers) implements Step {}
 }

@@ -67,7 +67,7 @@ public record Store(
   public List<Type> sealedTypes() {
     return seal.flatMap(each ->
             each.reduction()
-                .map(reduction -> reduction.reducedTypes(types.subList(0, each.key().size()))))
+                .map(reduction -> reduction.reducedTypes(types)))
         .orElse(readTypes());
   }
 

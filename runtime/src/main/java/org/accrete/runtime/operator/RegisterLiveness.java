@@ -59,6 +59,7 @@ final class RegisterLiveness {
           Stream.concat(sliced.key().stream(), sliced.spread().stream()).toList();
       case Step.Exchange _, Step.PartitionNumber _ -> List.of();
       case Step.Emit emit -> emit.registers();
+      case Step.Accumulate accumulate -> accumulate.registers();
     };
   }
 
@@ -75,7 +76,7 @@ final class RegisterLiveness {
       case Step.PartitionNumber partitionNumber -> List.of(partitionNumber.register());
       case Step.Range range -> List.of(range.register());
       case Step.Aggregate aggregate -> List.of(aggregate.register());
-      case Step.AntiSeek _, Step.Filter _, Step.Exchange _, Step.Emit _ -> List.of();
+      case Step.AntiSeek _, Step.Filter _, Step.Exchange _, Step.Emit _, Step.Accumulate _ -> List.of();
     };
   }
 

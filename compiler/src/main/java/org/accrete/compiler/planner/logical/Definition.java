@@ -137,6 +137,12 @@ public record Definition(
     return merge == Merge.SET && form instanceof Free && method instanceof Fixpoint;
   }
 
+  /** Whether its table holds the final count or sum of each group of the rows that are derived. */
+  public boolean isReducedWhole() {
+    return form instanceof Keyed keyed
+        && keyed.reduction().filter(each -> each.phase() == Reduction.Phase.WHOLE).isPresent();
+  }
+
   /** The relations that its method reads, besides those in its clauses. */
   public List<String> operands() {
     return method instanceof Components operator
@@ -173,11 +179,10 @@ public record Definition(
   /** The types that its table holds. */
   public List<Type> sealedTypes() {
     if (method instanceof GroupBy(int columns, var function, Type type)) {
-      return new Reduction(function, type, Reduction.Phase.WHOLE)
-          .reducedTypes(types.subList(0, columns));
+      return new Reduction(function, type, columns, Reduction.Phase.WHOLE).reducedTypes(types);
     }
     if (form instanceof Keyed keyed && keyed.reduction().isPresent()) {
-      return keyed.reduction().get().reducedTypes(types.subList(0, keyed.keyColumns()));
+      return keyed.reduction().get().reducedTypes(types);
     }
     return merge == Merge.COUNT ? Lists.plus(Lists.pick(types, keyColumns()), Type.NUMBER) : types;
   }

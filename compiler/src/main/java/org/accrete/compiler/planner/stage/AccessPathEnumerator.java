@@ -96,15 +96,19 @@ public final class AccessPathEnumerator {
 
   /** For a clause that reads no growing relation. */
   PartialPlan best(Clause clause) {
-    List<PartialPlan> starts = new ArrayList<>();
-    for (Goal.Match match : Lists.ofKind(Goal.Match.class, clause.body())) {
-      starts.addAll(
-          new ScanEnumerator(clause, match, statsOf(match.atom()), indexes, this::buildCost).all());
-    }
+    List<PartialPlan> starts = new ArrayList<>(scans(clause));
     PartialPlan nothing = new PartialPlan(clause, CostEstimate.of(1));
     nothing.startFromNothing();
     starts.add(nothing);
     return JoinOrder.cheapest(starts, this);
+  }
+
+  /** Every way to start such a clause by scanning one of its atoms. */
+  List<PartialPlan> scans(Clause clause) {
+    return Lists.ofKind(Goal.Match.class, clause.body()).stream()
+        .map(match -> new ScanEnumerator(clause, match, statsOf(match.atom()), indexes, this::buildCost))
+        .flatMap(scans -> scans.all().stream())
+        .toList();
   }
 
   /** For a clause that is fired by whichever of these growing atoms is best. */

@@ -112,6 +112,11 @@ final class PartialPlan {
     runs = variables;
   }
 
+  /** The key of the index that is scanned, if it is bound and no exchange has come since. */
+  List<Register> runs() {
+    return runs;
+  }
+
   boolean comesInRunsOf(List<Register> variables) {
     return runs.equals(variables);
   }
@@ -270,10 +275,10 @@ final class PartialPlan {
     }
   }
 
-  /** Computes what was put off, and adds the pipelines, which end by emitting the head. */
-  void finish(StageBuilder stage, int store) {
+  /** Computes what was put off, and adds the pipelines, whose last step takes the head's registers. */
+  void finish(StageBuilder stage, Function<List<Integer>, Step> last) {
     evaluateRemainingGoals();
-    steps.add(new Step.Emit(store, registersOf(clause.head().variables())));
+    steps.add(last.apply(registersOf(clause.head().variables())));
     indexes.forEach(stage::read);
     List<Type> types = contents.stream().map(Slot::type).toList();
     List<String> names = contents.stream().map(Slot::name).toList();

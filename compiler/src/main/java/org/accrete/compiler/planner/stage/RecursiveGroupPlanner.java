@@ -1,5 +1,7 @@
 package org.accrete.compiler.planner.stage;
 
+import org.accrete.core.plan.Reduction;
+import org.accrete.core.plan.Step;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,6 +36,7 @@ public final class RecursiveGroupPlanner {
   private final List<Copy> copies = new ArrayList<>();
   private final List<PartialPlan> partials = new ArrayList<>();
   private final int firstStore;
+  private final boolean accumulates;
 
   /** How many rows the clauses that run only once are expected to derive. */
   private double seeds;
@@ -57,6 +60,15 @@ public final class RecursiveGroupPlanner {
     firings = placement.firings();
     for (String name : relations.keySet()) {
       placement.routes(name).forEach(route -> copies.add(new Copy(name, route)));
+    }
+    Optional<List<PartialPlan>> local =
+        Optional.of(group.getFirst())
+            .filter(Definition::isReducedWhole)
+            .flatMap(rows -> PartialAggregation.plan(rows, accessPaths, context));
+    accumulates = local.isPresent();
+    if (accumulates) {
+      local.orElseThrow().forEach(this::keep);
+      return;
     }
     // Recursive clauses choose their indexes first, and the others make do with those if they can.
     firings.stream()
@@ -165,9 +177,11 @@ public final class RecursiveGroupPlanner {
                       count.addTo(
                           stage, total, Math.min(accessPaths.growingRows(), reachableRows()))));
     }
-    partials.forEach(partial ->
-        partial.finish(
-            stage, Objects.requireNonNull(intakes.get(partial.clause().head().relation()))));
+    for (PartialPlan partial : partials) {
+      int store = Objects.requireNonNull(intakes.get(partial.clause().head().relation()));
+      partial.finish(
+          stage, head -> accumulates ? new Step.Accumulate(store, head) : new Step.Emit(store, head));
+    }
   }
 
   private int addFirstCopy(StageBuilder stage, Definition relation, boolean wanted) {
@@ -176,9 +190,15 @@ public final class RecursiveGroupPlanner {
     Route route = placement.route(name, columns);
     List<Integer> key = relation.merge() == Merge.SET ? columns : relation.keyColumns();
     Seal seal = new Seal(name, key, relation.role(), Optional.empty());
+    List<Type> types = relation.types();
     if (relation.form() instanceof Definition.Keyed keyed) {
       route = keyed.route();
-      seal = new Seal(name, Lists.upTo(keyed.keyColumns()), keyed.role(), keyed.reduction());
+      Optional<Reduction> reduction = keyed.reduction();
+      if (accumulates) {
+        types = reduction.orElseThrow().in(Reduction.Phase.PARTIAL).reducedTypes(types);
+        reduction = reduction.map(whole -> whole.in(Reduction.Phase.TOTAL));
+      }
+      seal = new Seal(name, Lists.upTo(keyed.keyColumns()), keyed.role(), reduction);
     }
     boolean fires =
         firings.stream().anyMatch(trigger -> trigger.clause().relationsRead().contains(name));
@@ -202,7 +222,7 @@ public final class RecursiveGroupPlanner {
     return stage.add(
         new Store(
             StageBuilder.displayName(name),
-            count.map(SlicedCount::totalTypes).orElse(relation.types()),
+            count.map(SlicedCount::totalTypes).orElse(types),
             collects ? Merge.COLLECT : merge,
             route,
             lookups(name, columns),

@@ -40,7 +40,7 @@ public record ReductionPlanner(Definition rows, int groupColumns, Worklist workl
     ReductionPlanner reducing =
         new ReductionPlanner(
             Definition.of(Merge.SET, witnesses), counted.keyColumns().size(), worklist);
-    if (reducing.fitsWhole() && !reducing.isLargeWithFewRepeats()) {
+    if (reducing.fitsWhole() && !reducing.isLargeWithFewRepeats() && !reducing.isAccumulated()) {
       return counted;
     }
     String counts = reducing.define(Reduction.Function.COUNT, Type.NUMBER);
@@ -50,26 +50,44 @@ public record ReductionPlanner(Definition rows, int groupColumns, Worklist workl
 
   /** Defines the relation of group, result and fault code, and returns its name. */
   public String define(Reduction.Function function, Type type) {
-    Route byGroup = new Route.Hashed(Lists.upTo(groupColumns));
-    if (fitsWhole()) {
-      return define(rows, new Reduction(function, type, Reduction.Phase.WHOLE), byGroup);
+    Reduction whole = new Reduction(function, type, groupColumns, Reduction.Phase.WHOLE);
+    if (isAccumulated()) {
+      return define(rows, whole, isViewWithEvenFirstColumn() ? 1 : groupColumns);
+    } else if (fitsWhole()) {
+      return define(rows, whole, groupColumns);
     }
-    Reduction partial = new Reduction(function, type, Reduction.Phase.PARTIAL);
+    Reduction partial = whole.in(Reduction.Phase.PARTIAL);
     String parts =
         StageBuilder.displayName(rows.name()) + " in parts" + StageBuilder.version(rows.name());
     List<Clause> clauses =
         rows.clauses().stream().map(each -> each.deriving(parts, each.head().variables())).toList();
-    define(Definition.of(Merge.SET, clauses), partial, routeOfParts());
-    List<Type> types = partial.reducedTypes(rows.types().subList(0, groupColumns));
+    define(Definition.of(Merge.SET, clauses), partial, groupColumns, routeOfParts());
+    List<Type> types = partial.reducedTypes(rows.types());
     Definition gathered =
         Definition.of(Merge.SET, List.of(Clause.copying(rows.name(), parts, types)))
             .as(rows.form());
-    return define(gathered, new Reduction(function, type, Reduction.Phase.TOTAL), byGroup);
+    return define(gathered, whole.in(Reduction.Phase.TOTAL), groupColumns);
   }
 
-  private String define(Definition input, Reduction reduction, Route route) {
+  private String define(Definition input, Reduction reduction, int keyColumns) {
+    return define(input, reduction, keyColumns, new Route.Hashed(Lists.upTo(keyColumns)));
+  }
+
+  private String define(Definition input, Reduction reduction, int keyColumns, Route route) {
     return worklist.define(
-        input.as(new Definition.Keyed(input.role(), groupColumns, route, Optional.of(reduction))));
+        input.as(new Definition.Keyed(input.role(), keyColumns, route, Optional.of(reduction))));
+  }
+
+  /** If so, even the largest group gets only one row from each slice of the input. */
+  private boolean isAccumulated() {
+    return worklist.accumulates(rows);
+  }
+
+  /** A recursion usually enters a view by its first column, and then needs no index of it. */
+  private boolean isViewWithEvenFirstColumn() {
+    return rows.role() instanceof Seal.Cached
+        && groupColumns > 1
+        && rows.clauses().stream().allMatch(new ReductionPlanner(rows, 1, worklist)::isEven);
   }
 
   private boolean isLargeWithFewRepeats() {

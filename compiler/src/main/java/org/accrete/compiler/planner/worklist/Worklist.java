@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.worklist;
 
+import org.accrete.compiler.planner.stage.PartialAggregation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -176,6 +177,16 @@ public final class Worklist {
             .orElse(ClauseEstimate.NOTHING));
   }
 
+  /** Whether an aggregate of these rows would be planned as a {@link PartialAggregation}. */
+  boolean accumulates(Definition rows) {
+    List<String> read = rows.relationsRead();
+    if (read.stream().anyMatch(name -> known(name).isEmpty())) {
+      return false;
+    }
+    Job job = job(List.of(rows), read);
+    return PartialAggregation.applies(job.group().getFirst(), accessPaths(job, new IndexCatalogue(context)), context);
+  }
+
   /** The most rows that any of the relations is known to have. */
   public long largest(List<String> names) {
     return names.stream()
@@ -278,7 +289,8 @@ public final class Worklist {
     Job job = jobs.get(members.getFirst());
     if (job == null) {
       job = job(group, read);
-      List<Definition> cut = cutPrefixes(job, members);
+      boolean accumulates = group.getFirst().isReducedWhole() && accumulates(group.getFirst());
+      List<Definition> cut = accumulates ? job.group() : cutPrefixes(job, members);
       if (!cut.equals(job.group())) {
         define(cut);
         return find(name);

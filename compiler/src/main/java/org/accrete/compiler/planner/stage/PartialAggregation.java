@@ -1,0 +1,88 @@
+package org.accrete.compiler.planner.stage;
+
+import org.accrete.compiler.planner.logical.Clause;
+import java.util.Comparator;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.statistics.Index;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.accrete.compiler.planner.logical.Lists;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.core.plan.Route;
+/**
+ * Plans a count or a sum so that its rows are reduced where they are made. That takes one index
+ * from which every clause can run without an exchange, and whose key is among the columns that
+ * tell the rows apart: see {@link Step.Accumulate}.
+ */
+public final class PartialAggregation {
+  /** An index that is scanned, and the columns of the head that get its key. */
+  private record Start(String index, List<Integer> keyInHead) {}
+
+  private PartialAggregation() {}
+
+  /** Whether an aggregate of these rows is planned in this way. */
+  public static boolean applies(
+      Definition rows, AccessPathEnumerator accessPaths, PlanningContext context) {
+    return plan(rows, accessPaths, context).isPresent();
+  }
+
+  /** A plan for each clause, unless there is none or sending every row would cost less. */
+  static Optional<List<PartialPlan>> plan(
+      Definition rows, AccessPathEnumerator accessPaths, PlanningContext context) {
+    long few = context.thresholds().singlePhaseAggregateRows();
+    String store = StageBuilder.displayName(rows.name());
+    // The rows of one key cannot be saved half way, so a stage that met a hub was given up.
+    if (rows.clauses().isEmpty()
+        || accessPaths.growingRows() <= few
+        || context.hubs().stream().anyMatch(hub -> hub.relation().equals(store))) {
+      return Optional.empty();
+    }
+    List<Map<Start, PartialPlan>> options =
+        rows.clauses().stream().map(clause -> localPlans(clause, accessPaths, few)).toList();
+    return options.getFirst().keySet().stream()
+        .filter(start -> options.stream().allMatch(plans -> plans.containsKey(start)))
+        .map(start -> options.stream().map(plans -> Objects.requireNonNull(plans.get(start))).toList())
+        .min(Comparator.comparingDouble(PartialAggregation::cost))
+        .filter(plans -> cost(plans) <= costOfSendingRows(rows, accessPaths));
+  }
+
+  private static Map<Start, PartialPlan> localPlans(
+      Clause clause, AccessPathEnumerator accessPaths, long few) {
+    List<Register> head = clause.head().variables();
+    Map<Start, PartialPlan> plans = new LinkedHashMap<>();
+    for (PartialPlan scan : accessPaths.scans(clause)) {
+      List<Register> key = scan.runs();
+      if (key.isEmpty() || !head.containsAll(key) || scan.estimate().rows() <= few) {
+        continue;
+      }
+      Index index = scan.indexes().getFirst();
+      PartialPlan plan = JoinOrder.cheapest(List.of(scan), accessPaths);
+      if (keepsKeysWhole(index) && plan.comesInRunsOf(key) && plan.cuts().isEmpty()) {
+        plans.merge(
+            new Start(index.name(), Lists.positions(head, key)),
+            plan,
+            (old, rival) -> rival.estimate().cost() < old.estimate().cost() ? rival : old);
+      }
+    }
+    return plans;
+  }
+
+  private static boolean keepsKeysWhole(Index index) {
+    return index.table().route() instanceof Route.Hashed(List<Integer> route)
+        && index.table().key().containsAll(route);
+  }
+
+  private static double cost(List<PartialPlan> plans) {
+    return plans.stream().mapToDouble(plan -> plan.estimate().cost()).sum();
+  }
+
+  private static double costOfSendingRows(Definition rows, AccessPathEnumerator accessPaths) {
+    return rows.clauses().stream()
+        .map(clause -> accessPaths.best(clause).estimate())
+        .mapToDouble(best -> best.totalCost() + best.rows() * AccessPathEnumerator.BUILD_COST)
+        .sum();
+  }
+}
