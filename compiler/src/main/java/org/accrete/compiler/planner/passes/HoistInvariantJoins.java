@@ -39,7 +39,10 @@ final class HoistInvariantJoins implements Pass {
   private static final int FEWEST_ROWS_A_FACT = 8;
 
   /** The join may be this many times as large as the input by which facts enter it. */
-  static final double MOST_GROWTH = 1.5;
+  private static final double MOST_GROWTH = 1.5;
+
+  /** How far too large the estimate of a join with {@link LookupTables} that are derived may be. */
+  private static final double ESTIMATE_MARGIN = 4;
 
   /**
    * A recursive clause in two parts.
@@ -75,7 +78,7 @@ final class HoistInvariantJoins implements Pass {
           List<Definition> hoisted = hoist(relation, stratum, names, statistics);
           if (!isLookup
               || Lists.minus(hoisted, hoisted.getLast()).stream()
-                  .allMatch(join -> MaterializeViews.exists(join, statistics))) {
+                  .allMatch(join -> MaterializeViews.exists(join, program, statistics))) {
             changed.addAll(hoisted);
           }
         }
@@ -136,13 +139,13 @@ final class HoistInvariantJoins implements Pass {
       return Optional.empty();
     }
     // Constants stay outside, or every value that anyone asked for would get a view of its own.
+    List<Goal> tables = Lists.concat(atoms, LookupTables.in(clause, stratum.names(), statistics));
     List<Goal> keys =
         clause.body().stream()
             .filter(goal -> goal instanceof Goal.Define && !goal.reads().isEmpty())
-            .filter(
-                goal -> atoms.stream().anyMatch(atom -> atom.variables().containsAll(goal.binds())))
+            .filter(goal -> tables.stream().anyMatch(atom -> atom.variables().containsAll(goal.binds())))
             .toList();
-    List<Goal> joined = Goal.evaluable(Lists.concat(atoms, keys));
+    List<Goal> joined = Goal.evaluable(Lists.concat(tables, keys));
     List<Register> key =
         Goal.boundBy(joined).stream().filter(growing.getFirst().binds()::contains).toList();
     return Lists.ofKind(Goal.Match.class, joined).stream()
@@ -160,9 +163,17 @@ final class HoistInvariantJoins implements Pass {
         && size.distinct(entry.columns())
             >= statistics.thresholds().requiredRatio(FEWEST_ROWS_A_FACT)
                 * size.distinct(entry.columnsOf(split.key()))
-        && statistics.estimate(split.joined()).rows() <= size.rows() * MOST_GROWTH
+        && growsLittle(split.joined(), size.rows(), statistics)
         && Lists.ofKind(Goal.Match.class, later).stream()
+            .filter(match -> statistics.input(match.atom().relation()).isPresent())
             .allMatch(match -> hasFewRepeats(match, split.joined(), statistics));
+  }
+
+  /** Whether the join is expected to have not many more rows than an input of this size. */
+  static boolean growsLittle(List<Goal> join, double inputRows, ProgramStatistics statistics) {
+    boolean isKnown =
+        join.stream().flatMap(Goal::relationsRead).allMatch(name -> statistics.input(name).isPresent());
+    return statistics.estimate(join).rows() <= inputRows * MOST_GROWTH * (isKnown ? 1 : ESTIMATE_MARGIN);
   }
 
   /** The estimate of a key of several columns cannot see that it repeats, but a sample may. */

@@ -1,5 +1,7 @@
 package org.accrete.compiler.planner.passes;
 
+import org.accrete.compiler.planner.logical.Lists;
+import java.util.Optional;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
@@ -40,32 +42,39 @@ final class MaterializeViews implements Pass {
       if (readByRecursion.contains(relation.name())
           && !program.answers().contains(relation.name())
           && qualifies(relation, statistics)) {
-        Definition view = viewOf(relation, statistics);
-        changed.add(view);
-        changed.add(
-            Definition.of(
-                Merge.SET,
-                List.of(Clause.copying(relation.name(), view.name(), relation.sealedTypes()))));
+        viewOf(relation, program, statistics)
+            .ifPresent(view -> changed.addAll(List.of(view, reading(view, relation))));
       }
     }
     return program.with(changed);
   }
 
-  /** Whether a relation that reads only large inputs has been cached. */
-  static boolean exists(Definition relation, ProgramStatistics statistics) {
-    return statistics.isCached(viewOf(relation, statistics).name());
+  private static Definition reading(Definition view, Definition relation) {
+    return Definition.of(
+        Merge.SET, List.of(Clause.copying(relation.name(), view.name(), relation.sealedTypes())));
+  }
+
+  /** Whether a join of large inputs has been cached. */
+  static boolean exists(Definition relation, LogicalProgram program, ProgramStatistics statistics) {
+    return viewOf(relation, program, statistics)
+        .filter(view -> statistics.isCached(view.name()))
+        .isPresent();
   }
 
   private static boolean qualifies(Definition relation, ProgramStatistics statistics) {
     List<String> read = relation.relationsRead();
     return !read.isEmpty()
-        && read.stream().allMatch(statistics::isLargeInput)
         && relation.clauses().stream()
             .allMatch(clause ->
                 isJoinWithoutConstants(clause)
-                    && statistics.estimate(clause.body()).rows()
-                        <= statistics.largest(read) * HoistInvariantJoins.MOST_GROWTH)
-        && !statistics.mayFail(relation);
+                    && joinsOnlyLargeInputs(clause, statistics)
+                    && HoistInvariantJoins.growsLittle(clause.body(), statistics.largest(read), statistics));
+  }
+
+  private static boolean joinsOnlyLargeInputs(Clause clause, ProgramStatistics statistics) {
+    return Lists.without(clause.body(), LookupTables.in(clause, List.of(), statistics)).stream()
+        .flatMap(Goal::relationsRead)
+        .allMatch(statistics::isLargeInput);
   }
 
   /** A view for each threshold that anyone tried would fill the cache. */
@@ -78,7 +87,7 @@ final class MaterializeViews implements Pass {
   }
 
   /** A count is grouped as it is sealed, so that the view is the table that the stage writes. */
-  private static Definition viewOf(Definition relation, ProgramStatistics statistics) {
+  private static Optional<Definition> viewOf(Definition relation, LogicalProgram program, ProgramStatistics statistics) {
     boolean counts = relation.merge() == Merge.COUNT;
     Definition view =
         counts
@@ -87,30 +96,17 @@ final class MaterializeViews implements Pass {
                     new Definition.GroupBy(
                         relation.keyColumns().size(), Reduction.Function.COUNT, Type.NUMBER))
             : relation;
-    UnaryOperator<String> identity = name -> statistics.input(name).orElseThrow().identity();
-    String structure =
-        List.of(
-                view.merge(),
-                view.form(),
-                view.method(),
-                CanonicalForm.of(
-                    view.clauses().stream()
-                        .map(clause ->
-                            clause
-                                .deriving("", clause.head().variables())
-                                .onRelations(name -> name.isEmpty() ? name : identity.apply(name)))
-                        .toList()))
-            .toString();
-    List<String> read = relation.relationsRead().stream().sorted().toList();
+    List<String> read =
+        relation.relationsRead().stream().filter(statistics::isLargeInput).sorted().toList();
     String label =
         (counts ? "counts over " : "join of ") + RelationNames.label(String.join(" and ", read));
-    String name = RelationStats.CACHED_PREFIX + StructuralIdentity.digest(structure) + "." + label;
-    List<Long> sources =
-        read.stream()
-            .flatMap(each -> statistics.input(each).orElseThrow().sources().stream())
-            .distinct()
-            .toList();
-    Seal.Role role = new Seal.Cached(sources);
+    return ViewIdentity.of(view, program, statistics).map(identity -> cached(view, identity, label));
+  }
+
+  private static Definition cached(Definition view, ViewIdentity identity, String label) {
+    String digest = StructuralIdentity.digest(identity.digest() + view.form());
+    String name = RelationStats.CACHED_PREFIX + digest + "." + label;
+    Seal.Role role = new Seal.Cached(identity.sources());
     return view.renamedTo(name, view.clauses())
         .as(
             view.form() instanceof Definition.Keyed keyed

@@ -28,7 +28,12 @@ import org.accrete.core.query.Cancellation;
 public final class Optimizer {
   private static final Pass INLINE = new InlineRelations();
 
-  /** Inlining runs again at the end, since the passes between leave relations that only copy. */
+  private static final Pass NARROW = new RemoveUnusedColumns();
+
+  /**
+   * Two run again at the end, since the passes between leave relations that only copy, and turn
+   * counts into sets.
+   */
   public static final List<Pass> PASSES =
       List.of(
           new Normalize(),
@@ -42,11 +47,12 @@ public final class Optimizer {
           new MatchComponents(),
           new MagicSets(),
           new PushDownFilters(),
-          new RemoveUnusedColumns(),
+          NARROW,
           new SpeculativeTop1(),
           new HoistInvariantJoins(),
           new MaterializeViews(),
           INLINE,
+          NARROW,
           new DropImpliedGuards());
 
   /** What one pass made of the program. */

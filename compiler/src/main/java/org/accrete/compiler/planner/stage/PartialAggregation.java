@@ -19,7 +19,7 @@ import org.accrete.core.plan.Route;
  */
 public final class PartialAggregation {
   /** An index that is scanned, and the columns of the head that get its key. */
-  private record Start(String index, List<Integer> keyInHead) {}
+  private record Start(String index, long table, List<Integer> keyInHead) {}
 
   private PartialAggregation() {}
 
@@ -55,14 +55,17 @@ public final class PartialAggregation {
     Map<Start, PartialPlan> plans = new LinkedHashMap<>();
     for (PartialPlan scan : accessPaths.scans(clause)) {
       List<Register> key = scan.runs();
-      if (key.isEmpty() || !head.containsAll(key) || scan.estimate().rows() <= few) {
+      if (key.isEmpty() || !head.containsAll(key) ) {
         continue;
       }
       Index index = scan.indexes().getFirst();
+      if (index.stats().rows() <= few || !keepsKeysWhole(index)) {
+        continue;
+      }
       PartialPlan plan = JoinOrder.cheapest(List.of(scan), accessPaths);
-      if (keepsKeysWhole(index) && plan.comesInRunsOf(key) && plan.cuts().isEmpty()) {
+      if (plan.comesInRunsOf(key) && plan.cuts().isEmpty()) {
         plans.merge(
-            new Start(index.name(), Lists.positions(head, key)),
+            new Start(index.name(), index.table().id(), Lists.positions(head, key)),
             plan,
             (old, rival) -> rival.estimate().cost() < old.estimate().cost() ? rival : old);
       }

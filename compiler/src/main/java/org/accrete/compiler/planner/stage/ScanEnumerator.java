@@ -57,7 +57,7 @@ record ScanEnumerator(
     double rows = keysOnly && !index.key().contains(-1) ? index.keys() : index.rows();
     PartialPlan partial = new PartialPlan(clause, start(match.atom(), rows).addCost(buildCost));
     partial.use(index);
-    if (match.atom().columns().containsAll(index.key())) {
+    if (!keysOnly && match.atom().columns().containsAll(index.key())) {
       partial.comeInRunsOf(match.atom().at(index.key()));
     }
     partial.startFrom(
