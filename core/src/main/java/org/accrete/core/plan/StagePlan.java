@@ -50,6 +50,10 @@ public record StagePlan(
     return bases.containsKey(table) ? List.of(bases.get(table), table) : List.of(table);
   }
 
+  public Table input(long table) {
+    return inputs.stream().filter(each -> each.id() == table).findAny().orElseThrow();
+  }
+
   public StagePlan withTitle(String newTitle) {
     return new StagePlan(newTitle, inputs, stores, pipelines, depth, recovery, bases);
   }

@@ -14,7 +14,7 @@ import org.accrete.runtime.progress.termination.BatchCounter;
  * Everything that one worker sends for one stage in one epoch, and its account of what it sent and
  * received. A new epoch gets a new one: nothing buffered, counted or remembered here outlives it.
  */
-public final class Outbox implements AutoCloseable {
+public final class Outbox implements RowSender, AutoCloseable {
   /** A stage of very many channels has shorter buffers, which take this fraction of the heap. */
   private static final int BUFFERS_PER_HEAP = 32;
 
@@ -120,7 +120,7 @@ public final class Outbox implements AutoCloseable {
     onlyForRestored = toThoseBehind;
   }
 
-  /** Whether a fragment that sends to stores, and on this level, may produce another vector. */
+  @Override
   public boolean hasCredit(int level) {
     return mayRelay() && isOpen(relayLevel) && isOpen(level);
   }
@@ -148,7 +148,7 @@ public final class Outbox implements AutoCloseable {
     return channels.get(batch.channel());
   }
 
-  /** Sends rows that follow from a firing of the given generation, from partition {@code from}. */
+  @Override
   public void send(int channel, long[][] columns, int count, int cause, int from) {
     sendOn(onlyForRestored ? channel : firstHopChannel[channel], columns, count, cause, from);
   }

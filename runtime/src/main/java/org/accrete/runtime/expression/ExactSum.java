@@ -14,7 +14,9 @@ import org.accrete.core.plan.Reduction;
  * is used up. The last holds whatever is left, with the sign.
  */
 public final class ExactSum {
-  private static final int COUNT = 0;
+  /** The limb that counts rows. */
+  public static final int COUNT = 0;
+
   private static final int POSITIVE_INFINITIES = 1;
   private static final int NEGATIVE_INFINITIES = 2;
   private static final int FIRST_DIGIT = 3;
@@ -27,6 +29,7 @@ public final class ExactSum {
 
   private final Type type;
   private final long[] limbs;
+  private final LimbSink ownLimbs = this::addLimb;
   private int additions;
 
   public ExactSum(Type type) {
@@ -69,13 +72,27 @@ public final class ExactSum {
   }
 
   public void add(long value) {
-    switch (type) {
-      case FLOAT -> addFloat(value);
-      case UNSIGNED -> {
-        addLimb(FIRST_DIGIT, value & DIGIT_MASK);
-        addLimb(FIRST_DIGIT + 1, value >>> DIGIT_BITS);
-      }
-      default -> addLimb(FIRST_DIGIT, value);
+    split(type, value, ownLimbs);
+  }
+
+  /** Takes what is to be added to a limb. */
+  public interface LimbSink {
+    void add(int limb, long amount);
+  }
+
+  /** Gives what a value adds to a sum: at most three amounts, each of at most 33 bits and a sign. */
+  public static void split(Type type, long value, LimbSink sink) {
+    if (type == Type.FLOAT) {
+      splitFloat(value, sink);
+    } else {
+      splitLimb(FIRST_DIGIT, value & DIGIT_MASK, sink);
+      splitLimb(FIRST_DIGIT + 1, type == Type.UNSIGNED ? value >>> DIGIT_BITS : value >> DIGIT_BITS, sink);
+    }
+  }
+
+  private static void splitLimb(int limb, long amount, LimbSink sink) {
+    if (amount != 0) {
+      sink.add(limb, amount);
     }
   }
 
@@ -108,10 +125,10 @@ public final class ExactSum {
     additions = 0;
   }
 
-  private void addFloat(long bits) {
+  private static void splitFloat(long bits, LimbSink sink) {
     int exponent = (int) (bits >>> FRACTION_BITS) & 0x7FF;
     if (exponent == 0x7FF) {
-      limbs[bits < 0 ? NEGATIVE_INFINITIES : POSITIVE_INFINITIES]++;
+      sink.add(bits < 0 ? NEGATIVE_INFINITIES : POSITIVE_INFINITIES, 1);
       return;
     }
     long significand =
@@ -119,8 +136,11 @@ public final class ExactSum {
     int shift = Math.max(0, exponent - 1);
     int limb = FIRST_DIGIT + shift / DIGIT_BITS;
     long sign = bits < 0 ? -1 : 1;
-    addLimb(limb, sign * ((significand & DIGIT_MASK) << (shift % DIGIT_BITS)));
-    addLimb(limb + 1, sign * ((significand >>> DIGIT_BITS) << (shift % DIGIT_BITS)));
+    long low = (significand & DIGIT_MASK) << (shift % DIGIT_BITS);
+    long high = (significand >>> DIGIT_BITS) << (shift % DIGIT_BITS);
+    splitLimb(limb, sign * (low & DIGIT_MASK), sink);
+    splitLimb(limb + 1, sign * ((low >>> DIGIT_BITS) + (high & DIGIT_MASK)), sink);
+    splitLimb(limb + 2, sign * (high >>> DIGIT_BITS), sink);
   }
 
   /** The sum of the finite values: in ones, or for floats in units of 2^-1074. */

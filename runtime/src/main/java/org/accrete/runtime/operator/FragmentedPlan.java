@@ -1,5 +1,6 @@
 package org.accrete.runtime.operator;
 
+import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class FragmentedPlan {
   private final List<Channel> channels = new ArrayList<>();
   private final Map<Integer, PlanFragment> fragmentsByExchange = new LinkedHashMap<>();
   private final List<FiringSource> firingSources = new ArrayList<>();
+  private final List<Accumulation> accumulations = new ArrayList<>();
 
   public FragmentedPlan(StagePlan plan) {
     this.plan = plan;
@@ -50,8 +52,15 @@ public final class FragmentedPlan {
       keyedProbes.add(KeyedProbe.of(plan, channels.size()));
       channels.add(new Channel(store.types(), store.route(), store.merge()));
     }
+    Map<Integer, List<PlanFragment>> accumulating = new TreeMap<>();
     for (int number = 0; number < plan.pipelines().size(); number++) {
       Pipeline pipeline = withAntiSeekForEachLayer(plan.pipelines().get(number));
+      if (!pipeline.steps().isEmpty() && pipeline.steps().getLast() instanceof Step.Accumulate last) {
+        accumulating
+            .computeIfAbsent(last.store(), _ -> new ArrayList<>())
+            .add(splitAtExchanges(number, pipeline, false));
+        continue;
+      }
       Optional<Pipeline> shortcut = ColocatedJoinRewrite.of(pipeline, plan.stores());
       List<PlanFragment> fragments = firingSourceOf(pipeline.source()).fragments();
       fragments.add(splitAtExchanges(number, pipeline, shortcut.isPresent()));
@@ -60,6 +69,7 @@ public final class FragmentedPlan {
       }
     }
     fragmentsByExchange.forEach(this::addIntermediateSource);
+    accumulating.forEach((store, each) -> accumulations.add(Accumulation.of(store, each, plan)));
   }
 
   private Pipeline withAntiSeekForEachLayer(Pipeline pipeline) {
@@ -110,6 +120,11 @@ public final class FragmentedPlan {
     return columns * vectorRows * Long.BYTES
         + (long) channels.size() * partitions * BYTES_PER_STORE
         + (long) firingSources.size() * partitions * BYTES_PER_SOURCE;
+  }
+
+  /** Their scans are not among the {@link #firingSources}. */
+  public List<Accumulation> accumulations() {
+    return accumulations;
   }
 
   public List<FiringSource> firingSources() {

@@ -1,5 +1,6 @@
 package org.accrete.runtime.operator;
 
+import org.accrete.runtime.exchange.RowSender;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class OperatorChain {
   private final StagePlan plan;
   private final PlanFragment fragment;
-  private final Outbox outbox;
+  private final RowSender outbox;
   private final SymbolDictionary symbols;
   private final PipelineCounters counters;
   private final LongConsumer beforeGrowth;
@@ -42,6 +43,7 @@ public final class OperatorChain {
   private final OperatorStack stack;
   private final boolean[] joins;
   private final DeferredColumns deferred;
+  private final @Nullable ScanWindow window;
 
   /** How many of the first steps can be resumed from a cursor. */
   private final int resumable;
@@ -53,10 +55,24 @@ public final class OperatorChain {
       StagePlan plan,
       PlanFragment fragment,
       int vectorRows,
-      Outbox outbox,
+      RowSender outbox,
       SymbolDictionary symbols,
       PipelineCounters counters,
       LongConsumer beforeGrowth) {
+    this(plan, fragment, vectorRows, outbox, symbols, counters, beforeGrowth, null);
+  }
+
+  /** With a window, for a fragment that accumulates. */
+  public OperatorChain(
+      StagePlan plan,
+      PlanFragment fragment,
+      int vectorRows,
+      RowSender outbox,
+      SymbolDictionary symbols,
+      PipelineCounters counters,
+      LongConsumer beforeGrowth,
+      @Nullable ScanWindow window) {
+    this.window = window;
     this.plan = plan;
     this.fragment = fragment;
     this.outbox = outbox;
@@ -99,6 +115,17 @@ public final class OperatorChain {
     for (Binding binding : fragment.entry()) {
       long[] values = deferred.has(binding) ? deferred.places() : columns[binding.column()];
       System.arraycopy(values, 0, entry.register(binding.register()), 0, count);
+    }
+    entry.rows = count;
+    partition = where;
+    stack.open(where);
+  }
+
+  /** Takes at most a vector of its window's rows. */
+  public void startInWindow(int from, int count, PartitionContext where) {
+    long[][] columns = requireNonNull(window).columns();
+    for (Binding binding : fragment.entry()) {
+      System.arraycopy(columns[binding.column()], from, entry.register(binding.register()), 0, count);
     }
     entry.rows = count;
     partition = where;
@@ -181,7 +208,7 @@ public final class OperatorChain {
       }
       if (joins[depth]) {
         counters.joined[fragment.number()] += rows;
-      } else if (fragment.steps().get(depth) instanceof Step.Emit) {
+      } else if (fragment.steps().get(depth) instanceof Step.Emit || (window != null && stack.isAtLast())) {
         counters.derived[fragment.number()] += rows;
       }
       work += 1 + rows / 2 + stack.operator().effort();
@@ -209,23 +236,10 @@ public final class OperatorChain {
                     search -> new IndexJoin(input, output, carried, search, needed))
                 .toList());
       }
-      case Step.Seek(long table, var key, Binding equal, var bindings) -> {
-        List<Binding> needed = live(bindings, liveAfter);
-        yield UnionAllOperator.of(
-            lookups(table, key, input)
-                .<VectorOperator>map(search ->
-                    new GroupHashJoin(input, output, carried, search, equal, needed, true))
-                .toList());
-      }
+      case Step.Seek(long table, var key, Binding equal, var bindings) ->
+          seek(new Step.Seek(table, key, equal, live(bindings, liveAfter)), true, input, output, carried);
       case Step.AntiSeek(long table, var key, Binding equal) ->
-          new GroupHashJoin(
-              input,
-              output,
-              carried,
-              new IndexLookup(table, key, types, input),
-              equal,
-              List.of(),
-              false);
+          seek(new Step.Seek(table, key, equal, List.of()), false, input, output, carried);
       case Step.ProbeOneOf oneOf -> probeOneOf(oneOf, input, output, carried, liveAfter);
       case Step.Count count ->
           count(lookups(count.table(), count.key(), input).toList(), input, count);
@@ -245,7 +259,21 @@ public final class OperatorChain {
           calculation(input, filter.test(), new long[input.capacity], true, liveAfter);
       case Step.Exchange _ -> send(fragment.exit(), input, input.select(liveAfter));
       case Step.Emit emit -> send(emit.store(), input, input.select(emit.registers()));
+      case Step.Accumulate(int store, var registers) -> send(store, input, input.select(registers));
     };
+  }
+
+  private VectorOperator seek(
+      Step.Seek step, boolean joins, RowVector input, RowVector output, Set<Integer> carried) {
+    VectorOperator ordinary =
+        UnionAllOperator.of(
+            (joins ? plan.layers(step.table()) : List.of(step.table())).stream()
+            .map(layer -> new IndexLookup(layer, step.key(), fragment.pipeline().registers(), input))
+            .<VectorOperator>map(search -> new GroupHashJoin(input, output, carried, search, step.equal(), step.bindings(), joins))
+            .toList());
+    return window != null && plan.layers(step.table()).size() == 1 && fragment.seeksScannedKey(step, plan)
+        ? new WindowJoin(input, output, carried, window, step, joins, ordinary)
+        : ordinary;
   }
 
   private static boolean isJoin(Step step) {

@@ -1,5 +1,7 @@
 package org.accrete.runtime.operator;
 
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.StagePlan;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.stream.IntStream;
@@ -43,6 +45,15 @@ public record PlanFragment(
       }
     }
     return 0;
+  }
+
+  /** Whether the step searches the scanned table, by the key of the row that was scanned. */
+  boolean seeksScannedKey(Step.Seek step, StagePlan plan) {
+    List<Integer> key = plan.input(step.table()).key();
+    return pipeline.source() instanceof Source.Scan scan
+        && scan.table() == step.table()
+        && IntStream.range(0, key.size())
+            .allMatch(at -> entry.contains(new Binding(key.get(at), step.key().get(at))));
   }
 
   static List<Binding> inOrder(List<Integer> registers) {

@@ -1,11 +1,12 @@
 package org.accrete.runtime.output;
 
+import org.accrete.runtime.state.Slice;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Reduction;
 import org.accrete.runtime.expression.ExactSum;
 
-/** Applies a {@link Reduction} to distinct rows that are grouped by their leading columns. */
+/** Applies a {@link Reduction} to distinct rows that come group by group, each group's in ascending order. */
 final class GroupAggregator implements RowList.Sink {
   private final Reduction reduction;
   private final int last;
@@ -18,12 +19,17 @@ final class GroupAggregator implements RowList.Sink {
 
   private boolean begun;
 
+  /** The slices that have counted for the group's {@link #limb}. */
+  private final Slice.Cover cover = new Slice.Cover();
+
+  private int limb;
+
   /** Appends to {@code reduced}, keeping the groups' order. */
-  GroupAggregator(Reduction reduction, int keyWidth, int width, int partition, Rows reduced) {
+  GroupAggregator(Reduction reduction, int width, int partition, Rows reduced) {
     this.reduction = reduction;
     this.partition = partition;
     this.reduced = reduced;
-    key = new long[keyWidth];
+    key = new long[reduction.groupColumns()];
     last = width - 1;
     sum = new ExactSum(reduction.type());
   }
@@ -55,6 +61,7 @@ final class GroupAggregator implements RowList.Sink {
       key[column] = columns[column][row];
     }
     sum.clear();
+    cover.clear();
     begun = true;
   }
 
@@ -73,7 +80,7 @@ final class GroupAggregator implements RowList.Sink {
   private void accumulate(long[][] columns, int start, int end) {
     if (reduction.phase() == Reduction.Phase.TOTAL) {
       for (int row = start; row < end; row++) {
-        sum.addLimb((int) columns[last - 1][row], columns[last][row]);
+        addPartial(reduction.hasLimbs() ? (int) columns[last - 2][row] : ExactSum.COUNT, columns[last - 1][row], columns[last][row]);
       }
       return;
     }
@@ -83,11 +90,25 @@ final class GroupAggregator implements RowList.Sink {
     }
   }
 
-  /** The partition's number keeps equal partials apart, and makes a repeated one count once. */
+  private void addPartial(int toLimb, long slice, long amount) {
+    if (toLimb != limb) {
+      limb = toLimb;
+      cover.clear();
+    }
+    if (cover.add(slice)) {
+      sum.addLimb(limb, amount);
+    }
+  }
+
   private void putPartial() {
-    for (int limb = 0; limb < sum.limbs(); limb++) {
-      if (sum.limb(limb) != 0) {
-        put(partition, limb, sum.limb(limb));
+    long slice = Slice.ofPartition(partition);
+    if (!reduction.hasLimbs()) {
+      put(slice, sum.count());
+      return;
+    }
+    for (int each = 0; each < sum.limbs(); each++) {
+      if (sum.limb(each) != 0) {
+        put(each, slice, sum.limb(each));
       }
     }
   }

@@ -40,10 +40,10 @@ public record PartBuilder(RunContext context) {
       return write(facts, types, seal.key(), distinct);
     }
     Reduction reduction = seal.reduction().get();
-    List<Type> reducedTypes = reduction.reducedTypes(types.subList(0, seal.key().size()));
+    List<Type> reducedTypes = reduction.reducedTypes(types);
     try (Rows reduced = new Rows(memory(), reducedTypes.size())) {
       GroupAggregator aggregator =
-          new GroupAggregator(reduction, seal.key().size(), types.size(), partition, reduced);
+          new GroupAggregator(reduction, types.size(), partition, reduced);
       try (RunSorter sorter = new RunSorter(new RunSchema(types, seal.key()), context)) {
         RowCursor.of(facts).drainTo(sorter);
         sorter.sorted(RowMerge.SET).drainTo(aggregator);

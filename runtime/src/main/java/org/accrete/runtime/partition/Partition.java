@@ -1,5 +1,11 @@
 package org.accrete.runtime.partition;
 
+import org.accrete.core.table.RunList;
+
+import org.accrete.runtime.operator.Accumulation;
+import java.util.HashMap;
+import java.util.Objects;
+import org.accrete.runtime.state.SlicePositions;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,8 +63,10 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private final List<Optional<HeavyHitterSketch>> sketches = new ArrayList<>();
   private final List<PendingFacts> firingSources = new ArrayList<>();
   private final List<SpanningForestSource> forests = new ArrayList<>();
+  private final Map<Integer, SlicePositions> slicePositions = new HashMap<>();
   private final FiringMarks firingMarks;
   private final Set<EvaluationError> errors = new LinkedHashSet<>();
+  private final Set<Hub> reportedHubs = new LinkedHashSet<>();
   private final List<NativeArray> arrays = new ArrayList<>();
   private final Memory memory;
   private final ProbedTables probedTables;
@@ -104,6 +112,11 @@ public final class Partition implements PartitionContext, AutoCloseable {
             case Source other ->
                 new SequentialPending(factSource(other, firingSource.deferred(), scratch, symbols));
           });
+    }
+    for (Accumulation accumulation : fragmentedPlan.accumulations()) {
+      SlicePositions positions = new SlicePositions(index(accumulation.table().id()).rows());
+      slicePositions.put(accumulation.store(), positions);
+      firingSources.add(positions.pending());
     }
   }
 
@@ -174,6 +187,16 @@ public final class Partition implements PartitionContext, AutoCloseable {
     return firingSources;
   }
 
+  /** What is pending of the scan that accumulates for a store. */
+  public SlicePositions slicePositions(int store) {
+    return Objects.requireNonNull(slicePositions.get(store));
+  }
+
+  /** Asks for the stage to be planned again with this hub in mind. */
+  public void report(Hub hub) {
+    reportedHubs.add(hub);
+  }
+
   public FiringMarks firingMarks() {
     return firingMarks;
   }
@@ -199,9 +222,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
 
   /** The keys of its stores that have at least this much work, and are not sliced. */
   public Stream<Hub> hubs(long leastWork) {
-    return sketches.stream()
-        .flatMap(Optional::stream)
-        .flatMap(each -> each.hubs(leastWork).stream());
+    return Stream.concat(reportedHubs.stream(), sketches.stream().flatMap(Optional::stream).flatMap(each -> each.hubs(leastWork).stream()));
   }
 
   @Override

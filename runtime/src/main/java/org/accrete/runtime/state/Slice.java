@@ -15,10 +15,10 @@ public final class Slice {
   private static final int LENGTH_BITS = 6;
   private static final int POSITION_BITS = 38;
 
-  /** A slice of whole partitions lists them, each in so many bits. */
-  private static final int MEMBER_BITS = 15;
+  /** A slice of whole partitions lists them, and ends with how many bits each takes. */
+  private static final int LIST_BITS = Long.SIZE - 1 - LENGTH_BITS;
 
-  private static final int MOST_MEMBERS = 4;
+  private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
 
   private Slice() {}
 
@@ -34,18 +34,22 @@ public final class Slice {
     return ofRange(partition, 0, 1L << POSITION_BITS);
   }
 
-  public static boolean canUnite(List<Integer> partitions) {
-    return partitions.size() <= MOST_MEMBERS
-        && partitions.stream().allMatch(partition -> partition + 1 < 1 << MEMBER_BITS);
+  /** Whether so many of a cluster's partitions can be one slice. */
+  public static boolean canUnite(int members, int partitions) {
+    return members * bitsPerMember(partitions) <= LIST_BITS;
   }
 
-  /** Only for partitions that it {@link #canUnite}. */
-  public static long ofPartitions(List<Integer> partitions) {
-    long members = 0;
-    for (int partition : partitions) {
-      members = members << MEMBER_BITS | (partition + 1);
+  /** Only for as many members as it {@link #canUnite}. */
+  public static long ofPartitions(List<Integer> members, int partitions) {
+    long list = 0;
+    for (int member : members) {
+      list = list << bitsPerMember(partitions) | (member + 1);
     }
-    return members | Long.MIN_VALUE;
+    return Long.MIN_VALUE | list << LENGTH_BITS | bitsPerMember(partitions);
+  }
+
+  private static int bitsPerMember(int partitions) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(partitions);
   }
 
   private static long firstOf(int partition) {
@@ -72,8 +76,9 @@ public final class Slice {
     /** Takes a group's slices in ascending order, each once, and says whether this one counts. */
     public boolean add(long slice) {
       if (slice < 0) {
-        for (long rest = slice & Long.MAX_VALUE; rest != 0; rest >>>= MEMBER_BITS) {
-          addUnited((int) (rest & ((1 << MEMBER_BITS) - 1)) - 1);
+        int bits = (int) slice & LENGTH_MASK;
+        for (long list = (slice & Long.MAX_VALUE) >>> LENGTH_BITS; list != 0; list >>>= bits) {
+          addUnited((int) (list & ((1L << bits) - 1)) - 1);
         }
         return true;
       }
@@ -82,7 +87,7 @@ public final class Slice {
       if (start < coveredUpTo || (partition < unitedIn.length && unitedIn[partition] == group)) {
         return false;
       }
-      coveredUpTo = start + (Long.MIN_VALUE >>> (slice & ((1 << LENGTH_BITS) - 1)));
+      coveredUpTo = start + (Long.MIN_VALUE >>> (slice & LENGTH_MASK));
       return true;
     }
 

@@ -1,5 +1,8 @@
 package org.accrete.runtime.worker;
 
+import org.accrete.runtime.operator.Accumulation;
+import org.accrete.runtime.schedule.SliceAggregator;
+import org.accrete.runtime.schedule.SliceLimits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -74,6 +77,7 @@ final class EpochEvaluation implements AutoCloseable {
   private final Outbox outbox;
   private final SpillScheduler spillScheduler;
   private final DeltaScheduler deltaScheduler;
+  private final List<SliceAggregator> aggregators = new ArrayList<>();
   private final List<ExchangeReader> exchangeReaders = new ArrayList<>();
   private final ScratchBuffers scratch;
   private final WorkCounters counters;
@@ -133,16 +137,32 @@ final class EpochEvaluation implements AutoCloseable {
             this::chargeHeap);
     spillScheduler =
         new SpillScheduler(context, assignment.fragmentedPlan, ownedPartitions, outbox, counters);
-    Function<PlanFragment, OperatorChain> chains =
-        fragment ->
+    SliceAggregator.Chains anyChains =
+        (fragment, sender, window) ->
             new OperatorChain(
                 assignment.order.plan(),
                 fragment,
                 limits.vectorRows(),
-                outbox,
+                sender,
                 assignment.symbols,
                 counters.pipelines,
-                this::chargeHeap);
+                this::chargeHeap,
+                window);
+    Function<PlanFragment, OperatorChain> chains = fragment -> anyChains.of(fragment, outbox, null);
+    List<Accumulation> accumulations = assignment.fragmentedPlan.accumulations();
+    for (Accumulation accumulation : accumulations) {
+      int sharers = context.workers() * accumulations.size();
+      aggregators.add(
+          new SliceAggregator(
+              accumulation,
+              assignment.orders.placement().size(),
+              outbox,
+              anyChains,
+              scratch,
+              SliceLimits.of(limits, memory, sharers),
+              context.scheduler()::nanos));
+      chargeHeap(aggregators.getLast().heapBytes());
+    }
     deltaScheduler =
         new DeltaScheduler(
             assignment.fragmentedPlan,
@@ -214,6 +234,9 @@ final class EpochEvaluation implements AutoCloseable {
     work += runExchanges(budgetRows - work);
     work += mayFire ? deltaScheduler.fireBest(budgetRows - work, spillScheduler.active()) : 0;
 
+    for (SliceAggregator aggregator : aggregators) {
+      work += mayFire ? aggregator.run(budgetRows - work, spillScheduler.active()) : 0;
+    }
     budgetSinceFlush += budgetRows;
     if (work == 0 || budgetSinceFlush >= budgetPerFlush) {
       budgetSinceFlush = 0;
@@ -388,8 +411,9 @@ final class EpochEvaluation implements AutoCloseable {
   }
 
   private void updateReplayProgress() {
-    replay.fired(deltaScheduler.fired() - firedAndReported);
-    firedAndReported = deltaScheduler.fired();
+    long fired = deltaScheduler.fired() + aggregators.stream().mapToLong(SliceAggregator::fired).sum();
+    replay.fired(fired - firedAndReported);
+    firedAndReported = fired;
   }
 
   private void chargeHeap(long bytes) {
@@ -400,6 +424,7 @@ final class EpochEvaluation implements AutoCloseable {
   @Override
   public void close() {
     updateReplayProgress();
+    aggregators.forEach(SliceAggregator::close);
     spillScheduler.close();
     outbox.close();
     heap.release(heapBytes);

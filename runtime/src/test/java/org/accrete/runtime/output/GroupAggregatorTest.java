@@ -27,9 +27,9 @@ class GroupAggregatorTest {
   }
 
   private static List<List<Long>> sums(int blockRows) {
-    Reduction sum = new Reduction(Reduction.Function.SUM, Type.NUMBER, Reduction.Phase.WHOLE);
+    Reduction sum = new Reduction(Reduction.Function.SUM, Type.NUMBER, 2, Reduction.Phase.WHOLE);
     try (Rows reduced = new Rows(new NativeMemory(), 4)) {
-      GroupAggregator aggregator = new GroupAggregator(sum, 2, GROUPED.length, 0, reduced);
+      GroupAggregator aggregator = new GroupAggregator(sum, GROUPED.length, 0, reduced);
       for (int first = 0; first < GROUPED[0].length; first += blockRows) {
         int from = first;
         int to = Math.min(first + blockRows, GROUPED[0].length);

@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import java.util.stream.IntStream;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static org.accrete.verification.reference.StageInterpreter.pick;
@@ -73,11 +74,11 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
     List<List<List<Value>>> reduced = new ArrayList<>();
     for (List<List<Value>> part : parts) {
       List<List<Value>> rows = new ArrayList<>();
-      grouped(part, seal.key())
+      grouped(part, IntStream.range(0, reduction.groupColumns()).boxed().toList())
           .forEach((key, group) -> rows.addAll(reduce(reduction, key, group, reduced.size())));
       reduced.add(rows);
     }
-    List<Type> types = reduction.reducedTypes(pick(store.types(), seal.key()));
+    List<Type> types = reduction.reducedTypes(store.types());
     return of(id, types, store.route(), seal.key(), reduced).madeBy(seal.derivation());
   }
 
@@ -95,7 +96,8 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
     List<List<Value>> rows = new ArrayList<>();
     if (reduction.phase() == Reduction.Phase.PARTIAL) {
       for (long each : bits) {
-        rows.add(extended(key, Value.of(partition), Value.of(rows.size()), Value.of(each)));
+        Value number = Value.of((long) partition << Integer.SIZE | rows.size());
+        rows.add(extended(reduction.hasLimbs() ? extended(key, number) : key, number, Value.of(each)));
       }
       return rows;
     }

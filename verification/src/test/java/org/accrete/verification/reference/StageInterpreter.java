@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import org.accrete.core.plan.Reduction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -48,6 +49,7 @@ final class StageInterpreter {
   private final Map<Place, Map<List<Value>, List<Value>>> facts = new HashMap<>();
   private final Map<Place, Map<List<Value>, Set<Value>>> witnesses = new HashMap<>();
   private final Map<Place, Map<List<Value>, Map<Value, Long>>> slices = new HashMap<>();
+  private final Set<List<Object>> accumulated = new HashSet<>();
   final Set<EvaluationError> errors = new HashSet<>();
   long joined;
 
@@ -117,8 +119,33 @@ final class StageInterpreter {
       }
       return;
     }
+    if (pipeline.steps().get(at) instanceof Step.Accumulate step) {
+      accumulate(pipeline, step, partition, row);
+      return;
+    }
     attempt(pipeline, pipeline.steps().get(at), partition, row)
         .forEach(each -> proceed(pipeline, at + 1, partition, each));
+  }
+
+  /**
+   * Removes repeats only among the rows of one key of the scanned table, which is the least that
+   * the engine may do. As in {@link InterpretedTable}, a part is the values themselves, numbered.
+   */
+  private void accumulate(Pipeline pipeline, Step.Accumulate step, int partition, List<Value> row) {
+    Source.Scan scan = (Source.Scan) pipeline.source();
+    Map<Integer, Value> key = new HashMap<>();
+    scan.bindings().forEach(binding -> key.put(binding.column(), row.get(binding.register())));
+    key.keySet().retainAll(table(scan.table()).table().key());
+    List<Value> derived = pick(row, step.registers());
+    if (!accumulated.add(List.of(step.store(), scan.table(), partition, key, derived))) {
+      return;
+    }
+    Store store = plan.stores().get(step.store());
+    Reduction reduction = store.seal().orElseThrow().reduction().orElseThrow();
+    List<Value> part = new ArrayList<>(derived.subList(0, reduction.groupColumns()));
+    part.addAll(Collections.nCopies(reduction.hasLimbs() ? 2 : 1, Value.of(accumulated.size())));
+    part.add(Value.of(reduction.hasLimbs() ? derived.getLast().encode(symbols) : 0));
+    apply(new Step.Emit(step.store(), IntStream.range(0, part.size()).boxed().toList()), partition, part);
   }
 
   private List<List<Value>> attempt(Pipeline pipeline, Step step, int partition, List<Value> row) {
@@ -187,8 +214,7 @@ final class StageInterpreter {
         }
         yield List.of(row);
       }
-      case Step.Exchange _, Step.Aggregate _ ->
-          throw new IllegalArgumentException("not a simple step");
+      case Step.Exchange _, Step.Aggregate _, Step.Accumulate _ -> throw new IllegalArgumentException("not a simple step");
     };
   }
 

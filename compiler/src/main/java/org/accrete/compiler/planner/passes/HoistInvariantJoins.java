@@ -60,6 +60,23 @@ final class HoistInvariantJoins implements Pass {
     List<Register> witnessRow() {
       return clause.head().variables().stream().filter(Goal.boundBy(joined)::contains).toList();
     }
+
+    /** The same, with a copy for each further use that the head makes of a joined variable. */
+    Split withoutRepeatsInHead() {
+      List<Register> head = new ArrayList<>();
+      List<Goal> copies = new ArrayList<>();
+      for (Register variable : clause.head().variables()) {
+        if (head.contains(variable) && Goal.boundBy(joined).contains(variable)) {
+          head.add(clause.variables().named("copy", variable.type()));
+          copies.add(new Goal.Define(head.getLast(), variable));
+        } else {
+          head.add(variable);
+        }
+      }
+      Clause copying =
+          clause.with(Atom.of(clause.head().relation(), head), Lists.concat(clause.body(), copies));
+      return new Split(copying, Lists.concat(joined, copies), key, entry);
+    }
   }
 
   @Override
@@ -97,10 +114,11 @@ final class HoistInvariantJoins implements Pass {
         relation.clauses().stream()
             .flatMap(clause -> split(clause, stratum, statistics).stream())
             .toList();
-    if (relation.merge() == Merge.COUNT
-        && splits.size() == relation.clauses().size()
-        && areGuardedAlike(splits)) {
-      return hoistCount(relation, splits, names.next("counts for %s", relation.name()));
+    if (relation.merge() == Merge.COUNT && splits.size() == relation.clauses().size()) {
+      List<Split> plain = splits.stream().map(Split::withoutRepeatsInHead).toList();
+      if (areGuardedAlike(plain)) {
+        return hoistCount(relation, plain, names.next("counts for %s", relation.name()));
+      }
     }
     List<Definition> definitions = new ArrayList<>();
     List<Clause> clauses = new ArrayList<>(relation.clauses());
@@ -216,7 +234,7 @@ final class HoistInvariantJoins implements Pass {
       Definition counted, List<Split> splits, String counts) {
     List<Clause> witnesses =
         splits.stream()
-            .map(split -> split.clause().with(Atom.of(counts, split.witnessRow()), split.joined()))
+            .map(split -> split.clause().with(Atom.of(counts, split.witnessRow()), split.joined()).unified())
             .toList();
     Split first = splits.getFirst();
     Clause clause = first.clause();

@@ -59,7 +59,7 @@ public final class PartialAggregation {
         continue;
       }
       Index index = scan.indexes().getFirst();
-      if (index.stats().rows() <= few || !keepsKeysWhole(index)) {
+      if (index.stats().rows() <= few || !isRoutedByKey(index)) {
         continue;
       }
       PartialPlan plan = JoinOrder.cheapest(List.of(scan), accessPaths);
@@ -73,9 +73,9 @@ public final class PartialAggregation {
     return plans;
   }
 
-  private static boolean keepsKeysWhole(Index index) {
-    return index.table().route() instanceof Route.Hashed(List<Integer> route)
-        && index.table().key().containsAll(route);
+  /** A partition is then a range of the key's hashes, which can be cut into slices. */
+  private static boolean isRoutedByKey(Index index) {
+    return index.table().route().equals(new Route.Hashed(index.table().key())) && index.base().isEmpty();
   }
 
   private static double cost(List<PartialPlan> plans) {

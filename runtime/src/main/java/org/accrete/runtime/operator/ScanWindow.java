@@ -1,0 +1,227 @@
+package org.accrete.runtime.operator;
+
+import java.util.Arrays;
+import java.util.Collection;
+import org.accrete.core.table.HashRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import org.accrete.core.table.RowCursor;
+import org.accrete.core.table.RunList;
+import org.accrete.core.columns.SelectionVectors;
+import java.util.stream.Stream;
+import org.accrete.core.plan.Table;
+/**
+ * Reads a keyed table some whole groups at a time, with its runs merged. The rows are decoded once,
+ * for all pipelines that scan them and for every {@link WindowJoin} among them.
+ */
+public final class ScanWindow {
+  /** A group of more vectors than this is read in pieces. */
+  private static final int MOST_VECTORS = 16;
+
+  /** How many slots a {@link Lookup} may have for each row of a vector. */
+  private static final int SLOTS_PER_ROW = 32;
+
+  private final long table;
+  private final List<Integer> read;
+  private final int vectorRows;
+
+  /** By the table's numbering, and in the order in which they are read. */
+  private final long[][] columns;
+
+  private final long[][] buffers;
+  private final long[][] keys;
+  private final long[] changes;
+
+  /** Each group's first row, and then the end of the last. */
+  private final int[] starts;
+
+  private final @Nullable Lookup[] lookups;
+  private @Nullable RowCursor cursor;
+  private int buffered;
+  private int rows;
+  private int groups;
+  private long number;
+  private boolean beginsGroup = true;
+  private boolean endsGroup = true;
+
+  public ScanWindow(Table table, Collection<Integer> wanted, int vectorRows) {
+    this.table = table.id();
+    this.vectorRows = vectorRows;
+    read = Stream.concat(table.key().stream(), wanted.stream()).distinct().toList();
+    int capacity = MOST_VECTORS * vectorRows;
+    columns = new long[table.types().size()][];
+    Arrays.setAll(columns, column -> new long[read.contains(column) ? capacity : 0]);
+    buffers = read.stream().map(column -> columns[column]).toArray(long[][]::new);
+    keys = Arrays.copyOf(buffers, table.key().size());
+    changes = new long[capacity];
+    starts = new int[capacity + 1];
+    lookups = new Lookup[columns.length];
+  }
+
+  /** Roughly what it takes of the heap. */
+  public long heapBytes() {
+    return (buffers.length + 3L) * changes.length * Long.BYTES;
+  }
+
+  /** Starts on the keys whose hashes are in the range. The last range must be at its end. */
+  public void open(RunList runs, HashRange range) {
+    cursor = runs.cursor(read, range);
+  }
+
+  /** Moves on, and says how many rows there are now: 0 at the end of the range. */
+  public int next() {
+    buffered -= rows;
+    for (long[] buffer : buffers) {
+      System.arraycopy(buffer, rows, buffer, 0, buffered);
+    }
+    number++;
+    beginsGroup = endsGroup;
+    int target = vectorRows;
+    while (!fillTo(target) && target < changes.length) {
+      target *= 2;
+    }
+    // Unless the range has ended, the last group may go on in rows that are not yet read.
+    endsGroup = cursor == null || groups > 1;
+    groups -= cursor != null && groups > 1 ? 1 : 0;
+    rows = starts[groups];
+    return rows;
+  }
+
+  /** Says whether some group is then known to have ended. */
+  private boolean fillTo(int target) {
+    if (cursor != null && buffered < target) {
+      buffered += cursor.fill(buffers, buffered, target - buffered);
+      cursor = buffered < target ? null : cursor;
+    }
+    Arrays.fill(changes, 0, buffered, 0);
+    changes[0] = 1;
+    for (long[] key : keys) {
+      for (int row = 1; row < buffered; row++) {
+        changes[row] |= key[row] ^ key[row - 1];
+      }
+    }
+    groups = SelectionVectors.nonZero(changes, buffered, starts);
+    starts[groups] = buffered;
+    return cursor == null || groups > 1;
+  }
+
+  /** Whether no later row has the key of one that is here. */
+  public boolean endsGroup() {
+    return endsGroup;
+  }
+
+  long[][] columns() {
+    return columns;
+  }
+
+  /** Whether it has all rows of its keys in that table, with these columns. */
+  boolean has(long other, List<Integer> some) {
+    return other == table && beginsGroup && endsGroup && read.containsAll(some);
+  }
+
+  /** The group that has a row's key, which must be here. It is sought from {@code likely} on. */
+  int groupOf(long[][] sought, int row, int likely) {
+    for (int tried = 0, group = likely; tried < groups; tried++, group++) {
+      group = group < groups ? group : 0;
+      long difference = 0;
+      for (int column = 0; column < keys.length; column++) {
+        difference |= keys[column][starts[group]] ^ sought[column][row];
+      }
+      if (difference == 0) {
+        return group;
+      }
+    }
+    throw new IllegalStateException("a row's key is not among those that were scanned");
+  }
+
+  /** Empty unless the column's values are close together, as the numbers of snapshots are. */
+  Optional<Lookup> lookup(int column) {
+    Lookup lookup = lookups[column];
+    if (lookup == null) {
+      lookup = new Lookup(columns[column]);
+      lookups[column] = lookup;
+    }
+    return lookup.refresh() ? Optional.of(lookup) : Optional.empty();
+  }
+
+  /** Finds rows by their group and one column, with a slot for every value of both. */
+  final class Lookup {
+    static final int NONE = -1;
+
+    private final long[] values;
+
+    /** For each row, the next one of its group that has the same value. */
+    private final int[] following = new int[changes.length];
+
+    private int[] slots = new int[0];
+    private long builtFor = -1;
+    private long least;
+
+    /** Each group has so many slots, and one more that is empty. It is 0 if that is too many. */
+    private int span;
+
+    private boolean repeats;
+
+    private Lookup(long[] values) {
+      this.values = values;
+    }
+
+    private boolean refresh() {
+      if (builtFor != number) {
+        builtFor = number;
+        measure();
+        if (span > 0) {
+          place();
+        }
+      }
+      return span > 0;
+    }
+
+    private void measure() {
+      long low = values[0];
+      long high = values[0];
+      for (int row = 1; row < rows; row++) {
+        low = Math.min(low, values[row]);
+        high = Math.max(high, values[row]);
+      }
+      least = low;
+      long most = (long) SLOTS_PER_ROW * vectorRows / groups;
+      span = Long.compareUnsigned(high - low, most) < 0 ? (int) (high - low) + 1 : 0;
+    }
+
+    private void place() {
+      int used = groups * (span + 1);
+      slots = used > slots.length ? new int[2 * used] : slots;
+      Arrays.fill(slots, 0, used, NONE);
+      int displaced = NONE;
+      for (int group = 0; group < groups; group++) {
+        int zero = group * (span + 1) - (int) least;
+        for (int row = starts[group], end = starts[group + 1]; row < end; row++) {
+          int slot = zero + (int) values[row];
+          following[row] = slots[slot];
+          displaced &= slots[slot];
+          slots[slot] = row;
+        }
+      }
+      repeats = displaced != NONE;
+    }
+
+    /** For each value, some row of the group that has it, or {@link #NONE}. */
+    void find(int group, long[] wanted, int from, int to, int[] found) {
+      int first = group * (span + 1);
+      for (int i = from; i < to; i++) {
+        long offset = wanted[i] - least;
+        found[i] = slots[first + (Long.compareUnsigned(offset, span) < 0 ? (int) offset : span)];
+      }
+    }
+
+    boolean hasRepeats() {
+      return repeats;
+    }
+
+    int after(int row) {
+      return following[row];
+    }
+  }
+}

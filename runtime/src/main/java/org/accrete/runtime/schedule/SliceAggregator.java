@@ -1,0 +1,277 @@
+package org.accrete.runtime.schedule;
+
+import org.accrete.runtime.operator.Accumulation;
+import java.util.ArrayList;
+import org.accrete.runtime.partition.Generation;
+import org.accrete.core.table.HashRange;
+import org.accrete.core.plan.Hub;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.accrete.runtime.operator.OperatorChain;
+import org.accrete.runtime.exchange.Outbox;
+import org.accrete.runtime.state.PartialAggregates;
+import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.operator.PlanFragment;
+import org.accrete.core.plan.Reduction;
+import org.accrete.runtime.exchange.RowSender;
+import org.accrete.runtime.operator.ScanWindow;
+import org.accrete.runtime.state.ScratchBuffers;
+import org.accrete.runtime.state.Slice;
+import org.accrete.runtime.state.SlicePositions;
+/**
+ * Runs one worker's share of an {@link Accumulation}: it aggregates a {@link Slice} of the scanned
+ * table in memory, sends the partial aggregates, and goes on to the next.
+ *
+ * <p>Invariant: a partial aggregate is sent only when its slice is complete, and positions are
+ * stamped only when all of a slice's partial aggregates have been sent. A slice that is done again
+ * may be cut differently, but slices never overlap in part, so sealing can count each row once.
+ *
+ * <p>A slice begins as one position, and doubles while twice as much is within the {@link
+ * SliceLimits}. Keys come in order of their hashes, so the first half foretells the second.
+ */
+public final class SliceAggregator implements AutoCloseable {
+  /** Makes the operators of a fragment, which may read a window. */
+  public interface Chains {
+    OperatorChain of(PlanFragment fragment, RowSender sink, @Nullable ScanWindow window);
+  }
+
+  private final Accumulation accumulation;
+  private final int partitions;
+  private final Outbox outbox;
+  private final ScratchBuffers scratch;
+  private final SliceLimits limits;
+  private final LongSupplier clock;
+  private final ScanWindow window;
+  private final List<OperatorChain> chains;
+  private final long[][] outgoing;
+  private @Nullable Progress slice;
+  private long fired;
+
+  /** The slice that is under way. */
+  private final class Progress {
+    final PartialAggregates aggregates =
+        new PartialAggregates(accumulation.reduction(), accumulation.width(), scratch);
+    final long startNanos = clock.getAsLong();
+
+    /** All but the last are in it whole. */
+    final List<Partition> members = new ArrayList<>();
+
+    /** Its range of the last member, which may reach beyond that one's end. */
+    long start;
+
+    long length;
+
+    /** In all its members. */
+    long positions;
+
+    int windowRows;
+
+    /** How many of the window's vectors have been started, counting each for every chain. */
+    int started;
+
+    /** Since the window last ended with a group. */
+    long groupWork;
+
+    
+
+    /** How many partial aggregates have been sent, or -1 while rows are still being read. */
+    int sent = -1;
+
+    long end() {
+      return Math.min(start + length, positionsOf(members.getLast()).size());
+    }
+  }
+
+  /** For a cluster of so many partitions. */
+  public SliceAggregator(
+      Accumulation accumulation,
+      int partitions,
+      Outbox outbox,
+      Chains factory,
+      ScratchBuffers scratch,
+      SliceLimits limits,
+      LongSupplier clock) {
+    this.accumulation = accumulation;
+    this.partitions = partitions;
+    this.outbox = outbox;
+    this.scratch = scratch;
+    this.limits = limits;
+    this.clock = clock;
+    Reduction reduction = accumulation.reduction();
+    outgoing = new long[reduction.groupColumns() + (reduction.hasLimbs() ? 3 : 2)][scratch.vectorRows()];
+    window = new ScanWindow(accumulation.table(), accumulation.columnsRead(), scratch.vectorRows());
+    RowSender sink =
+        new RowSender() {
+          @Override
+          public boolean hasCredit(int level) {
+            return true;
+          }
+
+          @Override
+          public void send(int channel, long[][] columns, int count, int cause, int from) {
+            Objects.requireNonNull(slice).aggregates.add(columns, count);
+          }
+        };
+    chains = accumulation.fragments().stream().map(each -> factory.of(each, sink, window)).toList();
+  }
+
+  public long heapBytes() {
+    return window.heapBytes();
+  }
+
+  /** The positions that it has stamped. */
+  public long fired() {
+    return fired;
+  }
+
+  /** Works until the budget is spent, credit runs out or those partitions have nothing pending. */
+  public int run(int budgetRows, List<Partition> among) {
+    int work = 0;
+    while (work < budgetRows) {
+      Progress current = slice == null ? begin(among) : slice;
+      if (current == null || (current.sent >= 0 && !outbox.hasCredit(0))) {
+        break;
+      }
+      work += 1 + (current.sent < 0 ? aggregate(current, budgetRows - work, among) : send(current));
+    }
+    return work;
+  }
+
+  private @Nullable Progress begin(List<Partition> among) {
+    for (Partition partition : among) {
+      if (positionsOf(partition).pending().isDue()) {
+        Progress fresh = new Progress();
+        slice = fresh;
+        fresh.members.add(partition);
+        fresh.start = positionsOf(partition).firstPending();
+        extend(fresh, 1);
+        return fresh;
+      }
+    }
+    return null;
+  }
+
+  /** Starts to read what the slice gains if its range has this length. */
+  private void extend(Progress current, long length) {
+    Partition partition = current.members.getLast();
+    long from = current.end();
+    current.length = length;
+    current.positions += current.end() - from;
+    positionsOf(partition).take(1);
+    HashRange all = HashRange.ofPartition(partition.number(), partitions);
+    window.open(
+        partition.index(accumulation.table().id()),
+        positionsOf(partition).hashes(all, from, current.end()));
+  }
+
+  private int aggregate(Progress current, int budgetRows, List<Partition> among) {
+    OperatorChain last = chains.get(Math.floorMod(current.started - 1, chains.size()));
+    if (!last.isDone()) {
+      int work = last.run(outbox.generation(), budgetRows);
+      current.groupWork += work;
+      watchForHub(current);
+      return work;
+    }
+    int from = current.started / chains.size() * scratch.vectorRows();
+    if (from < current.windowRows) {
+      int count = Math.min(scratch.vectorRows(), current.windowRows - from);
+      chains.get(current.started++ % chains.size()).startInWindow(from, count, current.members.getLast());
+      return 0;
+    }
+    if (window.endsGroup()) {
+      current.aggregates.forgetRows();
+      current.groupWork = 0;
+      
+    }
+    current.started = 0;
+    current.windowRows = window.next();
+    if (current.windowRows == 0 && !grow(current, among)) {
+      current.sent = 0;
+    }
+    return current.windowRows;
+  }
+
+  /** A slice cannot end within a key, so only another plan can bound what a crash would cost. */
+  private void watchForHub(Progress current) {
+    if (current.groupWork > limits.hubWork()
+        ) {
+      current.members.getLast().report(Hub.tooSlow(accumulation.name(), accumulation.table().key()));
+    }
+  }
+
+  /** Says whether the slice, which is complete as it is, goes on. */
+  private boolean grow(Progress current, List<Partition> among) {
+    long left = positionsOf(current.members.getLast()).size() - current.end();
+    if (left > 0) {
+      boolean doubles =
+          current.start % (2 * current.length) == 0
+              && hasRoom(current, Math.min(left, current.length));
+      if (doubles) {
+        extend(current, 2 * current.length);
+      }
+      return doubles;
+    } else if (current.start > 0 || Generation.attempt(outbox.generation()) > 0) {
+      return false;
+    }
+    for (Partition next : among) {
+      SlicePositions positions = positionsOf(next);
+      if (!current.members.contains(next)
+          && positions.firstPending() == 0
+          && positions.size() > 0
+          && Slice.canUnite(current.members.size() + 1, partitions)
+          && hasRoom(current, positions.size())) {
+        current.members.add(next);
+        current.length = 0;
+        extend(current, positions.size());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasRoom(Progress current, long morePositions) {
+    double factor = 1 + (double) morePositions / current.positions;
+    return current.positions + morePositions <= limits.rows()
+        && (double) current.aggregates.bytes() * factor <= limits.bytes()
+        && (double) (clock.getAsLong() - current.startNanos) * factor <= limits.nanos();
+  }
+
+  private int send(Progress current) {
+    List<Partition> members = current.members;
+    Partition last = members.getLast();
+    if (current.sent == current.aggregates.size()) {
+      for (Partition member : members) {
+        SlicePositions positions = positionsOf(member);
+        positions.fired(member == last ? current.end() : positions.size(), outbox.generation());
+      }
+      fired += current.positions;
+      close();
+      return 0;
+    }
+    long name =
+        members.size() == 1
+            ? Slice.ofRange(last.number(), current.start, current.length)
+            : Slice.ofPartitions(members.stream().map(Partition::number).toList(), partitions);
+    int count = current.aggregates.read(current.sent, name, outgoing);
+    outbox.restrictToRestored(positionsOf(last).take((int) (current.end() - current.start)));
+    outbox.send(accumulation.store(), outgoing, count, outbox.generation(), last.number());
+    outbox.restrictToRestored(false);
+    current.sent += count;
+    return count;
+  }
+
+  private SlicePositions positionsOf(Partition partition) {
+    return partition.slicePositions(accumulation.store());
+  }
+
+  /** Gives up the slice that is under way. */
+  @Override
+  public void close() {
+    if (slice != null) {
+      slice.aggregates.close();
+      slice = null;
+    }
+  }
+}

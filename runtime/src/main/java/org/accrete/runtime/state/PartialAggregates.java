@@ -1,0 +1,123 @@
+package org.accrete.runtime.state;
+
+import java.util.Arrays;
+import org.accrete.runtime.expression.ExactSum;
+import org.accrete.core.plan.Reduction;
+import org.accrete.core.memory.Rows;
+/**
+ * The counts or exact sums of one {@link Slice}'s distinct rows, by group. They are read as the
+ * rows of {@link Reduction.Phase#PARTIAL}.
+ */
+public final class PartialAggregates implements AutoCloseable {
+  private final Reduction reduction;
+  private final int width;
+  private final GroupCounts groups;
+  private final RecentRows recent;
+  private final int[] found;
+  private final int[] fresh;
+
+  /** Rows of (group's number, limb, amount). */
+  private final Rows limbs;
+
+  private final RowHashIndex limbIndex;
+  private final long[][] additions;
+  private final int[] limbRows;
+  private final ExactSum.LimbSink addition = this::addToLimb;
+  private int additionCount;
+  private int summedGroup;
+
+  /** For rows of so many columns. */
+  public PartialAggregates(Reduction reduction, int width, ScratchBuffers scratch) {
+    this.reduction = reduction;
+    this.width = width;
+    groups = new GroupCounts(reduction.groupColumns(), scratch);
+    recent = new RecentRows(width - reduction.groupColumns(), scratch);
+    found = new int[scratch.vectorRows];
+    fresh = new int[scratch.vectorRows];
+    limbs = new Rows(scratch.memory, 3);
+    limbIndex = new RowHashIndex(limbs, 2, scratch);
+    limbRows = new int[reduction.hasLimbs() ? scratch.vectorRows : 0];
+    additions = new long[3][limbRows.length];
+  }
+
+  /** Adds at most a vector of rows, but none that has come since {@link #forgetRows}. */
+  public void add(long[][] columns, int count) {
+    groups.findOrAdd(columns, count, found);
+    long[][] witnesses = Arrays.copyOfRange(columns, reduction.groupColumns(), width);
+    int distinct = recent.add(found, witnesses, count, fresh);
+    for (int i = 0; i < distinct; i++) {
+      groups.increment(found[fresh[i]]);
+    }
+    if (reduction.hasLimbs()) {
+      for (int i = 0; i < distinct; i++) {
+        summedGroup = found[fresh[i]];
+        ExactSum.split(reduction.type(), columns[width - 1][fresh[i]], addition);
+      }
+      applyAdditions();
+    }
+  }
+
+  private void addToLimb(int limb, long amount) {
+    additions[0][additionCount] = summedGroup;
+    additions[1][additionCount] = limb;
+    additions[2][additionCount] = amount;
+    if (++additionCount == limbRows.length) {
+      applyAdditions();
+    }
+  }
+
+  private void applyAdditions() {
+    limbIndex.findOrAdd(additions, additionCount, limbRows);
+    for (int i = 0; i < additionCount; i++) {
+      limbs.set(limbRows[i], 2, Math.addExact(limbs.get(limbRows[i], 2), additions[2][i]));
+    }
+    additionCount = 0;
+  }
+
+  /** No row that has been added can come again. */
+  public void forgetRows() {
+    recent.clear();
+  }
+
+  public long bytes() {
+    return groups.bytes() + limbs.bytes() * 3 / 2;
+  }
+
+  /**
+   * How many rows there are to read. A limb that has come to 0 is among them, since it must
+   * supersede what smaller slices may have reported.
+   */
+  public int size() {
+    return groups.size() + limbs.size();
+  }
+
+  /** Reads at most a vector of them, and says how many. */
+  public int read(int from, long slice, long[][] into) {
+    int limb = reduction.groupColumns();
+    long[] amounts = into[into.length - 1];
+    boolean counts = from < groups.size();
+    int count = Math.min(found.length, (counts ? groups.size() : size()) - from);
+    if (counts) {
+      Arrays.setAll(found, i -> from + i);
+      groups.gather(found, count, into, amounts);
+      Arrays.fill(into[limb], 0, count, ExactSum.COUNT);
+    } else {
+      int first = from - groups.size();
+      limbs.read(0, first, count, amounts);
+      Arrays.setAll(found, i -> (int) amounts[i]);
+      groups.gather(found, count, into, amounts);
+      limbs.read(1, first, count, into[limb]);
+      limbs.read(2, first, count, amounts);
+    }
+    Arrays.fill(into[into.length - 2], 0, count, slice);
+    return count;
+  }
+
+  @Override
+  public void close() {
+    groups.close();
+    recent.close();
+    limbs.close();
+    limbIndex.close();
+  }
+}
