@@ -66,6 +66,10 @@ public final class SliceAggregator implements AutoCloseable {
     /** In all its members. */
     long positions;
 
+    /** What it had of both before it last grew. */
+    long earlierPositions;
+
+    long earlierBytes;
     int windowRows;
 
     /** How many of the window's vectors have been started, counting each for every chain. */
@@ -158,6 +162,8 @@ public final class SliceAggregator implements AutoCloseable {
     Partition partition = current.members.getLast();
     long from = current.end();
     current.length = length;
+ current.earlierPositions = current.positions;
+ current.earlierBytes = current.aggregates.bytes();
     current.positions += current.end() - from;
     positionsOf(partition).take(1);
     HashRange all = HashRange.ofPartition(partition.number(), partitions);
@@ -231,10 +237,13 @@ public final class SliceAggregator implements AutoCloseable {
     return false;
   }
 
+  /** New groups only become rarer, so the last rate at which they came is an upper estimate. */
   private boolean hasRoom(Progress current, long morePositions) {
+    long bytes = current.aggregates.bytes();
+    double bytesPerPosition = (double) (bytes - current.earlierBytes) / (current.positions - current.earlierPositions);
     double factor = 1 + (double) morePositions / current.positions;
     return current.positions + morePositions <= limits.rows()
-        && (double) current.aggregates.bytes() * factor <= limits.bytes()
+        && bytes + bytesPerPosition * morePositions <= limits.bytes()
         && (double) (clock.getAsLong() - current.startNanos) * factor <= limits.nanos();
   }
 

@@ -11,7 +11,11 @@ import org.accrete.core.memory.Rows;
 public final class PartialAggregates implements AutoCloseable {
   private final Reduction reduction;
   private final int width;
-  private final GroupCounts groups;
+  
+/** Each group's columns, and then its count. */
+  private final Rows groups;
+
+  private final RowHashIndex groupIndex;
   private final RecentRows recent;
   private final int[] found;
   private final int[] fresh;
@@ -30,7 +34,8 @@ public final class PartialAggregates implements AutoCloseable {
   public PartialAggregates(Reduction reduction, int width, ScratchBuffers scratch) {
     this.reduction = reduction;
     this.width = width;
-    groups = new GroupCounts(reduction.groupColumns(), scratch);
+    groups = new Rows(scratch.memory, reduction.groupColumns() + 1);
+ groupIndex = new RowHashIndex(groups, reduction.groupColumns(), scratch);
     recent = new RecentRows(width - reduction.groupColumns(), scratch);
     found = new int[scratch.vectorRows];
     fresh = new int[scratch.vectorRows];
@@ -42,18 +47,23 @@ public final class PartialAggregates implements AutoCloseable {
 
   /** Adds at most a vector of rows, but none that has come since {@link #forgetRows}. */
   public void add(long[][] columns, int count) {
-    groups.findOrAdd(columns, count, found);
-    long[][] witnesses = Arrays.copyOfRange(columns, reduction.groupColumns(), width);
-    int distinct = recent.add(found, witnesses, count, fresh);
-    for (int i = 0; i < distinct; i++) {
-      groups.increment(found[fresh[i]]);
-    }
+    groupIndex.findOrAdd(columns, count, found);
+    int distinct = recent.add(found, columns, count, fresh);
+    count(distinct);
     if (reduction.hasLimbs()) {
       for (int i = 0; i < distinct; i++) {
         summedGroup = found[fresh[i]];
         ExactSum.split(reduction.type(), columns[width - 1][fresh[i]], addition);
       }
       applyAdditions();
+    }
+  }
+
+  private void count(int distinct) {
+    int column = reduction.groupColumns();
+    for (int i = 0; i < distinct; i++) {
+      int group = found[fresh[i]];
+      groups.set(group, column, groups.get(group, column) + 1);
     }
   }
 
@@ -79,8 +89,9 @@ public final class PartialAggregates implements AutoCloseable {
     recent.clear();
   }
 
+  /** With the hash tables half full. */
   public long bytes() {
-    return groups.bytes() + limbs.bytes() * 3 / 2;
+    return groups.bytes() + limbs.bytes() + 2L * Integer.BYTES * size();
   }
 
   /**
@@ -99,15 +110,17 @@ public final class PartialAggregates implements AutoCloseable {
     int count = Math.min(found.length, (counts ? groups.size() : size()) - from);
     if (counts) {
       Arrays.setAll(found, i -> from + i);
-      groups.gather(found, count, into, amounts);
-      Arrays.fill(into[limb], 0, count, ExactSum.COUNT);
+      groups.read(limb, from, count, amounts); Arrays.fill(into[limb], 0, count, ExactSum.COUNT);
     } else {
       int first = from - groups.size();
       limbs.read(0, first, count, amounts);
       Arrays.setAll(found, i -> (int) amounts[i]);
-      groups.gather(found, count, into, amounts);
+      
       limbs.read(1, first, count, into[limb]);
       limbs.read(2, first, count, amounts);
+    }
+    for (int column = 0; column < reduction.groupColumns(); column++) {
+      groups.gather(column, found, count, into[column]);
     }
     Arrays.fill(into[into.length - 2], 0, count, slice);
     return count;

@@ -1,117 +1,132 @@
 package org.accrete.runtime.state;
 
-import org.accrete.core.memory.Memory;
+import org.accrete.core.table.KeyColumns;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.columns.SecretHash;
 /**
  * A set of rows that is emptied often, and so usually stays in the processor's cache. A row is the
- * number of its group and some further columns. Each slot records when it was filled, so emptying
- * costs nothing.
+ * number of its group and some further columns.
+ *
+ * <p>Rows are numbered on from one emptying to the next, and a slot with an old number is free. So
+ * emptying costs nothing. A small set is kept so sparse that few rows need to be compared at all.
  */
 final class RecentRows implements AutoCloseable {
-  private static final int SLOTS_PER_ROW = 4;
+  private static final int LEAST_SLOTS_PER_VECTOR_ROW = 16;
 
-  private final Memory memory;
+  private final ScratchBuffers scratch;
   private final int width;
-  private final long[] hashes;
+  private final Rows rows;
+  private final NativeArray slots;
 
-  /** Each is the {@link #round} and the group in one word, and then the further columns. */
-  private NativeArray slots;
+  /** The vector that is being added: its further columns, and then its groups. */
+  private final long[][] vector;
 
-  private int capacity;
-  private int size;
-  private long round = 1;
+  private int mask = -1;
 
+  /** The number of the first of the {@link #rows}. */
+  private int first = 1;
+
+  /** For rows with so many further columns. */
   RecentRows(int width, ScratchBuffers scratch) {
     this.width = width;
-    memory = scratch.memory;
-    hashes = scratch.hashes;
-    slots = new NativeArray(memory);
+    this.scratch = scratch;
+    rows = new Rows(scratch.memory, width + 1);
+    slots = new NativeArray(scratch.memory);
+    vector = new long[width + 1][];
+    vector[width] = new long[scratch.vectorRows];
   }
 
   void clear() {
-    round += size > 0 ? 1 : 0;
-    size = 0;
+    first += rows.size();
+    rows.truncate(0);
+    if (first > Rows.MAX_ROWS) {
+      first = 1;
+      slots.clearInts(mask + 1);
+    }
   }
 
-  /** Adds the rows, lists those that are new, and says how many they are. */
+  /**
+   * Adds the rows, whose further columns are the last of those given. Lists the rows that are new,
+   * and says how many they are.
+   */
   int add(int[] groups, long[][] columns, int count, int[] fresh) {
-    if ((size + (long) count) * SLOTS_PER_ROW > 2L * capacity) {
-      grow(size + count);
+    if (rows.size() + count > mask / 2) {
+      grow(rows.size() + count);
     }
+    System.arraycopy(columns, columns.length - width, vector, 0, width);
+    long[] numbers = vector[width];
     for (int row = 0; row < count; row++) {
-      hashes[row] = hashOf(groups[row]);
+      numbers[row] = groups[row];
     }
-    for (int column = 0; column < width; column++) {
-      SecretHash.extendAll(hashes, columns[column], count);
-    }
-    int added = 0;
-    for (int row = 0; row < count; row++) {
-      if (insert(round << Integer.SIZE | groups[row], columns, row, hashes[row])) {
-        fresh[added++] = row;
+    SecretHash.ofRows(vector, width + 1, count, scratch.hashes);
+    int known = rows.size();
+    int added = insert(count, known, fresh);
+    if (added == count) {
+      rows.append(vector, count);
+    } else {
+      rows.extend(added);
+      for (int column = 0; column <= width; column++) {
+        rows.write(column, known, vector[column], fresh, added);
       }
     }
-    size += added;
     return added;
   }
 
-  private static long hashOf(int group) {
-    return SecretHash.SEED * (2L * group + 1) + group;
+  private int insert(int count, int known, int[] fresh) {
+    long[] hashes = scratch.hashes;
+    int added = 0;
+    for (int row = 0; row < count; row++) {
+      int slot = (int) hashes[row] & mask;
+      if (slots.getInt(slot) < first || (slot = freeSlot(slot, row, known, fresh)) >= 0) {
+        slots.setInt(slot, first + known + added);
+        fresh[added++] = row;
+      }
+    }
+    return added;
   }
 
-  private boolean insert(long head, long[][] columns, int row, long hash) {
-    for (int slot = (int) hash & (capacity - 1); ; slot = (slot + 1) & (capacity - 1)) {
-      int at = slot * (width + 1);
-      long held = slots.get(at);
-      if (held >>> Integer.SIZE != round) {
-        slots.set(at, head);
-        for (int column = 0; column < width; column++) {
-          slots.set(at + 1 + column, columns[column][row]);
+  /** The next free slot, or -1 if the row is there. Rows from {@code known} on are in the vector. */
+  private int freeSlot(int start, int row, int known, int[] fresh) {
+    for (int slot = start; ; slot = (slot + 1) & mask) {
+      int other = slots.getInt(slot) - first;
+      if (other < 0) {
+        return slot;
+      }
+      int column = width;
+      while (vector[column][row]
+          == (other < known ? rows.get(other, column) : vector[column][fresh[other - known]])) {
+        if (column-- == 0) {
+          return -1;
         }
-        return true;
-      } else if (held == head && holds(at, columns, row)) {
-        return false;
       }
     }
   }
 
-  private boolean holds(int at, long[][] columns, int row) {
-    for (int column = 0; column < width; column++) {
-      if (slots.get(at + 1 + column) != columns[column][row]) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private void grow(int rows) {
-    long wanted = Long.highestOneBit(rows - 1L | 1) * SLOTS_PER_ROW;
-    if (wanted * (width + 1) > 2L * Rows.MAX_ROWS) {
+  private void grow(int needed) {
+    int wanted = Math.max(2 * needed + 1, LEAST_SLOTS_PER_VECTOR_ROW * scratch.vectorRows);
+    if (needed >= Rows.MAX_ROWS) {
       throw MemoryExhausted.ofRows();
     }
-    int end = capacity * (width + 1);
-    try (NativeArray old = slots) {
-      slots = new NativeArray(memory);
-      capacity = (int) wanted;
-      slots.reserve(capacity * (width + 1));
-      long[][] row = new long[width][1];
-      for (int at = 0; at < end; at += width + 1) {
-        if (old.get(at) >>> Integer.SIZE == round) {
-          long hash = hashOf((int) old.get(at));
-          for (int column = 0; column < width; column++) {
-            row[column][0] = old.get(at + 1 + column);
-            hash = SecretHash.extend(hash, row[column][0]);
-          }
-          insert(old.get(at), row, 0, hash);
-        }
+    mask = (1 << KeyColumns.bitsFor(wanted)) - 1;
+    slots.clearInts(mask + 1);
+    for (int row = 0; row < rows.size(); row++) {
+      long hash = SecretHash.SEED;
+      for (int column = 0; column <= width; column++) {
+        hash = SecretHash.extend(hash, rows.get(row, column));
       }
+      int slot = (int) hash & mask;
+      while (slots.getInt(slot) != 0) {
+        slot = (slot + 1) & mask;
+      }
+      slots.setInt(slot, first + row);
     }
   }
 
   @Override
   public void close() {
+    rows.close();
     slots.close();
   }
 }

@@ -1,5 +1,7 @@
 package org.accrete.compiler.planner.stage;
 
+import org.accrete.core.plan.Expression.Register;
+
 import org.accrete.compiler.planner.logical.Clause;
 import java.util.Comparator;
 import org.accrete.compiler.planner.logical.Definition;

@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.worklist;
 
+import org.accrete.core.plan.Seal;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
