@@ -25,6 +25,22 @@ final class GroupRanges {
     }
   }
 
+  /** Keeps only the first row of each group, or only the last. */
+  void keepEnd(boolean last, int count) {
+    for (int i = 0; i < count; i++) {
+      if (last) {
+        narrow(i, Math.max(start(i), end(i) - 1), end(i));
+      } else {
+        narrow(i, start(i), Math.min(end(i), start(i) + 1));
+      }
+    }
+  }
+
+  void narrow(int i, int start, int end) {
+    rows[2 * i] = start;
+    rows[2 * i + 1] = end;
+  }
+
   int start(int i) {
     return (int) starts[i];
   }

@@ -1,5 +1,6 @@
 package org.accrete.core.table;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class Matches {
   /** Kept only if there are several runs. */
   private RowBatch keys = new RowBatch(0, 0);
 
+  private @Nullable ValueSearch search;
   private int runCount;
   private int keyCount;
   private int rowCount;
@@ -99,6 +101,26 @@ public final class Matches {
     file.find(keys.columns, keys.hashes, keyCount, groups);
     for (int i = 0; i < keyCount; i++) {
       groups[i] |= ordinals[i] >> 31;
+    }
+  }
+
+  /**
+   * Directly after opening: leaves each key only the rows that have its value in the first column
+   * outside the key.
+   */
+  public void keepEqual(long[] wanted) {
+    if (search == null) {
+      search = new ValueSearch(inputCapacity);
+    }
+    for (int each = 0; each < runCount; each++) {
+      search.narrow(list.runs().get(each), ranges.get(each), wanted, keyCount);
+    }
+  }
+
+  /** Directly after opening: leaves each key only its first row in each run, or its last. */
+  public void keepEnd(boolean last) {
+    for (int each = 0; each < runCount; each++) {
+      ranges.get(each).keepEnd(last, keyCount);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.accrete.runtime.operator;
 
+import java.util.function.Consumer;
 import java.util.Collection;
 import java.util.List;
 import org.accrete.core.plan.Binding;
@@ -10,15 +11,18 @@ final class IndexJoin extends ExpandingOperator {
   private final IndexLookup search;
   private final Binding[] bindings;
   private final Matches matches;
+  private final Consumer<Matches> narrowing;
 
+  /** The {@code narrowing} may leave out some of each key's rows. */
   IndexJoin(
       RowVector input,
       RowVector output,
       Collection<Integer> carried,
       IndexLookup search,
-      List<Binding> bindings) {
+      List<Binding> bindings, Consumer<Matches> narrowing) {
     super(input, output, carried);
     this.search = search;
+this.narrowing = narrowing;
     this.bindings = bindings.toArray(Binding[]::new);
     matches = new Matches(input.capacity, output.capacity);
   }
@@ -26,6 +30,7 @@ final class IndexJoin extends ExpandingOperator {
   @Override
   public void open(PartitionContext partition) {
     search.open(partition, matches);
+narrowing.accept(matches);
   }
 
   @Override

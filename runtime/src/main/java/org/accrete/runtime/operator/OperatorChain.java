@@ -233,7 +233,7 @@ public final class OperatorChain {
         yield UnionAllOperator.of(
             lookups(probe.table(), probe.key(), input)
                 .<VectorOperator>map(
-                    search -> new IndexJoin(input, output, carried, search, needed))
+                    search -> new IndexJoin(input, output, carried, search, needed, GroupOrder.narrowing(probe, needed, fragment, plan)))
                 .toList());
       }
       case Step.Seek(long table, var key, Binding equal, var bindings) ->
@@ -269,7 +269,12 @@ public final class OperatorChain {
         UnionAllOperator.of(
             (joins ? plan.layers(step.table()) : List.of(step.table())).stream()
             .map(layer -> new IndexLookup(layer, step.key(), fragment.pipeline().registers(), input))
-            .<VectorOperator>map(search -> new GroupHashJoin(input, output, carried, search, step.equal(), step.bindings(), joins))
+            .<VectorOperator>map(search -> {
+    VectorOperator byHashing = new GroupHashJoin(input, output, carried, search, step.equal(), step.bindings(), joins);
+    long[] wanted = input.register(step.equal().register());
+    return joins && GroupOrder.isBy(step.equal().column(), plan.input(step.table()))
+      ? new SeekOperator(input, step, byHashing, new IndexJoin(input, output, carried, search, step.bindings(), matches -> matches.keepEqual(wanted)))
+      : byHashing; })
             .toList());
     return window != null && plan.layers(step.table()).size() == 1 && fragment.seeksScannedKey(step, plan)
         ? new WindowJoin(input, output, carried, window, step, joins, ordinary)
