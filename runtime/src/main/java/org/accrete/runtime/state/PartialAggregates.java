@@ -129,6 +129,7 @@ public final class PartialAggregates implements AutoCloseable {
   @Override
   public void close() {
     groups.close();
+groupIndex.close();
     recent.close();
     limbs.close();
     limbIndex.close();

@@ -1,5 +1,8 @@
 package org.accrete.verification.reference;
 
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Step;
+import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -36,7 +39,7 @@ class PlannedSelfJoinsTest {
         .parallel()
         .forEach(seed -> new Trial(seed).run(titles));
     for (String expected :
-        List.of("counts over member", "join of member", "confirmed candidates for picked")) {
+        List.of("counts over member", "join of member", "confirmed candidates for picked", "counts over member in place", "counts over member in place with 2 tables", "counts of tally in place", "sum in weight in place")) {
       assertTrue(
           titles.stream().anyMatch(title -> title.contains(expected)),
           expected + " was never planned: " + titles);
@@ -57,7 +60,7 @@ class PlannedSelfJoinsTest {
       InterpretedQuery query =
           new InterpretedQuery(
               1 + random.nextInt(3),
-              new PlannerThresholds(0, pick(3, 999), pick(0, 999), 0, pick(0, 2), pick(0, 2)),
+              new PlannerThresholds(pick(0, 40), pick(3, 999), pick(0, 999), 0, pick(0, 2), pick(0, 2)),
               random);
       inputs.put("member", members());
       query.load("member", Collections.nCopies(3, Type.NUMBER), inputs.get("member"));
@@ -74,7 +77,15 @@ class PlannedSelfJoinsTest {
             new Outcome.Fixpoint(query.rows(done)),
             text);
         query.stages.stream().map(StagePlan::title).forEach(titles::add);
+        query.stages.stream().flatMap(Trial::accumulations).forEach(titles::add);
       }
+    }
+
+    private static Stream<String> accumulations(StagePlan stage) {
+      return stage.pipelines().stream()
+          .flatMap(pipeline -> pipeline.steps().getLast() instanceof Step.Accumulate last
+               ? Stream.of("%s in place with %d tables".formatted(stage.stores().get(last.store()).name(), 1 + pipeline.steps().stream().filter(step -> step instanceof Step.Probe probe && stage.input(probe.table()).route() instanceof Route.Everywhere).count()))
+               : Stream.empty());
     }
 
     /** A particle may be in no halo, or in two. */
@@ -104,26 +115,36 @@ class PlannedSelfJoinsTest {
           .decl shared(g: number, h: number, a: number, %s p: number) %s
           .decl link(h: number, a: number) %s
           .decl picked(g: number, p: number, %s s: number) .output picked
+          .decl tally(a: number, count p: number) .output tally
+          .decl weight(h: number, n: number) .output weight
+          .decl previous(t: number, s: number)
+          previous(s - %d, s) :- s = range(0, 7), s != %d.
           traced(g, g) :- start(g).
           """
               .formatted(
                   mark,
                   pick("", "", ".output shared"),
                   pick("", "", ".output link"),
-                  pick("min", "max")));
+                  pick("min", "max"), pick(1, 2), pick(0, 3)));
       for (int rules = pick(1, 2); rules > 0; rules--) {
         text.append(
             "shared(%s, %s, %s) :- %s, %s, %s%s.\n"
                 .formatted(
                     first,
-                    pick("h, a", "h, a", "h, a", "h, a", "a, h"),
+                    pick("h, a", "h, a", "h, a", "h, a", "a, h", "h, h"),
                     pick("p", "p", "p", "s"),
                     guard,
                     member("p", "s", "h"),
                     earlier(),
                     pick("", "", "", "", ", a != 31", ", s > 1", ", p != 3", ", !start(a)")));
       }
+      for (int rules = pick(1, 2); rules > 0; rules--) {
+        text.append(
+            "tally(%s) :- %s, %s.\n".formatted(pick("a, p", "a, p", "a % 2, p", "p, a", "h, s"), member("p", "s", "h"), earlier()));
+      }
       return text
+          + "weight(h, n) :- %s, n = sum %s : { %s, %s }.\n"
+              .formatted(pick("start(h)", member("_", "_", "h")), pick("a", "p", "s - 3"), member("p", "s", "h"), earlier())
           + "link(h, a) :- shared(_, h, a, n), n >= %d.\n".formatted(pick(1, 2, 3))
           + pick("traced(a, a) :- link(_, a).\n", "traced(g, a) :- traced(g, h), link(h, a).\n")
           + "picked(g, p, %s) :- start(g), %s, %s, %s.\n"
@@ -144,6 +165,8 @@ class PlannedSelfJoinsTest {
           member("p", "s - 1", "a"),
           member("p", "s - 2", "a"),
           member("p", "t", "a") + ", s = t + 1",
+ member("p", "t", "a") + ", previous(t, s)",
+ member("p", "t", "a") + ", previous(t, u), previous(u, s), !" + member("p", "u", "_"),
           member("p", "t", "a") + ", t < s, t >= s - 2",
           member("p", "s - 2", "a") + ", !" + member("p", "s - 1", "_"));
     }

@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.passes;
 
+import org.accrete.compiler.planner.logical.CanonicalForm;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,17 +38,18 @@ final class DropImpliedGuards implements Pass {
         Definition reader = second.definitions().getFirst();
         List<Stratum> others = Lists.minus(recursions, second);
         changed.add(
-            reader.rewriteClauses(clause -> List.of(rewrite(clause, reader, others, statistics))));
+            reader.rewriteClauses(clause -> List.of(rewrite(clause, reader, others, program, statistics))));
       }
     }
     return program.with(changed);
   }
 
   private static Clause rewrite(
-      Clause clause, Definition reader, List<Stratum> others, ProgramStatistics statistics) {
+      Clause clause, Definition reader, List<Stratum> others, LogicalProgram program, ProgramStatistics statistics) {
+    List<String> derived = Lists.minus(clause.relationsRead(), reader.name()).stream().filter(name -> program.find(name).isPresent()).toList();
     for (Stratum first : others) {
-      for (Goal.Match use : clause.matches(first.names())) {
-        Definition steps = first.definition(use.atom().relation());
+      for (Goal.Match use : clause.matches(derived)) {
+        Definition steps = program.definition(use.atom().relation());
         Optional<Goal.Match> guard =
             guardOf(steps, first)
                 .filter(each ->
@@ -67,7 +69,7 @@ final class DropImpliedGuards implements Pass {
 
   /** The guard, if the relation is a filter of one finished relation and nothing else. */
   private static Optional<Goal.Match> guardOf(Definition steps, Stratum first) {
-    if (steps.merge() != Merge.SET || steps.clauses().size() != 1) {
+    if (steps.merge() != Merge.SET || !(steps.method() instanceof Definition.Fixpoint) || steps.clauses().size() != 1) {
       return Optional.empty();
     }
     Clause step = steps.clauses().getFirst();
@@ -102,14 +104,14 @@ final class DropImpliedGuards implements Pass {
                 && reader.clauses().stream()
                     .allMatch(each ->
                         derivesOnlyGuarded(
-                            each, columns, guard, first.definition(guard.relation()))));
+                            each, columns, guard, first.definition(guard.relation()), steps)));
   }
 
   /**
    * The step of the induction: the body passes the columns on, or has what the guard is made from.
    */
   private static boolean derivesOnlyGuarded(
-      Clause clause, List<Integer> columns, Atom guard, Definition guarded) {
+      Clause clause, List<Integer> columns, Atom guard, Definition guarded, Definition steps) {
     List<Register> values = clause.head().at(columns);
     List<Atom> sufficient =
         new ArrayList<>(List.of(new Atom(clause.head().relation(), columns, values)));
@@ -121,6 +123,16 @@ final class DropImpliedGuards implements Pass {
           .map(atom -> atom.only(given::contains).rename(each -> values.get(given.indexOf(each))))
           .ifPresent(sufficient::add);
     }
-    return clause.atoms().stream().anyMatch(atom -> sufficient.stream().anyMatch(atom::implies));
+    return clause.atoms().stream().anyMatch(atom -> sufficient.stream().anyMatch(atom::implies)
+        || (atom.relation().equals(steps.name()) && atom.variables().containsAll(values)
+            && feedsGuard(steps.clauses().getFirst(), atom.columnsOf(values), guard, guarded)));
+  }
+
+  /** Whether the guard is made from these columns of the step, by an inlined copy of its clause. */
+  private static boolean feedsGuard(Clause step, List<Integer> columns, Atom guard, Definition guarded) {
+    String projection = CanonicalForm.of(step.deriving("", step.head().at(columns)));
+    return guarded.clauses().stream()
+        .map(source -> source.deriving("", source.head().at(guard.columns())))
+        .anyMatch(source -> CanonicalForm.of(source).equals(projection));
   }
 }

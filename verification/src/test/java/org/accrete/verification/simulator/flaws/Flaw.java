@@ -14,6 +14,7 @@ record Flaw(String name, Catcher catcher, List<SourceEdit> edits) {
 
   static List<Flaw> all() {
     return Stream.of(
+            AggregateFlaws.ALL,
             ExchangeFlaws.ALL,
             MembershipFlaws.ALL,
             PlannerFlaws.ALL,

@@ -1,0 +1,28 @@
+package org.accrete.verification.simulator.flaws;
+
+import java.util.List;
+import static org.accrete.verification.simulator.flaws.Catcher.drill;
+import static org.accrete.verification.simulator.flaws.Catcher.test;
+import static org.accrete.verification.simulator.flaws.SourceEdit.edit;
+
+/** Flaws in aggregating a scan slice by slice. */
+final class AggregateFlaws {
+  static final List<Flaw> ALL =
+      List.of(
+          new Flaw("NESTED_SLICES_BOTH_COUNT", drill("SLICES_CUT_AFRESH"),
+              edit("Slice", "start < coveredUpTo", "false")),
+          new Flaw("A_UNITED_PARTITION_COUNTS_AGAIN", drill("UNITED_PARTITIONS_PART"),
+              edit("Slice", "unitedIn[partition] = group;", "")),
+          new Flaw("PARTITIONS_ARE_UNITED_AFTER_A_FAULT", drill("UNITED_PARTITIONS_PART"),
+              edit("SliceAggregator", "Generation.attempt(outbox.generation()) > 0", "false")),
+          new Flaw("A_LONGER_SLICE_GOES_ONLY_TO_THE_RESTORED", drill("SLICES_CUT_AFRESH"),
+              edit("SlicePositions", "== count &&", "> 0 &&")),
+          new Flaw("A_WINDOW_ENDS_WITHIN_A_KEY", drill("UNITED_PARTITIONS_PART"),
+              edit("ScanWindow", "groups -= cursor != null && groups > 1 ? 1 : 0;", "")),
+          new Flaw("A_HUB_STAYS_IN_ITS_SLICE", drill("CRASH_IN_THE_SLICE_OF_A_HUB"),
+              edit("SliceAggregator", "watchForHub(current);", "")),
+          new Flaw("A_SLICE_GROWS_WITHOUT_LIMIT", drill("HOST_LOST_AMONG_SLICES"),
+              edit("SliceAggregator", "&& hasRoom(current, Math.min(left, current.length))", "")));
+
+  private AggregateFlaws() {}
+}
