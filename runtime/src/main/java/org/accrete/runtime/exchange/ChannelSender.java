@@ -106,12 +106,7 @@ final class ChannelSender implements AutoCloseable {
       int rowsGeneration,
       boolean combinable,
       int from) {
-    partitioner.route(columns, count, from, targets);
-    int kept = 0;
-    for (int row = 0; row < count; row++) {
-      chosen[kept] = row;
-      kept += targets[row] < 0 || wanted[targets[row]] ? 1 : 0;
-    }
+    int kept = partitioner.chooseFor(wanted, columns, count, from, chosen);
     if (wantedRows.length == 0) {
       wantedRows = new long[buffer.length][vectorRows];
     }

@@ -72,6 +72,18 @@ final class Partitioner {
     }
   }
 
+  /** Lists the rows that may be for a wanted partition, and says how many they are. */
+  int chooseFor(boolean[] wanted, long[][] columns, int count, int from, int[] chosen) {
+    route(columns, count, from, chosen);
+    int kept = 0;
+    for (int row = 0; row < count; row++) {
+      int target = chosen[row];
+      chosen[kept] = row;
+      kept += target < 0 || wanted[target] ? 1 : 0;
+    }
+    return kept;
+  }
+
   private void sliceHubs(long[][] columns, int count, int[] targets) {
     boolean broadcast = spread.columns().length == 0;
     spread.hashAll(columns, count, spreadHashes);

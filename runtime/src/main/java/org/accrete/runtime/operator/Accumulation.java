@@ -1,5 +1,6 @@
 package org.accrete.runtime.operator;
 
+import org.accrete.core.plan.Store;
 import java.util.ArrayList;
 import org.accrete.core.plan.Binding;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Table;
 import java.util.TreeSet;
 /** The pipelines that {@linkplain Step.Accumulate accumulate} for one store, and share a scan. */
-public record Accumulation(int store, String name, Reduction reduction, Table table, List<PlanFragment> fragments) {
+public record Accumulation(int number, Store store, Table table, List<PlanFragment> fragments) {
   static Accumulation of(int store, List<PlanFragment> fragments, StagePlan plan) {
     long table = ((Source.Scan) fragments.getFirst().pipeline().source()).table();
     for (PlanFragment fragment : fragments) {
@@ -22,8 +23,11 @@ public record Accumulation(int store, String name, Reduction reduction, Table ta
         throw new IllegalArgumentException("rows can be accumulated only beside one scan");
       }
     }
-    Reduction reduction = plan.stores().get(store).seal().flatMap(Seal::reduction).orElseThrow();
-    return new Accumulation(store, plan.stores().get(store).name(), reduction, plan.input(table), fragments);
+    return new Accumulation(store, plan.stores().get(store), plan.input(table), fragments);
+  }
+
+  public Reduction reduction() {
+    return store.seal().flatMap(Seal::reduction).orElseThrow();
   }
 
   /** How many columns the rows have that are accumulated. */

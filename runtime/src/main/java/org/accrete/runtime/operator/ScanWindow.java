@@ -64,9 +64,12 @@ public final class ScanWindow {
     return (buffers.length + 3L) * changes.length * Long.BYTES;
   }
 
-  /** Starts on the keys whose hashes are in the range. The last range must be at its end. */
+  /** Starts on the keys whose hashes are in the range. */
   public void open(RunList runs, HashRange range) {
     cursor = runs.cursor(read, range);
+buffered = 0;
+rows = 0;
+endsGroup = true;
   }
 
   /** Moves on, and says how many rows there are now: 0 at the end of the range. */

@@ -115,7 +115,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
     }
     for (Accumulation accumulation : fragmentedPlan.accumulations()) {
       SlicePositions positions = new SlicePositions(index(accumulation.table().id()).rows());
-      slicePositions.put(accumulation.store(), positions);
+      slicePositions.put(accumulation.number(), positions);
       firingSources.add(positions.pending());
     }
   }

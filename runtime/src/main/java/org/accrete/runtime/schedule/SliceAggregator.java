@@ -1,5 +1,7 @@
 package org.accrete.runtime.schedule;
 
+import org.accrete.runtime.exchange.PartitionFilter;
+import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.operator.Accumulation;
 import java.util.ArrayList;
 import org.accrete.runtime.partition.Generation;
@@ -30,22 +32,29 @@ import org.accrete.runtime.state.SlicePositions;
  *
  * <p>A slice begins as one position, and doubles while twice as much is within the {@link
  * SliceLimits}. Keys come in order of their hashes, so the first half foretells the second.
+ *
+ * <p>A slice outlasts an epoch, since it depends only on the table. What was sent of it is sent again.
  */
 public final class SliceAggregator implements AutoCloseable {
-  /** Makes the operators of a fragment, which may read a window. */
+  /** Makes the operators of a fragment that reads a window. */
   public interface Chains {
-    OperatorChain of(PlanFragment fragment, RowSender sink, @Nullable ScanWindow window);
+    OperatorChain of(PlanFragment fragment, RowSender sink, ScanWindow window);
   }
 
   private final Accumulation accumulation;
   private final int partitions;
-  private final Outbox outbox;
+  
   private final ScratchBuffers scratch;
   private final SliceLimits limits;
   private final LongSupplier clock;
   private final ScanWindow window;
   private final List<OperatorChain> chains;
   private final long[][] outgoing;
+  private final PartitionFilter filter;
+
+  /** Partitions that were this worker's in the first epoch, and have been in no slice yet. */
+  private final List<Partition> unitable = new ArrayList<>();
+
   private @Nullable Progress slice;
   private long fired;
 
@@ -57,6 +66,9 @@ public final class SliceAggregator implements AutoCloseable {
 
     /** All but the last are in it whole. */
     final List<Partition> members = new ArrayList<>();
+
+    /** If so, it leaves out the groups of the other partitions, which have them already. */
+    boolean onlyForRestored;
 
     /** Its range of the last member, which may reach beyond that one's end. */
     long start;
@@ -92,22 +104,21 @@ public final class SliceAggregator implements AutoCloseable {
   public SliceAggregator(
       Accumulation accumulation,
       int partitions,
-      Outbox outbox,
       Chains factory,
       ScratchBuffers scratch,
       SliceLimits limits,
       LongSupplier clock) {
     this.accumulation = accumulation;
     this.partitions = partitions;
-    this.outbox = outbox;
+    
     this.scratch = scratch;
     this.limits = limits;
     this.clock = clock;
     Reduction reduction = accumulation.reduction();
     outgoing = new long[reduction.groupColumns() + (reduction.hasLimbs() ? 3 : 2)][scratch.vectorRows()];
     window = new ScanWindow(accumulation.table(), accumulation.columnsRead(), scratch.vectorRows());
-    RowSender sink =
-        new RowSender() {
+    filter = new PartitionFilter(accumulation.store(), partitions, accumulation.width(), scratch.vectorRows());
+ RowSender sink = new RowSender() {
           @Override
           public boolean hasCredit(int level) {
             return true;
@@ -115,7 +126,12 @@ public final class SliceAggregator implements AutoCloseable {
 
           @Override
           public void send(int channel, long[][] columns, int count, int cause, int from) {
-            Objects.requireNonNull(slice).aggregates.add(columns, count);
+            Progress current = Objects.requireNonNull(slice);
+            if (current.onlyForRestored) {
+              filter.pass(columns, count, current.aggregates::add);
+            } else {
+              current.aggregates.add(columns, count);
+            }
           }
         };
     chains = accumulation.fragments().stream().map(each -> factory.of(each, sink, window)).toList();
@@ -125,20 +141,37 @@ public final class SliceAggregator implements AutoCloseable {
     return window.heapBytes();
   }
 
-  /** The positions that it has stamped. */
+  /** How many positions it has stamped in this epoch. */
   public long fired() {
     return fired;
   }
 
+  /** The worker's partitions have undergone the last of these rewinds. */
+  public void beginEpoch(List<Partition> owned, List<Rewind> rewinds) {
+    fired = 0;
+    filter.keepOnly(rewinds.getLast().behind());
+    if (rewinds.size() == 1) {
+      unitable.addAll(owned);
+    }
+    Progress current = slice;
+    if (current != null
+        && (current.onlyForRestored || positionsOf(current.members.getLast()).firstPending() != current.start)) {
+      chains.forEach(OperatorChain::abandon);
+ close();
+ } else if (current != null) {
+ current.sent = Math.min(current.sent, 0);
+ }
+  }
+
   /** Works until the budget is spent, credit runs out or those partitions have nothing pending. */
-  public int run(int budgetRows, List<Partition> among) {
+  public int run(int budgetRows, List<Partition> among, Outbox outbox) {
     int work = 0;
     while (work < budgetRows) {
       Progress current = slice == null ? begin(among) : slice;
       if (current == null || (current.sent >= 0 && !outbox.hasCredit(0))) {
         break;
       }
-      work += 1 + (current.sent < 0 ? aggregate(current, budgetRows - work, among) : send(current));
+      work += 1 + (current.sent < 0 ? aggregate(current, budgetRows - work, among) : send(current, outbox));
     }
     return work;
   }
@@ -150,7 +183,8 @@ public final class SliceAggregator implements AutoCloseable {
         slice = fresh;
         fresh.members.add(partition);
         fresh.start = positionsOf(partition).firstPending();
-        extend(fresh, 1);
+        fresh.onlyForRestored = positionsOf(partition).take(1);
+ extend(fresh, 1);
         return fresh;
       }
     }
@@ -165,7 +199,6 @@ public final class SliceAggregator implements AutoCloseable {
  current.earlierPositions = current.positions;
  current.earlierBytes = current.aggregates.bytes();
     current.positions += current.end() - from;
-    positionsOf(partition).take(1);
     HashRange all = HashRange.ofPartition(partition.number(), partitions);
     window.open(
         partition.index(accumulation.table().id()),
@@ -175,7 +208,7 @@ public final class SliceAggregator implements AutoCloseable {
   private int aggregate(Progress current, int budgetRows, List<Partition> among) {
     OperatorChain last = chains.get(Math.floorMod(current.started - 1, chains.size()));
     if (!last.isDone()) {
-      int work = last.run(outbox.generation(), budgetRows);
+      int work = last.run(Rewind.NOTHING, budgetRows);
       current.groupWork += work;
       watchForHub(current);
       return work;
@@ -194,7 +227,8 @@ public final class SliceAggregator implements AutoCloseable {
     current.started = 0;
     current.windowRows = window.next();
     if (current.windowRows == 0 && !grow(current, among)) {
-      current.sent = 0;
+      unitable.removeAll(current.members);
+ current.sent = 0;
     }
     return current.windowRows;
   }
@@ -203,29 +237,30 @@ public final class SliceAggregator implements AutoCloseable {
   private void watchForHub(Progress current) {
     if (current.groupWork > limits.hubWork()
         ) {
-      current.members.getLast().report(Hub.tooSlow(accumulation.name(), accumulation.table().key()));
+      current.members.getLast().report(Hub.tooSlow(accumulation.store().name(), accumulation.table().key()));
     }
   }
 
   /** Says whether the slice, which is complete as it is, goes on. */
   private boolean grow(Progress current, List<Partition> among) {
-    long left = positionsOf(current.members.getLast()).size() - current.end();
-    if (left > 0) {
+    Partition last = current.members.getLast();
+    long more = Math.min(positionsOf(last).size() - current.end(), current.length);
+    if (more > 0) {
       boolean doubles =
           current.start % (2 * current.length) == 0
-              && hasRoom(current, Math.min(left, current.length));
+              && hasRoom(current, more)
+              && (!current.onlyForRestored || positionsOf(last).take((int) (current.length + more)));
       if (doubles) {
         extend(current, 2 * current.length);
       }
       return doubles;
-    } else if (current.start > 0 || Generation.attempt(outbox.generation()) > 0) {
+    } else if (current.start > 0 || !unitable.contains(last)) {
       return false;
     }
     for (Partition next : among) {
       SlicePositions positions = positionsOf(next);
       if (!current.members.contains(next)
-          && positions.firstPending() == 0
-          && positions.size() > 0
+          && unitable.contains(next) && positions.firstPending() == 0 && positions.size() > 0
           && Slice.canUnite(current.members.size() + 1, partitions)
           && hasRoom(current, positions.size())) {
         current.members.add(next);
@@ -247,7 +282,7 @@ public final class SliceAggregator implements AutoCloseable {
         && (double) (clock.getAsLong() - current.startNanos) * factor <= limits.nanos();
   }
 
-  private int send(Progress current) {
+  private int send(Progress current, Outbox outbox) {
     List<Partition> members = current.members;
     Partition last = members.getLast();
     if (current.sent == current.aggregates.size()) {
@@ -264,15 +299,15 @@ public final class SliceAggregator implements AutoCloseable {
             ? Slice.ofRange(last.number(), current.start, current.length)
             : Slice.ofPartitions(members.stream().map(Partition::number).toList(), partitions);
     int count = current.aggregates.read(current.sent, name, outgoing);
-    outbox.restrictToRestored(positionsOf(last).take((int) (current.end() - current.start)));
-    outbox.send(accumulation.store(), outgoing, count, outbox.generation(), last.number());
+    outbox.restrictToRestored(current.onlyForRestored);
+    outbox.send(accumulation.number(), outgoing, count, outbox.generation(), last.number());
     outbox.restrictToRestored(false);
     current.sent += count;
     return count;
   }
 
   private SlicePositions positionsOf(Partition partition) {
-    return partition.slicePositions(accumulation.store());
+    return partition.slicePositions(accumulation.number());
   }
 
   /** Gives up the slice that is under way. */

@@ -1,8 +1,6 @@
 package org.accrete.runtime.worker;
 
-import org.accrete.runtime.operator.Accumulation;
 import org.accrete.runtime.schedule.SliceAggregator;
-import org.accrete.runtime.schedule.SliceLimits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -77,7 +75,7 @@ final class EpochEvaluation implements AutoCloseable {
   private final Outbox outbox;
   private final SpillScheduler spillScheduler;
   private final DeltaScheduler deltaScheduler;
-  private final List<SliceAggregator> aggregators = new ArrayList<>();
+  private final List<SliceAggregator> aggregators;
   private final List<ExchangeReader> exchangeReaders = new ArrayList<>();
   private final ScratchBuffers scratch;
   private final WorkCounters counters;
@@ -106,6 +104,7 @@ final class EpochEvaluation implements AutoCloseable {
       int worker,
       Collection<OwnedPartition> ownedPartitions,
       ReplayProgress replay,
+      SliceAggregators slices,
       Memory memory,
       ScratchBuffers scratch,
       WorkCounters counters,
@@ -137,32 +136,16 @@ final class EpochEvaluation implements AutoCloseable {
             this::chargeHeap);
     spillScheduler =
         new SpillScheduler(context, assignment.fragmentedPlan, ownedPartitions, outbox, counters);
-    SliceAggregator.Chains anyChains =
-        (fragment, sender, window) ->
+    Function<PlanFragment, OperatorChain> chains =
+        fragment ->
             new OperatorChain(
                 assignment.order.plan(),
                 fragment,
                 limits.vectorRows(),
-                sender,
+                outbox,
                 assignment.symbols,
                 counters.pipelines,
-                this::chargeHeap,
-                window);
-    Function<PlanFragment, OperatorChain> chains = fragment -> anyChains.of(fragment, outbox, null);
-    List<Accumulation> accumulations = assignment.fragmentedPlan.accumulations();
-    for (Accumulation accumulation : accumulations) {
-      int sharers = context.workers() * accumulations.size();
-      aggregators.add(
-          new SliceAggregator(
-              accumulation,
-              assignment.orders.placement().size(),
-              outbox,
-              anyChains,
-              scratch,
-              SliceLimits.of(limits, memory, sharers),
-              context.scheduler()::nanos));
-      chargeHeap(aggregators.getLast().heapBytes());
-    }
+                this::chargeHeap);
     deltaScheduler =
         new DeltaScheduler(
             assignment.fragmentedPlan,
@@ -181,6 +164,7 @@ final class EpochEvaluation implements AutoCloseable {
     byNumber = new Partition[assignment.orders.placement().size()];
     partitions.forEach(partition -> byNumber[partition.number()] = partition);
 
+    aggregators = slices.beginEpoch(assignment, partitions);
     this.replay = replay;
     ranUntilNanos = context.scheduler().nanos();
     outbox.enterGeneration(Generation.first(rewinds.size() - 1));
@@ -235,7 +219,7 @@ final class EpochEvaluation implements AutoCloseable {
     work += mayFire ? deltaScheduler.fireBest(budgetRows - work, spillScheduler.active()) : 0;
 
     for (SliceAggregator aggregator : aggregators) {
-      work += mayFire ? aggregator.run(budgetRows - work, spillScheduler.active()) : 0;
+      work += mayFire ? aggregator.run(budgetRows - work, spillScheduler.active(), outbox) : 0;
     }
     budgetSinceFlush += budgetRows;
     if (work == 0 || budgetSinceFlush >= budgetPerFlush) {
@@ -424,7 +408,6 @@ final class EpochEvaluation implements AutoCloseable {
   @Override
   public void close() {
     updateReplayProgress();
-    aggregators.forEach(SliceAggregator::close);
     spillScheduler.close();
     outbox.close();
     heap.release(heapBytes);

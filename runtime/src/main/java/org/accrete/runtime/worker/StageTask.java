@@ -43,6 +43,7 @@ final class StageTask implements AutoCloseable {
   private final SharedCredit sharedCredit;
   private final Map<Integer, OwnedPartition> partitions = new TreeMap<>();
   private final ReplayProgress replay = new ReplayProgress();
+  private final SliceAggregators slices;
   private final OutOfCoreRecovery recovery;
   private final StandbyScheduler standbys;
   private final FailureDiagnoser diagnoser;
@@ -73,6 +74,7 @@ final class StageTask implements AutoCloseable {
     scratch = new ScratchBuffers(memory, assignment.symbols, context.limits().vectorRows());
     counters =
         new WorkCounters(assignment.order.plan().pipelines().size(), context.scheduler()::nanos);
+    slices = new SliceAggregators(context, scratch, counters.pipelines, assignment.heap);
     recovery = new OutOfCoreRecovery(memory.pager(), partitions.values());
     standbys =
         new StandbyScheduler(context, worker, assignment, partitions.values(), scratch, memory);
@@ -194,8 +196,7 @@ final class StageTask implements AutoCloseable {
             assignment,
             worker,
             partitions.values(),
-            replay,
-            memory,
+            replay, slices, memory,
             scratch,
             counters,
             sharedCredit);
@@ -260,6 +261,7 @@ final class StageTask implements AutoCloseable {
   @Override
   public void close() {
     endEvaluation();
+    slices.close();
     partitions.values().forEach(OwnedPartition::close);
     partitions.clear();
     standbys.close();

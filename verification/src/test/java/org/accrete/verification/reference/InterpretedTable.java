@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import java.util.Collections;
 import java.util.stream.IntStream;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -108,7 +109,7 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
       return List.of(
           extended(key, Aggregates.of(function, type, values).orElseThrow(), Value.of(0)));
     } catch (UndefinedValue _) {
-      Value zero = Value.decode(reduction.reducedTypes(List.of()).getFirst(), 0, symbols);
+      Value zero = Value.decode(reduction.reducedTypes(Collections.nCopies(key.size(), type)).get(key.size()), 0, symbols);
       return List.of(extended(key, zero, Value.of(1)));
     }
   }

@@ -1,0 +1,77 @@
+package org.accrete.runtime.worker;
+
+import org.accrete.runtime.operator.Accumulation;
+import java.util.ArrayList;
+import org.accrete.core.memory.HeapBudget;
+import java.util.List;
+import org.accrete.runtime.operator.OperatorChain;
+import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.operator.PipelineCounters;
+import org.accrete.runtime.state.ScratchBuffers;
+import org.accrete.runtime.schedule.SliceAggregator;
+import org.accrete.runtime.schedule.SliceLimits;
+import org.accrete.runtime.assignment.StageAssignment;
+import org.accrete.runtime.assignment.WorkerContext;
+/**
+ * Keeps one worker's {@link SliceAggregator}s from epoch to epoch, so that a fault elsewhere does
+ * not cost it the slices that it is working on.
+ */
+final class SliceAggregators implements AutoCloseable {
+  private final WorkerContext context;
+  private final ScratchBuffers scratch;
+  private final PipelineCounters counters;
+  private final HeapBudget.Account heap;
+  private final List<SliceAggregator> aggregators = new ArrayList<>();
+  private List<Partition> owned = List.of();
+  private long heapBytes;
+
+  SliceAggregators(WorkerContext context, ScratchBuffers scratch, PipelineCounters counters, HeapBudget.Account heap) {
+    this.context = context;
+    this.scratch = scratch;
+    this.counters = counters;
+    this.heap = heap;
+  }
+
+  /** The partitions have undergone the epoch's rewind. */
+  List<SliceAggregator> beginEpoch(StageAssignment assignment, List<Partition> partitions) {
+    // Operators keep arrays in the partitions that they have run in.
+    if (!partitions.containsAll(owned)) {
+      close();
+    }
+    owned = partitions;
+    if (aggregators.isEmpty()) {
+      assignment.fragmentedPlan.accumulations().forEach(each -> aggregators.add(open(each, assignment)));
+    }
+    aggregators.forEach(each -> each.beginEpoch(partitions, assignment.order.rewinds()));
+    return List.copyOf(aggregators);
+  }
+
+  private SliceAggregator open(Accumulation accumulation, StageAssignment assignment) {
+    int sharers = context.workers() * assignment.fragmentedPlan.accumulations().size();
+    SliceAggregator aggregator =
+        new SliceAggregator(
+            accumulation,
+            assignment.orders.placement().size(),
+            (fragment, sink, window) ->
+                new OperatorChain(
+                    assignment.order.plan(), fragment, scratch.vectorRows(), sink, assignment.symbols, counters, this::chargeHeap, window),
+            scratch,
+            SliceLimits.of(context.limits(), scratch.memory, sharers),
+            context.scheduler()::nanos);
+    chargeHeap(aggregator.heapBytes());
+    return aggregator;
+  }
+
+  private void chargeHeap(long bytes) {
+    heapBytes += bytes;
+    heap.charge(bytes);
+  }
+
+  @Override
+  public void close() {
+    aggregators.forEach(SliceAggregator::close);
+    aggregators.clear();
+    heap.release(heapBytes);
+    heapBytes = 0;
+  }
+}
