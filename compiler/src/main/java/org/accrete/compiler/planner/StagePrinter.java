@@ -148,7 +148,11 @@ final class StagePrinter {
                       value == row ? "" : " " + names.get(value))
               + steps.stream().map(inner -> "\n      " + describe(inner)).collect(joining());
       case Step.Accumulate(int store, var registers) ->
-          "aggregate " + storeName(store) + "(" + named(registers) + ") in place, and emit the parts";
+          "aggregate "
+              + storeName(store)
+              + "("
+              + named(registers)
+              + ") in place, and emit the parts";
       case Step.Exchange(Route route) -> "exchange " + describe(route, names::get);
       case Step.Emit(int store, var registers) ->
           "emit " + storeName(store) + "(" + named(registers) + ")";

@@ -1,7 +1,7 @@
 package org.accrete.core.plan;
 
-import java.util.Collections;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.accrete.core.columns.Type;
 

@@ -9,8 +9,8 @@ import java.util.Optional;
  * @param name by which the planner will find the table again; it is compared, and never parsed
  * @param key the columns by which the table can be probed
  * @param role how long the table lives
- * @param reduction if present, the table holds one of these for each group, and {@code key} is among the
- *     group's columns
+ * @param reduction if present, the table holds one of these for each group, and {@code key} is
+ *     among the group's columns
  */
 public record Seal(
     String name,

@@ -65,9 +65,7 @@ public record Store(
 
   /** The types of the table that it becomes. */
   public List<Type> sealedTypes() {
-    return seal.flatMap(each ->
-            each.reduction()
-                .map(reduction -> reduction.reducedTypes(types)))
+    return seal.flatMap(each -> each.reduction().map(reduction -> reduction.reducedTypes(types)))
         .orElse(readTypes());
   }
 

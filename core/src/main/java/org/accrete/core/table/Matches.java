@@ -1,11 +1,11 @@
 package org.accrete.core.table;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.SelectionVectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Expands a vector of keys to their distinct rows in a {@link RunList}, a vector at a time. The

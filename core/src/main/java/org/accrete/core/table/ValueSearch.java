@@ -1,6 +1,7 @@
 package org.accrete.core.table;
 
 import org.accrete.core.columns.Type;
+
 /**
  * Narrows a batch of groups to the rows that have a value in the first column outside the key, by
  * which each group is ordered. All groups are halved in step, so that their reads are batched.

@@ -2,9 +2,10 @@ package org.accrete.runtime.exchange;
 
 import java.util.Arrays;
 import java.util.List;
-import org.accrete.core.memory.RowList;
 import org.accrete.core.columns.SelectionVectors;
+import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Store;
+
 /** Picks the rows that a store's route would send to some of the partitions. */
 public final class PartitionFilter {
   private final Partitioner partitioner;
@@ -14,7 +15,9 @@ public final class PartitionFilter {
 
   /** For rows of so many columns, which have the route's columns where the store has them. */
   public PartitionFilter(Store store, int partitions, int width, int vectorRows) {
-    partitioner = new Partitioner(new Channel(store.types(), store.route(), store.merge()), partitions, vectorRows);
+    partitioner =
+        new Partitioner(
+            new Channel(store.types(), store.route(), store.merge()), partitions, vectorRows);
     wanted = new boolean[partitions];
     targets = new int[vectorRows];
     kept = new long[width][vectorRows];

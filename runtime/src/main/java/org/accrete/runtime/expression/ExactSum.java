@@ -80,13 +80,18 @@ public final class ExactSum {
     void add(int limb, long amount);
   }
 
-  /** Gives what a value adds to a sum: at most three amounts, each of at most 33 bits and a sign. */
+  /**
+   * Gives what a value adds to a sum: at most three amounts, each of at most 33 bits and a sign.
+   */
   public static void split(Type type, long value, LimbSink sink) {
     if (type == Type.FLOAT) {
       splitFloat(value, sink);
     } else {
       splitLimb(FIRST_DIGIT, value & DIGIT_MASK, sink);
-      splitLimb(FIRST_DIGIT + 1, type == Type.UNSIGNED ? value >>> DIGIT_BITS : value >> DIGIT_BITS, sink);
+      splitLimb(
+          FIRST_DIGIT + 1,
+          type == Type.UNSIGNED ? value >>> DIGIT_BITS : value >> DIGIT_BITS,
+          sink);
     }
   }
 

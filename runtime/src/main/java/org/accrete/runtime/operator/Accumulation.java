@@ -1,17 +1,18 @@
 package org.accrete.runtime.operator;
 
-import org.accrete.core.plan.Store;
 import java.util.ArrayList;
-import org.accrete.core.plan.Binding;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Seal;
-import java.util.Set;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
+import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
-import java.util.TreeSet;
+
 /** The pipelines that {@linkplain Step.Accumulate accumulate} for one store, and share a scan. */
 public record Accumulation(int number, Store store, Table table, List<PlanFragment> fragments) {
   static Accumulation of(int store, List<PlanFragment> fragments, StagePlan plan) {

@@ -29,7 +29,10 @@ final class DeferredColumns {
 
   static List<Binding> in(PlanFragment fragment) {
     int last = lastTest(fragment.steps());
-    if (last < 0 || !(fragment.pipeline().source() instanceof Source.Scan) || !fragment.isFirst() || fragment.steps().getLast() instanceof Step.Accumulate) {
+    if (last < 0
+        || !(fragment.pipeline().source() instanceof Source.Scan)
+        || !fragment.isFirst()
+        || fragment.steps().getLast() instanceof Step.Accumulate) {
       return List.of();
     }
     List<Integer> tested =

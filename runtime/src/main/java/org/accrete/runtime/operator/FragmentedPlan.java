@@ -1,6 +1,5 @@
 package org.accrete.runtime.operator;
 
-import java.util.TreeMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,7 +55,8 @@ public final class FragmentedPlan {
     Map<Integer, List<PlanFragment>> accumulating = new TreeMap<>();
     for (int number = 0; number < plan.pipelines().size(); number++) {
       Pipeline pipeline = withAntiSeekForEachLayer(plan.pipelines().get(number));
-      if (!pipeline.steps().isEmpty() && pipeline.steps().getLast() instanceof Step.Accumulate last) {
+      if (!pipeline.steps().isEmpty()
+          && pipeline.steps().getLast() instanceof Step.Accumulate last) {
         accumulating
             .computeIfAbsent(last.store(), _ -> new ArrayList<>())
             .add(splitAtExchanges(number, pipeline, false));

@@ -1,16 +1,19 @@
 package org.accrete.runtime.operator;
 
-import org.accrete.core.plan.Binding;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.List;
-import org.accrete.core.table.Matches;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
-import org.accrete.core.columns.Type;
-/** Says when a step can use the order of a key's rows, which is by the first column outside the key. */
+import org.accrete.core.table.Matches;
+
+/**
+ * Says when a step can use the order of a key's rows, which is by the first column outside the key.
+ */
 final class GroupOrder {
   private GroupOrder() {}
 
@@ -38,7 +41,8 @@ final class GroupOrder {
       Store store = plan.stores().get(number);
       boolean greatest = store.merge() == Store.Merge.MAX;
       // Symbols are ordered by their hashes.
-      if ((greatest || store.merge() == Store.Merge.MIN) && store.types().getLast() != Type.SYMBOL) {
+      if ((greatest || store.merge() == Store.Merge.MIN)
+          && store.types().getLast() != Type.SYMBOL) {
         return matches -> matches.keepEnd(greatest);
       }
     }

@@ -1,8 +1,8 @@
 package org.accrete.runtime.operator;
 
-import java.util.function.Consumer;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.table.Matches;
 
@@ -19,10 +19,11 @@ final class IndexJoin extends ExpandingOperator {
       RowVector output,
       Collection<Integer> carried,
       IndexLookup search,
-      List<Binding> bindings, Consumer<Matches> narrowing) {
+      List<Binding> bindings,
+      Consumer<Matches> narrowing) {
     super(input, output, carried);
     this.search = search;
-this.narrowing = narrowing;
+    this.narrowing = narrowing;
     this.bindings = bindings.toArray(Binding[]::new);
     matches = new Matches(input.capacity, output.capacity);
   }
@@ -30,7 +31,7 @@ this.narrowing = narrowing;
   @Override
   public void open(PartitionContext partition) {
     search.open(partition, matches);
-narrowing.accept(matches);
+    narrowing.accept(matches);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.accrete.runtime.operator;
 
-import org.accrete.runtime.exchange.RowSender;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -20,7 +19,7 @@ import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
-import org.accrete.runtime.exchange.Outbox;
+import org.accrete.runtime.exchange.RowSender;
 import org.accrete.runtime.expression.ExpressionEvaluator;
 import org.accrete.runtime.state.FiringMarks;
 import org.accrete.runtime.state.PendingFacts;
@@ -125,7 +124,8 @@ public final class OperatorChain {
   public void startInWindow(int from, int count, PartitionContext where) {
     long[][] columns = requireNonNull(window).columns();
     for (Binding binding : fragment.entry()) {
-      System.arraycopy(columns[binding.column()], from, entry.register(binding.register()), 0, count);
+      System.arraycopy(
+          columns[binding.column()], from, entry.register(binding.register()), 0, count);
     }
     entry.rows = count;
     partition = where;
@@ -208,7 +208,8 @@ public final class OperatorChain {
       }
       if (joins[depth]) {
         counters.joined[fragment.number()] += rows;
-      } else if (fragment.steps().get(depth) instanceof Step.Emit || (window != null && stack.isAtLast())) {
+      } else if (fragment.steps().get(depth) instanceof Step.Emit
+          || (window != null && stack.isAtLast())) {
         counters.derived[fragment.number()] += rows;
       }
       work += 1 + rows / 2 + stack.operator().effort();
@@ -232,12 +233,23 @@ public final class OperatorChain {
         List<Binding> needed = live(probe.bindings(), liveAfter);
         yield UnionAllOperator.of(
             lookups(probe.table(), probe.key(), input)
-                .<VectorOperator>map(
-                    search -> new IndexJoin(input, output, carried, search, needed, GroupOrder.narrowing(probe, needed, fragment, plan)))
+                .<VectorOperator>map(search ->
+                    new IndexJoin(
+                        input,
+                        output,
+                        carried,
+                        search,
+                        needed,
+                        GroupOrder.narrowing(probe, needed, fragment, plan)))
                 .toList());
       }
       case Step.Seek(long table, var key, Binding equal, var bindings) ->
-          seek(new Step.Seek(table, key, equal, live(bindings, liveAfter)), true, input, output, carried);
+          seek(
+              new Step.Seek(table, key, equal, live(bindings, liveAfter)),
+              true,
+              input,
+              output,
+              carried);
       case Step.AntiSeek(long table, var key, Binding equal) ->
           seek(new Step.Seek(table, key, equal, List.of()), false, input, output, carried);
       case Step.ProbeOneOf oneOf -> probeOneOf(oneOf, input, output, carried, liveAfter);
@@ -267,16 +279,34 @@ public final class OperatorChain {
       Step.Seek step, boolean joins, RowVector input, RowVector output, Set<Integer> carried) {
     VectorOperator ordinary =
         UnionAllOperator.of(
-            (joins ? plan.layers(step.table()) : List.of(step.table())).stream()
-            .map(layer -> new IndexLookup(layer, step.key(), fragment.pipeline().registers(), input))
-            .<VectorOperator>map(search -> {
-    VectorOperator byHashing = new GroupHashJoin(input, output, carried, search, step.equal(), step.bindings(), joins);
-    long[] wanted = input.register(step.equal().register());
-    return joins && GroupOrder.isBy(step.equal().column(), plan.input(step.table()))
-      ? new SeekOperator(input, step, byHashing, new IndexJoin(input, output, carried, search, step.bindings(), matches -> matches.keepEqual(wanted)))
-      : byHashing; })
-            .toList());
-    return window != null && plan.layers(step.table()).size() == 1 && fragment.seeksScannedKey(step, plan)
+            (joins ? plan.layers(step.table()) : List.of(step.table()))
+                .stream()
+                    .map(layer ->
+                        new IndexLookup(layer, step.key(), fragment.pipeline().registers(), input))
+                    .<VectorOperator>map(search -> {
+                      VectorOperator byHashing =
+                          new GroupHashJoin(
+                              input, output, carried, search, step.equal(), step.bindings(), joins);
+                      long[] wanted = input.register(step.equal().register());
+                      return joins
+                              && GroupOrder.isBy(step.equal().column(), plan.input(step.table()))
+                          ? new SeekOperator(
+                              input,
+                              step,
+                              byHashing,
+                              new IndexJoin(
+                                  input,
+                                  output,
+                                  carried,
+                                  search,
+                                  step.bindings(),
+                                  matches -> matches.keepEqual(wanted)))
+                          : byHashing;
+                    })
+                    .toList());
+    return window != null
+            && plan.layers(step.table()).size() == 1
+            && fragment.seeksScannedKey(step, plan)
         ? new WindowJoin(input, output, carried, window, step, joins, ordinary)
         : ordinary;
   }

@@ -1,12 +1,12 @@
 package org.accrete.runtime.operator;
 
-import org.accrete.core.plan.Source;
-import org.accrete.core.plan.StagePlan;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.stream.IntStream;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
 

@@ -76,7 +76,8 @@ final class RegisterLiveness {
       case Step.PartitionNumber partitionNumber -> List.of(partitionNumber.register());
       case Step.Range range -> List.of(range.register());
       case Step.Aggregate aggregate -> List.of(aggregate.register());
-      case Step.AntiSeek _, Step.Filter _, Step.Exchange _, Step.Emit _, Step.Accumulate _ -> List.of();
+      case Step.AntiSeek _, Step.Filter _, Step.Exchange _, Step.Emit _, Step.Accumulate _ ->
+          List.of();
     };
   }
 

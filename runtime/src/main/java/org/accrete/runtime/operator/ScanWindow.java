@@ -2,15 +2,16 @@ package org.accrete.runtime.operator;
 
 import java.util.Arrays;
 import java.util.Collection;
-import org.accrete.core.table.HashRange;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.accrete.core.columns.SelectionVectors;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.HashRange;
 import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RunList;
-import org.accrete.core.columns.SelectionVectors;
-import java.util.stream.Stream;
-import org.accrete.core.plan.Table;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Reads a keyed table some whole groups at a time, with its runs merged. The rows are decoded once,
  * for all pipelines that scan them and for every {@link WindowJoin} among them.
@@ -67,9 +68,9 @@ public final class ScanWindow {
   /** Starts on the keys whose hashes are in the range. */
   public void open(RunList runs, HashRange range) {
     cursor = runs.cursor(read, range);
-buffered = 0;
-rows = 0;
-endsGroup = true;
+    buffered = 0;
+    rows = 0;
+    endsGroup = true;
   }
 
   /** Moves on, and says how many rows there are now: 0 at the end of the range. */

@@ -1,6 +1,7 @@
 package org.accrete.runtime.operator;
 
 import org.accrete.core.plan.Step;
+
 /**
  * Chooses how a vector seeks values in ordered groups. Where many rows in turn search one group, it
  * is read once and hashed. Otherwise each row halves its group, and reads little of it.
@@ -14,7 +15,8 @@ final class SeekOperator implements VectorOperator {
   private final VectorOperator byHalving;
   private VectorOperator chosen;
 
-  SeekOperator(RowVector input, Step.Seek step, VectorOperator byHashing, VectorOperator byHalving) {
+  SeekOperator(
+      RowVector input, Step.Seek step, VectorOperator byHashing, VectorOperator byHalving) {
     this.input = input;
     this.byHashing = byHashing;
     this.byHalving = byHalving;

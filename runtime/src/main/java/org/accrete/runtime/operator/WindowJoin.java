@@ -1,13 +1,14 @@
 package org.accrete.runtime.operator;
 
 import java.util.Arrays;
-import org.accrete.core.plan.Binding;
 import java.util.Collection;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.accrete.core.columns.SelectionVectors;
-import org.accrete.core.plan.Step;
 import java.util.stream.Stream;
+import org.accrete.core.columns.SelectionVectors;
+import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Step;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A seek among the rows of the very key that was scanned. They are in the {@link ScanWindow}, so it
  * reads nothing from the table. Where the window cannot serve, it leaves the vector to an ordinary
@@ -50,7 +51,10 @@ final class WindowJoin implements VectorOperator {
     this.step = step;
     this.joins = joins;
     this.ordinary = ordinary;
-    columns = Stream.concat(Stream.of(step.equal()), step.bindings().stream()).map(Binding::column).toList();
+    columns =
+        Stream.concat(Stream.of(step.equal()), step.bindings().stream())
+            .map(Binding::column)
+            .toList();
     keys = input.select(step.key());
     carriedFrom = input.select(carried);
     carriedTo = output.select(carried);
@@ -62,7 +66,10 @@ final class WindowJoin implements VectorOperator {
   @Override
   public void open(PartitionContext partition) {
     current = 0;
-    lookup = window.has(step.table(), columns) ? window.lookup(step.equal().column()).orElse(null) : null;
+    lookup =
+        window.has(step.table(), columns)
+            ? window.lookup(step.equal().column()).orElse(null)
+            : null;
     if (lookup == null) {
       ordinary.open(partition);
       return;
@@ -93,7 +100,10 @@ final class WindowJoin implements VectorOperator {
     SelectionVectors.gather(carriedFrom, parents, count, carriedTo);
     for (Binding binding : step.bindings()) {
       SelectionVectors.gather(
-          window.columns()[binding.column()], positions, count, output.register(binding.register()));
+          window.columns()[binding.column()],
+          positions,
+          count,
+          output.register(binding.register()));
     }
     output.rows = count;
     return current < input.rows;

@@ -1,12 +1,15 @@
 package org.accrete.runtime.output;
 
-import org.accrete.runtime.state.Slice;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Reduction;
 import org.accrete.runtime.expression.ExactSum;
+import org.accrete.runtime.state.Slice;
 
-/** Applies a {@link Reduction} to distinct rows that come group by group, each group's in ascending order. */
+/**
+ * Applies a {@link Reduction} to distinct rows that come group by group, each group's in ascending
+ * order.
+ */
 final class GroupAggregator implements RowList.Sink {
   private final Reduction reduction;
   private final int last;
@@ -80,7 +83,10 @@ final class GroupAggregator implements RowList.Sink {
   private void accumulate(long[][] columns, int start, int end) {
     if (reduction.phase() == Reduction.Phase.TOTAL) {
       for (int row = start; row < end; row++) {
-        addPartial(reduction.hasLimbs() ? (int) columns[last - 2][row] : ExactSum.COUNT, columns[last - 1][row], columns[last][row]);
+        addPartial(
+            reduction.hasLimbs() ? (int) columns[last - 2][row] : ExactSum.COUNT,
+            columns[last - 1][row],
+            columns[last][row]);
       }
       return;
     }

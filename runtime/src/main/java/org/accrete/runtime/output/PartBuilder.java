@@ -42,8 +42,7 @@ public record PartBuilder(RunContext context) {
     Reduction reduction = seal.reduction().get();
     List<Type> reducedTypes = reduction.reducedTypes(types);
     try (Rows reduced = new Rows(memory(), reducedTypes.size())) {
-      GroupAggregator aggregator =
-          new GroupAggregator(reduction, types.size(), partition, reduced);
+      GroupAggregator aggregator = new GroupAggregator(reduction, types.size(), partition, reduced);
       try (RunSorter sorter = new RunSorter(new RunSchema(types, seal.key()), context)) {
         RowCursor.of(facts).drainTo(sorter);
         sorter.sorted(RowMerge.SET).drainTo(aggregator);

@@ -1,15 +1,11 @@
 package org.accrete.runtime.partition;
 
-import org.accrete.core.table.RunList;
-
-import org.accrete.runtime.operator.Accumulation;
-import java.util.HashMap;
-import java.util.Objects;
-import org.accrete.runtime.state.SlicePositions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -27,6 +23,7 @@ import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.RunList;
 import org.accrete.core.table.TableFile;
+import org.accrete.runtime.operator.Accumulation;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.operator.PartitionContext;
 import org.accrete.runtime.port.Rewind;
@@ -39,6 +36,7 @@ import org.accrete.runtime.state.IndexKeys;
 import org.accrete.runtime.state.PendingFacts;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.accrete.runtime.state.SequentialPending;
+import org.accrete.runtime.state.SlicePositions;
 import org.accrete.runtime.state.SpanningForestSource;
 import org.accrete.runtime.state.StoreIndex;
 import org.accrete.runtime.state.StoreState;
@@ -222,7 +220,9 @@ public final class Partition implements PartitionContext, AutoCloseable {
 
   /** The keys of its stores that have at least this much work, and are not sliced. */
   public Stream<Hub> hubs(long leastWork) {
-    return Stream.concat(reportedHubs.stream(), sketches.stream().flatMap(Optional::stream).flatMap(each -> each.hubs(leastWork).stream()));
+    return Stream.concat(
+        reportedHubs.stream(),
+        sketches.stream().flatMap(Optional::stream).flatMap(each -> each.hubs(leastWork).stream()));
   }
 
   @Override

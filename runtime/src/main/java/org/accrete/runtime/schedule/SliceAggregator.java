@@ -1,27 +1,27 @@
 package org.accrete.runtime.schedule;
 
-import org.accrete.runtime.exchange.PartitionFilter;
-import org.accrete.runtime.port.Rewind;
-import org.accrete.runtime.operator.Accumulation;
 import java.util.ArrayList;
-import org.accrete.runtime.partition.Generation;
-import org.accrete.core.table.HashRange;
-import org.accrete.core.plan.Hub;
 import java.util.List;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.accrete.runtime.operator.OperatorChain;
-import org.accrete.runtime.exchange.Outbox;
-import org.accrete.runtime.state.PartialAggregates;
-import org.accrete.runtime.partition.Partition;
-import org.accrete.runtime.operator.PlanFragment;
+import java.util.function.LongSupplier;
+import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Reduction;
+import org.accrete.core.table.HashRange;
+import org.accrete.runtime.exchange.Outbox;
+import org.accrete.runtime.exchange.PartitionFilter;
 import org.accrete.runtime.exchange.RowSender;
+import org.accrete.runtime.operator.Accumulation;
+import org.accrete.runtime.operator.OperatorChain;
+import org.accrete.runtime.operator.PlanFragment;
 import org.accrete.runtime.operator.ScanWindow;
+import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.state.PartialAggregates;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.accrete.runtime.state.Slice;
 import org.accrete.runtime.state.SlicePositions;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs one worker's share of an {@link Accumulation}: it aggregates a {@link Slice} of the scanned
  * table in memory, sends the partial aggregates, and goes on to the next.
@@ -33,7 +33,8 @@ import org.accrete.runtime.state.SlicePositions;
  * <p>A slice begins as one position, and doubles while twice as much is within the {@link
  * SliceLimits}. Keys come in order of their hashes, so the first half foretells the second.
  *
- * <p>A slice outlasts an epoch, since it depends only on the table. What was sent of it is sent again.
+ * <p>A slice outlasts an epoch, since it depends only on the table. What was sent of it is sent
+ * again.
  */
 public final class SliceAggregator implements AutoCloseable {
   /** Makes the operators of a fragment that reads a window. */
@@ -43,7 +44,7 @@ public final class SliceAggregator implements AutoCloseable {
 
   private final Accumulation accumulation;
   private final int partitions;
-  
+
   private final ScratchBuffers scratch;
   private final SliceLimits limits;
   private final LongSupplier clock;
@@ -90,8 +91,6 @@ public final class SliceAggregator implements AutoCloseable {
     /** Since the window last ended with a group. */
     long groupWork;
 
-    
-
     /** How many partial aggregates have been sent, or -1 while rows are still being read. */
     int sent = -1;
 
@@ -110,15 +109,19 @@ public final class SliceAggregator implements AutoCloseable {
       LongSupplier clock) {
     this.accumulation = accumulation;
     this.partitions = partitions;
-    
+
     this.scratch = scratch;
     this.limits = limits;
     this.clock = clock;
     Reduction reduction = accumulation.reduction();
-    outgoing = new long[reduction.groupColumns() + (reduction.hasLimbs() ? 3 : 2)][scratch.vectorRows()];
+    outgoing =
+        new long[reduction.groupColumns() + (reduction.hasLimbs() ? 3 : 2)][scratch.vectorRows()];
     window = new ScanWindow(accumulation.table(), accumulation.columnsRead(), scratch.vectorRows());
-    filter = new PartitionFilter(accumulation.store(), partitions, accumulation.width(), scratch.vectorRows());
- RowSender sink = new RowSender() {
+    filter =
+        new PartitionFilter(
+            accumulation.store(), partitions, accumulation.width(), scratch.vectorRows());
+    RowSender sink =
+        new RowSender() {
           @Override
           public boolean hasCredit(int level) {
             return true;
@@ -155,12 +158,13 @@ public final class SliceAggregator implements AutoCloseable {
     }
     Progress current = slice;
     if (current != null
-        && (current.onlyForRestored || positionsOf(current.members.getLast()).firstPending() != current.start)) {
+        && (current.onlyForRestored
+            || positionsOf(current.members.getLast()).firstPending() != current.start)) {
       chains.forEach(OperatorChain::abandon);
- close();
- } else if (current != null) {
- current.sent = Math.min(current.sent, 0);
- }
+      close();
+    } else if (current != null) {
+      current.sent = Math.min(current.sent, 0);
+    }
   }
 
   /** Works until the budget is spent, credit runs out or those partitions have nothing pending. */
@@ -171,7 +175,11 @@ public final class SliceAggregator implements AutoCloseable {
       if (current == null || (current.sent >= 0 && !outbox.hasCredit(0))) {
         break;
       }
-      work += 1 + (current.sent < 0 ? aggregate(current, budgetRows - work, among) : send(current, outbox));
+      work +=
+          1
+              + (current.sent < 0
+                  ? aggregate(current, budgetRows - work, among)
+                  : send(current, outbox));
     }
     return work;
   }
@@ -184,7 +192,7 @@ public final class SliceAggregator implements AutoCloseable {
         fresh.members.add(partition);
         fresh.start = positionsOf(partition).firstPending();
         fresh.onlyForRestored = positionsOf(partition).take(1);
- extend(fresh, 1);
+        extend(fresh, 1);
         return fresh;
       }
     }
@@ -196,8 +204,8 @@ public final class SliceAggregator implements AutoCloseable {
     Partition partition = current.members.getLast();
     long from = current.end();
     current.length = length;
- current.earlierPositions = current.positions;
- current.earlierBytes = current.aggregates.bytes();
+    current.earlierPositions = current.positions;
+    current.earlierBytes = current.aggregates.bytes();
     current.positions += current.end() - from;
     HashRange all = HashRange.ofPartition(partition.number(), partitions);
     window.open(
@@ -216,28 +224,31 @@ public final class SliceAggregator implements AutoCloseable {
     int from = current.started / chains.size() * scratch.vectorRows();
     if (from < current.windowRows) {
       int count = Math.min(scratch.vectorRows(), current.windowRows - from);
-      chains.get(current.started++ % chains.size()).startInWindow(from, count, current.members.getLast());
+      chains
+          .get(current.started++ % chains.size())
+          .startInWindow(from, count, current.members.getLast());
       return 0;
     }
     if (window.endsGroup()) {
       current.aggregates.forgetRows();
       current.groupWork = 0;
-      
     }
     current.started = 0;
     current.windowRows = window.next();
     if (current.windowRows == 0 && !grow(current, among)) {
       unitable.removeAll(current.members);
- current.sent = 0;
+      current.sent = 0;
     }
     return current.windowRows;
   }
 
   /** A slice cannot end within a key, so only another plan can bound what a crash would cost. */
   private void watchForHub(Progress current) {
-    if (current.groupWork > limits.hubWork()
-        ) {
-      current.members.getLast().report(Hub.tooSlow(accumulation.store().name(), accumulation.table().key()));
+    if (current.groupWork > limits.hubWork()) {
+      current
+          .members
+          .getLast()
+          .report(Hub.tooSlow(accumulation.store().name(), accumulation.table().key()));
     }
   }
 
@@ -249,7 +260,8 @@ public final class SliceAggregator implements AutoCloseable {
       boolean doubles =
           current.start % (2 * current.length) == 0
               && hasRoom(current, more)
-              && (!current.onlyForRestored || positionsOf(last).take((int) (current.length + more)));
+              && (!current.onlyForRestored
+                  || positionsOf(last).take((int) (current.length + more)));
       if (doubles) {
         extend(current, 2 * current.length);
       }
@@ -260,7 +272,9 @@ public final class SliceAggregator implements AutoCloseable {
     for (Partition next : among) {
       SlicePositions positions = positionsOf(next);
       if (!current.members.contains(next)
-          && unitable.contains(next) && positions.firstPending() == 0 && positions.size() > 0
+          && unitable.contains(next)
+          && positions.firstPending() == 0
+          && positions.size() > 0
           && Slice.canUnite(current.members.size() + 1, partitions)
           && hasRoom(current, positions.size())) {
         current.members.add(next);
@@ -275,7 +289,8 @@ public final class SliceAggregator implements AutoCloseable {
   /** New groups only become rarer, so the last rate at which they came is an upper estimate. */
   private boolean hasRoom(Progress current, long morePositions) {
     long bytes = current.aggregates.bytes();
-    double bytesPerPosition = (double) (bytes - current.earlierBytes) / (current.positions - current.earlierPositions);
+    double bytesPerPosition =
+        (double) (bytes - current.earlierBytes) / (current.positions - current.earlierPositions);
     double factor = 1 + (double) morePositions / current.positions;
     return current.positions + morePositions <= limits.rows()
         && bytes + bytesPerPosition * morePositions <= limits.bytes()

@@ -1,9 +1,10 @@
 package org.accrete.runtime.state;
 
 import java.util.Arrays;
-import org.accrete.runtime.expression.ExactSum;
-import org.accrete.core.plan.Reduction;
 import org.accrete.core.memory.Rows;
+import org.accrete.core.plan.Reduction;
+import org.accrete.runtime.expression.ExactSum;
+
 /**
  * The counts or exact sums of one {@link Slice}'s distinct rows, by group. They are read as the
  * rows of {@link Reduction.Phase#PARTIAL}.
@@ -11,8 +12,8 @@ import org.accrete.core.memory.Rows;
 public final class PartialAggregates implements AutoCloseable {
   private final Reduction reduction;
   private final int width;
-  
-/** Each group's columns, and then its count. */
+
+  /** Each group's columns, and then its count. */
   private final Rows groups;
 
   private final RowHashIndex groupIndex;
@@ -35,7 +36,7 @@ public final class PartialAggregates implements AutoCloseable {
     this.reduction = reduction;
     this.width = width;
     groups = new Rows(scratch.memory, reduction.groupColumns() + 1);
- groupIndex = new RowHashIndex(groups, reduction.groupColumns(), scratch);
+    groupIndex = new RowHashIndex(groups, reduction.groupColumns(), scratch);
     recent = new RecentRows(width - reduction.groupColumns(), scratch);
     found = new int[scratch.vectorRows];
     fresh = new int[scratch.vectorRows];
@@ -110,12 +111,13 @@ public final class PartialAggregates implements AutoCloseable {
     int count = Math.min(found.length, (counts ? groups.size() : size()) - from);
     if (counts) {
       Arrays.setAll(found, i -> from + i);
-      groups.read(limb, from, count, amounts); Arrays.fill(into[limb], 0, count, ExactSum.COUNT);
+      groups.read(limb, from, count, amounts);
+      Arrays.fill(into[limb], 0, count, ExactSum.COUNT);
     } else {
       int first = from - groups.size();
       limbs.read(0, first, count, amounts);
       Arrays.setAll(found, i -> (int) amounts[i]);
-      
+
       limbs.read(1, first, count, into[limb]);
       limbs.read(2, first, count, amounts);
     }
@@ -129,7 +131,7 @@ public final class PartialAggregates implements AutoCloseable {
   @Override
   public void close() {
     groups.close();
-groupIndex.close();
+    groupIndex.close();
     recent.close();
     limbs.close();
     limbIndex.close();

@@ -1,10 +1,11 @@
 package org.accrete.runtime.state;
 
-import org.accrete.core.table.KeyColumns;
+import org.accrete.core.columns.SecretHash;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.Rows;
-import org.accrete.core.columns.SecretHash;
+import org.accrete.core.table.KeyColumns;
+
 /**
  * A set of rows that is emptied often, and so usually stays in the processor's cache. A row is the
  * number of its group and some further columns.
@@ -87,7 +88,9 @@ final class RecentRows implements AutoCloseable {
     return added;
   }
 
-  /** The next free slot, or -1 if the row is there. Rows from {@code known} on are in the vector. */
+  /**
+   * The next free slot, or -1 if the row is there. Rows from {@code known} on are in the vector.
+   */
   private int freeSlot(int start, int row, int known, int[] fresh) {
     for (int slot = start; ; slot = (slot + 1) & mask) {
       int other = slots.getInt(slot) - first;

@@ -2,14 +2,15 @@ package org.accrete.runtime.state;
 
 import java.util.Arrays;
 import java.util.List;
+
 /**
  * Names, in one number, the part of a table that a partial aggregate covers: a range of positions
  * in one partition, or several whole partitions.
  *
  * <p>Invariant: any two slices of one stage are disjoint, or one contains the other. A range's
  * length is a power of two that divides its start, and whole partitions are put together only in a
- * stage's first epoch, where each has one owner. In ascending order, a slice comes before those that
- * it contains.
+ * stage's first epoch, where each has one owner. In ascending order, a slice comes before those
+ * that it contains.
  */
 public final class Slice {
   private static final int LENGTH_BITS = 6;
@@ -25,7 +26,8 @@ public final class Slice {
   /** The range may reach beyond the partition's last position. */
   public static long ofRange(int partition, long start, long length) {
     if (Long.bitCount(length) != 1 || start % length != 0 || start + length > 1L << POSITION_BITS) {
-      throw new IllegalArgumentException("no slice has %d positions from %d".formatted(length, start));
+      throw new IllegalArgumentException(
+          "no slice has %d positions from %d".formatted(length, start));
     }
     return (firstOf(partition) + start) << LENGTH_BITS | Long.numberOfLeadingZeros(length);
   }

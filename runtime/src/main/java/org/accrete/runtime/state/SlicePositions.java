@@ -1,6 +1,7 @@
 package org.accrete.runtime.state;
 
 import org.accrete.core.table.HashRange;
+
 /**
  * Which of a partition's keys have been aggregated. Its range of hashes is cut into as many equal
  * positions as it has rows, and those are pending or stamped as a scan's rows would be.
@@ -52,6 +53,7 @@ public final class SlicePositions implements FactSource {
   public HashRange hashes(HashRange all, long from, long to) {
     long step = Long.divideUnsigned(all.last() - all.first(), size);
     return new HashRange(
-        from == 0 ? HashRange.ALL.first() : all.first() + from * step, to == size ? HashRange.ALL.last() : all.first() + to * step - 1);
+        from == 0 ? HashRange.ALL.first() : all.first() + from * step,
+        to == size ? HashRange.ALL.last() : all.first() + to * step - 1);
   }
 }

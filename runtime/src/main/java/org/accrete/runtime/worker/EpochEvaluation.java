@@ -1,6 +1,5 @@
 package org.accrete.runtime.worker;
 
-import org.accrete.runtime.schedule.SliceAggregator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,6 +33,7 @@ import org.accrete.runtime.progress.termination.BatchCounter;
 import org.accrete.runtime.progress.termination.WorkerActivity;
 import org.accrete.runtime.recovery.ReplayProgress;
 import org.accrete.runtime.schedule.DeltaScheduler;
+import org.accrete.runtime.schedule.SliceAggregator;
 import org.accrete.runtime.spill.SpillScheduler;
 import org.accrete.runtime.state.FrontierStats;
 import org.accrete.runtime.state.ScratchBuffers;
@@ -395,7 +395,8 @@ final class EpochEvaluation implements AutoCloseable {
   }
 
   private void updateReplayProgress() {
-    long fired = deltaScheduler.fired() + aggregators.stream().mapToLong(SliceAggregator::fired).sum();
+    long fired =
+        deltaScheduler.fired() + aggregators.stream().mapToLong(SliceAggregator::fired).sum();
     replay.fired(fired - firedAndReported);
     firedAndReported = fired;
   }

@@ -1,17 +1,18 @@
 package org.accrete.runtime.worker;
 
-import org.accrete.runtime.operator.Accumulation;
 import java.util.ArrayList;
-import org.accrete.core.memory.HeapBudget;
 import java.util.List;
-import org.accrete.runtime.operator.OperatorChain;
-import org.accrete.runtime.partition.Partition;
-import org.accrete.runtime.operator.PipelineCounters;
-import org.accrete.runtime.state.ScratchBuffers;
-import org.accrete.runtime.schedule.SliceAggregator;
-import org.accrete.runtime.schedule.SliceLimits;
+import org.accrete.core.memory.HeapBudget;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
+import org.accrete.runtime.operator.Accumulation;
+import org.accrete.runtime.operator.OperatorChain;
+import org.accrete.runtime.operator.PipelineCounters;
+import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.schedule.SliceAggregator;
+import org.accrete.runtime.schedule.SliceLimits;
+import org.accrete.runtime.state.ScratchBuffers;
+
 /**
  * Keeps one worker's {@link SliceAggregator}s from epoch to epoch, so that a fault elsewhere does
  * not cost it the slices that it is working on.
@@ -25,7 +26,11 @@ final class SliceAggregators implements AutoCloseable {
   private List<Partition> owned = List.of();
   private long heapBytes;
 
-  SliceAggregators(WorkerContext context, ScratchBuffers scratch, PipelineCounters counters, HeapBudget.Account heap) {
+  SliceAggregators(
+      WorkerContext context,
+      ScratchBuffers scratch,
+      PipelineCounters counters,
+      HeapBudget.Account heap) {
     this.context = context;
     this.scratch = scratch;
     this.counters = counters;
@@ -40,7 +45,10 @@ final class SliceAggregators implements AutoCloseable {
     }
     owned = partitions;
     if (aggregators.isEmpty()) {
-      assignment.fragmentedPlan.accumulations().forEach(each -> aggregators.add(open(each, assignment)));
+      assignment
+          .fragmentedPlan
+          .accumulations()
+          .forEach(each -> aggregators.add(open(each, assignment)));
     }
     aggregators.forEach(each -> each.beginEpoch(partitions, assignment.order.rewinds()));
     return List.copyOf(aggregators);
@@ -54,7 +62,14 @@ final class SliceAggregators implements AutoCloseable {
             assignment.orders.placement().size(),
             (fragment, sink, window) ->
                 new OperatorChain(
-                    assignment.order.plan(), fragment, scratch.vectorRows(), sink, assignment.symbols, counters, this::chargeHeap, window),
+                    assignment.order.plan(),
+                    fragment,
+                    scratch.vectorRows(),
+                    sink,
+                    assignment.symbols,
+                    counters,
+                    this::chargeHeap,
+                    window),
             scratch,
             SliceLimits.of(context.limits(), scratch.memory, sharers),
             context.scheduler()::nanos);

@@ -196,7 +196,9 @@ final class StageTask implements AutoCloseable {
             assignment,
             worker,
             partitions.values(),
-            replay, slices, memory,
+            replay,
+            slices,
+            memory,
             scratch,
             counters,
             sharedCredit);

@@ -1,36 +1,39 @@
 package org.accrete.runtime.output;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.accrete.core.memory.NativeMemory;
-import org.accrete.runtime.state.PartialAggregates;
-import java.util.Random;
-import org.accrete.core.plan.Reduction;
-import org.accrete.core.memory.Rows;
-import org.accrete.runtime.state.ScratchBuffers;
-import java.util.Set;
-import org.accrete.runtime.state.Slice;
-import java.util.stream.Stream;
-import org.accrete.core.columns.SymbolDictionary;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import org.accrete.core.columns.Type;
-import org.accrete.core.columns.Values;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import java.util.function.BooleanSupplier;
+
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.columns.Values;
+import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.memory.Rows;
+import org.accrete.core.plan.Reduction;
+import org.accrete.runtime.state.PartialAggregates;
+import org.accrete.runtime.state.ScratchBuffers;
+import org.accrete.runtime.state.Slice;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slices are aggregated, and their partial aggregates totalled, as replays would leave them. */
 class PartialAggregatesTest {
-  private static final Reduction COUNT = new Reduction(Reduction.Function.COUNT, Type.NUMBER, 1, Reduction.Phase.TOTAL);
-  private static final Reduction SUM = new Reduction(Reduction.Function.SUM, Type.FLOAT, 1, Reduction.Phase.TOTAL);
+  private static final Reduction COUNT =
+      new Reduction(Reduction.Function.COUNT, Type.NUMBER, 1, Reduction.Phase.TOTAL);
+  private static final Reduction SUM =
+      new Reduction(Reduction.Function.SUM, Type.FLOAT, 1, Reduction.Phase.TOTAL);
   private static final int PARTITIONS = 3;
   private static final int POSITIONS = 16;
   private static final int VECTOR_ROWS = 8;
@@ -50,8 +53,11 @@ class PartialAggregatesTest {
       Map<Long, BigDecimal> totals = new TreeMap<>();
       for (int i = 0; i < 150; i++) {
         double value = Math.scalb(random.nextGaussian(), random.nextInt(-1070, 1000) / (1 + seed));
-        rows.add(new Row(random.nextInt(PARTITIONS), random.nextInt(POSITIONS), random.nextInt(9), value));
-        totals.merge(rows.getLast().group(), sums ? new BigDecimal(value) : BigDecimal.ONE, BigDecimal::add);
+        rows.add(
+            new Row(
+                random.nextInt(PARTITIONS), random.nextInt(POSITIONS), random.nextInt(9), value));
+        totals.merge(
+            rows.getLast().group(), sums ? new BigDecimal(value) : BigDecimal.ONE, BigDecimal::add);
       }
       received.clear();
       boolean unitedInFull = random.nextBoolean();
@@ -67,7 +73,8 @@ class PartialAggregatesTest {
         }
       }
       Map<Long, Long> expected = new TreeMap<>();
-      totals.forEach((group, total) -> expected.put(group, sums ? Values.ofFloat(total.doubleValue()) : total.longValue()));
+      totals.forEach((group, total) ->
+          expected.put(group, sums ? Values.ofFloat(total.doubleValue()) : total.longValue()));
       assertEquals(expected, total(reduction), "seed " + seed);
     }
   }
@@ -96,7 +103,8 @@ class PartialAggregatesTest {
       int length = 1 << random.nextInt(1 + Integer.numberOfTrailingZeros(start | POSITIONS));
       List<Row> within =
           rows.stream()
-              .filter(row -> row.partition() == partition && row.position() / length == start / length)
+              .filter(
+                  row -> row.partition() == partition && row.position() / length == start / length)
               .toList();
       send(reduction, Slice.ofRange(partition, start, length), within, arrives);
       end += length;
@@ -105,7 +113,8 @@ class PartialAggregatesTest {
 
   /** Every row is derived twice. */
   private void send(Reduction reduction, long slice, List<Row> rows, BooleanSupplier arrives) {
-    ScratchBuffers scratch = new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), VECTOR_ROWS);
+    ScratchBuffers scratch =
+        new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), VECTOR_ROWS);
     try (PartialAggregates aggregates = new PartialAggregates(reduction, 2, scratch)) {
       for (Row row : Stream.concat(rows.stream(), rows.stream()).toList()) {
         aggregates.add(new long[][] {{row.group()}, {Values.ofFloat(row.value())}}, 1);
@@ -115,7 +124,8 @@ class PartialAggregatesTest {
         count = aggregates.read(from, slice, columns);
         IntStream.range(0, count)
             .filter(_ -> arrives.getAsBoolean())
-            .forEach(row -> received.add(Arrays.stream(columns).mapToLong(column -> column[row]).toArray()));
+            .forEach(row ->
+                received.add(Arrays.stream(columns).mapToLong(column -> column[row]).toArray()));
       }
     }
   }
@@ -124,7 +134,8 @@ class PartialAggregatesTest {
     try (Rows reduced = new Rows(new NativeMemory(), 3)) {
       GroupAggregator aggregator = new GroupAggregator(reduction, widthOf(reduction), 0, reduced);
       for (long[] row : received) {
-        aggregator.add(Arrays.stream(row).mapToObj(value -> new long[] {value}).toArray(long[][]::new), 1);
+        aggregator.add(
+            Arrays.stream(row).mapToObj(value -> new long[] {value}).toArray(long[][]::new), 1);
       }
       aggregator.finish();
       Map<Long, Long> totals = new TreeMap<>();

@@ -1,17 +1,17 @@
 package org.accrete.verification.reference;
 
-import java.util.Collections;
-import java.util.stream.IntStream;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static org.accrete.verification.reference.StageInterpreter.pick;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.compiler.program.Literal.Aggregate.Function;
 import org.accrete.core.columns.SymbolDictionary;
@@ -98,7 +98,8 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
     if (reduction.phase() == Reduction.Phase.PARTIAL) {
       for (long each : bits) {
         Value number = Value.of((long) partition << Integer.SIZE | rows.size());
-        rows.add(extended(reduction.hasLimbs() ? extended(key, number) : key, number, Value.of(each)));
+        rows.add(
+            extended(reduction.hasLimbs() ? extended(key, number) : key, number, Value.of(each)));
       }
       return rows;
     }
@@ -109,7 +110,11 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
       return List.of(
           extended(key, Aggregates.of(function, type, values).orElseThrow(), Value.of(0)));
     } catch (UndefinedValue _) {
-      Value zero = Value.decode(reduction.reducedTypes(Collections.nCopies(key.size(), type)).get(key.size()), 0, symbols);
+      Value zero =
+          Value.decode(
+              reduction.reducedTypes(Collections.nCopies(key.size(), type)).get(key.size()),
+              0,
+              symbols);
       return List.of(extended(key, zero, Value.of(1)));
     }
   }

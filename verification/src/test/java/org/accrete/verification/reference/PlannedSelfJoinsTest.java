@@ -1,8 +1,5 @@
 package org.accrete.verification.reference;
 
-import org.accrete.core.plan.Route;
-import org.accrete.core.plan.Step;
-import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,12 +13,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
 import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Route;
 import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Step;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +39,14 @@ class PlannedSelfJoinsTest {
         .parallel()
         .forEach(seed -> new Trial(seed).run(titles));
     for (String expected :
-        List.of("counts over member", "join of member", "confirmed candidates for picked", "counts over member in place", "counts over member in place with 2 tables", "counts of tally in place", "sum in weight in place")) {
+        List.of(
+            "counts over member",
+            "join of member",
+            "confirmed candidates for picked",
+            "counts over member in place",
+            "counts over member in place with 2 tables",
+            "counts of tally in place",
+            "sum in weight in place")) {
       assertTrue(
           titles.stream().anyMatch(title -> title.contains(expected)),
           expected + " was never planned: " + titles);
@@ -60,7 +67,8 @@ class PlannedSelfJoinsTest {
       InterpretedQuery query =
           new InterpretedQuery(
               1 + random.nextInt(3),
-              new PlannerThresholds(pick(0, 40), pick(3, 999), pick(0, 999), 0, pick(0, 2), pick(0, 2)),
+              new PlannerThresholds(
+                  pick(0, 40), pick(3, 999), pick(0, 999), 0, pick(0, 2), pick(0, 2)),
               random);
       inputs.put("member", members());
       query.load("member", Collections.nCopies(3, Type.NUMBER), inputs.get("member"));
@@ -83,9 +91,20 @@ class PlannedSelfJoinsTest {
 
     private static Stream<String> accumulations(StagePlan stage) {
       return stage.pipelines().stream()
-          .flatMap(pipeline -> pipeline.steps().getLast() instanceof Step.Accumulate last
-               ? Stream.of("%s in place with %d tables".formatted(stage.stores().get(last.store()).name(), 1 + pipeline.steps().stream().filter(step -> step instanceof Step.Probe probe && stage.input(probe.table()).route() instanceof Route.Everywhere).count()))
-               : Stream.empty());
+          .flatMap(pipeline ->
+              pipeline.steps().getLast() instanceof Step.Accumulate last
+                  ? Stream.of(
+                      "%s in place with %d tables"
+                          .formatted(
+                              stage.stores().get(last.store()).name(),
+                              1
+                                  + pipeline.steps().stream()
+                                      .filter(step ->
+                                          step instanceof Step.Probe probe
+                                              && stage.input(probe.table()).route()
+                                                  instanceof Route.Everywhere)
+                                      .count()))
+                  : Stream.empty());
     }
 
     /** A particle may be in no halo, or in two. */
@@ -125,7 +144,9 @@ class PlannedSelfJoinsTest {
                   mark,
                   pick("", "", ".output shared"),
                   pick("", "", ".output link"),
-                  pick("min", "max"), pick(1, 2), pick(0, 3)));
+                  pick("min", "max"),
+                  pick(1, 2),
+                  pick(0, 3)));
       for (int rules = pick(1, 2); rules > 0; rules--) {
         text.append(
             "shared(%s, %s, %s) :- %s, %s, %s%s.\n"
@@ -140,11 +161,19 @@ class PlannedSelfJoinsTest {
       }
       for (int rules = pick(1, 2); rules > 0; rules--) {
         text.append(
-            "tally(%s) :- %s, %s.\n".formatted(pick("a, p", "a, p", "a % 2, p", "p, a", "h, s"), member("p", "s", "h"), earlier()));
+            "tally(%s) :- %s, %s.\n"
+                .formatted(
+                    pick("a, p", "a, p", "a % 2, p", "p, a", "h, s"),
+                    member("p", "s", "h"),
+                    earlier()));
       }
       return text
           + "weight(h, n) :- %s, n = sum %s : { %s, %s }.\n"
-              .formatted(pick("start(h)", member("_", "_", "h")), pick("a", "p", "s - 3"), member("p", "s", "h"), earlier())
+              .formatted(
+                  pick("start(h)", member("_", "_", "h")),
+                  pick("a", "p", "s - 3"),
+                  member("p", "s", "h"),
+                  earlier())
           + "link(h, a) :- shared(_, h, a, n), n >= %d.\n".formatted(pick(1, 2, 3))
           + pick("traced(a, a) :- link(_, a).\n", "traced(g, a) :- traced(g, h), link(h, a).\n")
           + "picked(g, p, %s) :- start(g), %s, %s, %s.\n"
@@ -165,8 +194,8 @@ class PlannedSelfJoinsTest {
           member("p", "s - 1", "a"),
           member("p", "s - 2", "a"),
           member("p", "t", "a") + ", s = t + 1",
- member("p", "t", "a") + ", previous(t, s)",
- member("p", "t", "a") + ", previous(t, u), previous(u, s), !" + member("p", "u", "_"),
+          member("p", "t", "a") + ", previous(t, s)",
+          member("p", "t", "a") + ", previous(t, u), previous(u, s), !" + member("p", "u", "_"),
           member("p", "t", "a") + ", t < s, t >= s - 2",
           member("p", "s - 2", "a") + ", !" + member("p", "s - 1", "_"));
     }

@@ -1,6 +1,5 @@
 package org.accrete.verification.reference;
 
-import org.accrete.core.plan.Reduction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -27,6 +26,7 @@ import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
@@ -145,7 +145,10 @@ final class StageInterpreter {
     List<Value> part = new ArrayList<>(derived.subList(0, reduction.groupColumns()));
     part.addAll(Collections.nCopies(reduction.hasLimbs() ? 2 : 1, Value.of(accumulated.size())));
     part.add(Value.of(reduction.hasLimbs() ? derived.getLast().encode(symbols) : 0));
-    apply(new Step.Emit(step.store(), IntStream.range(0, part.size()).boxed().toList()), partition, part);
+    apply(
+        new Step.Emit(step.store(), IntStream.range(0, part.size()).boxed().toList()),
+        partition,
+        part);
   }
 
   private List<List<Value>> attempt(Pipeline pipeline, Step step, int partition, List<Value> row) {
@@ -214,7 +217,8 @@ final class StageInterpreter {
         }
         yield List.of(row);
       }
-      case Step.Exchange _, Step.Aggregate _, Step.Accumulate _ -> throw new IllegalArgumentException("not a simple step");
+      case Step.Exchange _, Step.Aggregate _, Step.Accumulate _ ->
+          throw new IllegalArgumentException("not a simple step");
     };
   }
 

@@ -1,11 +1,11 @@
 package org.accrete.compiler.planner.passes;
 
-import org.accrete.compiler.planner.logical.CanonicalForm;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.CanonicalForm;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
@@ -38,15 +38,23 @@ final class DropImpliedGuards implements Pass {
         Definition reader = second.definitions().getFirst();
         List<Stratum> others = Lists.minus(recursions, second);
         changed.add(
-            reader.rewriteClauses(clause -> List.of(rewrite(clause, reader, others, program, statistics))));
+            reader.rewriteClauses(
+                clause -> List.of(rewrite(clause, reader, others, program, statistics))));
       }
     }
     return program.with(changed);
   }
 
   private static Clause rewrite(
-      Clause clause, Definition reader, List<Stratum> others, LogicalProgram program, ProgramStatistics statistics) {
-    List<String> derived = Lists.minus(clause.relationsRead(), reader.name()).stream().filter(name -> program.find(name).isPresent()).toList();
+      Clause clause,
+      Definition reader,
+      List<Stratum> others,
+      LogicalProgram program,
+      ProgramStatistics statistics) {
+    List<String> derived =
+        Lists.minus(clause.relationsRead(), reader.name()).stream()
+            .filter(name -> program.find(name).isPresent())
+            .toList();
     for (Stratum first : others) {
       for (Goal.Match use : clause.matches(derived)) {
         Definition steps = program.definition(use.atom().relation());
@@ -69,7 +77,9 @@ final class DropImpliedGuards implements Pass {
 
   /** The guard, if the relation is a filter of one finished relation and nothing else. */
   private static Optional<Goal.Match> guardOf(Definition steps, Stratum first) {
-    if (steps.merge() != Merge.SET || !(steps.method() instanceof Definition.Fixpoint) || steps.clauses().size() != 1) {
+    if (steps.merge() != Merge.SET
+        || !(steps.method() instanceof Definition.Fixpoint)
+        || steps.clauses().size() != 1) {
       return Optional.empty();
     }
     Clause step = steps.clauses().getFirst();
@@ -123,13 +133,18 @@ final class DropImpliedGuards implements Pass {
           .map(atom -> atom.only(given::contains).rename(each -> values.get(given.indexOf(each))))
           .ifPresent(sufficient::add);
     }
-    return clause.atoms().stream().anyMatch(atom -> sufficient.stream().anyMatch(atom::implies)
-        || (atom.relation().equals(steps.name()) && atom.variables().containsAll(values)
-            && feedsGuard(steps.clauses().getFirst(), atom.columnsOf(values), guard, guarded)));
+    return clause.atoms().stream()
+        .anyMatch(atom ->
+            sufficient.stream().anyMatch(atom::implies)
+                || (atom.relation().equals(steps.name())
+                    && atom.variables().containsAll(values)
+                    && feedsGuard(
+                        steps.clauses().getFirst(), atom.columnsOf(values), guard, guarded)));
   }
 
   /** Whether the guard is made from these columns of the step, by an inlined copy of its clause. */
-  private static boolean feedsGuard(Clause step, List<Integer> columns, Atom guard, Definition guarded) {
+  private static boolean feedsGuard(
+      Clause step, List<Integer> columns, Atom guard, Definition guarded) {
     String projection = CanonicalForm.of(step.deriving("", step.head().at(columns)));
     return guarded.clauses().stream()
         .map(source -> source.deriving("", source.head().at(guard.columns())))

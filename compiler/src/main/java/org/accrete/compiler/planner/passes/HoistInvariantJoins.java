@@ -161,7 +161,8 @@ final class HoistInvariantJoins implements Pass {
     List<Goal> keys =
         clause.body().stream()
             .filter(goal -> goal instanceof Goal.Define && !goal.reads().isEmpty())
-            .filter(goal -> tables.stream().anyMatch(atom -> atom.variables().containsAll(goal.binds())))
+            .filter(goal ->
+                tables.stream().anyMatch(atom -> atom.variables().containsAll(goal.binds())))
             .toList();
     List<Goal> joined = Goal.evaluable(Lists.concat(tables, keys));
     List<Register> key =
@@ -190,8 +191,11 @@ final class HoistInvariantJoins implements Pass {
   /** Whether the join is expected to have not many more rows than an input of this size. */
   static boolean growsLittle(List<Goal> join, double inputRows, ProgramStatistics statistics) {
     boolean isKnown =
-        join.stream().flatMap(Goal::relationsRead).allMatch(name -> statistics.input(name).isPresent());
-    return statistics.estimate(join).rows() <= inputRows * MOST_GROWTH * (isKnown ? 1 : ESTIMATE_MARGIN);
+        join.stream()
+            .flatMap(Goal::relationsRead)
+            .allMatch(name -> statistics.input(name).isPresent());
+    return statistics.estimate(join).rows()
+        <= inputRows * MOST_GROWTH * (isKnown ? 1 : ESTIMATE_MARGIN);
   }
 
   /** The estimate of a key of several columns cannot see that it repeats, but a sample may. */
@@ -234,7 +238,8 @@ final class HoistInvariantJoins implements Pass {
       Definition counted, List<Split> splits, String counts) {
     List<Clause> witnesses =
         splits.stream()
-            .map(split -> split.clause().with(Atom.of(counts, split.witnessRow()), split.joined()).unified())
+            .map(split ->
+                split.clause().with(Atom.of(counts, split.witnessRow()), split.joined()).unified())
             .toList();
     Split first = splits.getFirst();
     Clause clause = first.clause();

@@ -1,12 +1,13 @@
 package org.accrete.compiler.planner.passes;
 
-import org.accrete.compiler.planner.logical.Atom;
-import org.accrete.compiler.planner.logical.Clause;
-import org.accrete.compiler.planner.logical.Goal;
 import java.util.List;
 import java.util.function.Predicate;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.core.plan.Expression.Register;
+
 /**
  * Finds the small relations through which a clause joins large inputs, as {@code previous} does in
  * {@code member(p, t, h), previous(s, t), member(p, s, a)}. Like the equation {@code s = t - 1},
@@ -43,7 +44,8 @@ final class LookupTables {
   private static boolean connectsAtoms(List<Goal> part, List<Atom> atoms) {
     List<Register> shared =
         Goal.boundBy(part).stream()
-            .filter(variable -> atoms.stream().anyMatch(atom -> atom.variables().contains(variable)))
+            .filter(
+                variable -> atoms.stream().anyMatch(atom -> atom.variables().contains(variable)))
             .toList();
     return !shared.isEmpty()
         && atoms.stream().noneMatch(atom -> atom.variables().containsAll(shared));

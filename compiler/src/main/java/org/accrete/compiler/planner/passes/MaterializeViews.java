@@ -1,18 +1,16 @@
 package org.accrete.compiler.planner.passes;
 
-import org.accrete.compiler.planner.logical.Lists;
-import java.util.Optional;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
-import org.accrete.compiler.planner.logical.CanonicalForm;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.compiler.planner.logical.StructuralIdentity;
@@ -68,7 +66,8 @@ final class MaterializeViews implements Pass {
             .allMatch(clause ->
                 isJoinWithoutConstants(clause)
                     && joinsOnlyLargeInputs(clause, statistics)
-                    && HoistInvariantJoins.growsLittle(clause.body(), statistics.largest(read), statistics));
+                    && HoistInvariantJoins.growsLittle(
+                        clause.body(), statistics.largest(read), statistics));
   }
 
   private static boolean joinsOnlyLargeInputs(Clause clause, ProgramStatistics statistics) {
@@ -87,7 +86,8 @@ final class MaterializeViews implements Pass {
   }
 
   /** A count is grouped as it is sealed, so that the view is the table that the stage writes. */
-  private static Optional<Definition> viewOf(Definition relation, LogicalProgram program, ProgramStatistics statistics) {
+  private static Optional<Definition> viewOf(
+      Definition relation, LogicalProgram program, ProgramStatistics statistics) {
     boolean counts = relation.merge() == Merge.COUNT;
     Definition view =
         counts
@@ -100,7 +100,8 @@ final class MaterializeViews implements Pass {
         relation.relationsRead().stream().filter(statistics::isLargeInput).sorted().toList();
     String label =
         (counts ? "counts over " : "join of ") + RelationNames.label(String.join(" and ", read));
-    return ViewIdentity.of(view, program, statistics).map(identity -> cached(view, identity, label));
+    return ViewIdentity.of(view, program, statistics)
+        .map(identity -> cached(view, identity, label));
   }
 
   private static Definition cached(Definition view, ViewIdentity identity, String label) {

@@ -1,22 +1,23 @@
 package org.accrete.compiler.planner.passes;
 
-import org.accrete.compiler.planner.logical.CanonicalForm;
-import org.accrete.compiler.planner.logical.Clause;
-import org.accrete.compiler.planner.logical.Definition;
 import java.util.HashMap;
 import java.util.List;
-import org.accrete.compiler.planner.logical.Lists;
-import org.accrete.compiler.planner.logical.LogicalProgram;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.accrete.compiler.planner.analysis.ProgramStatistics;
-import org.accrete.compiler.planner.statistics.RelationSource;
-import org.accrete.compiler.planner.statistics.RelationStats;
 import java.util.Set;
-import org.accrete.compiler.planner.logical.StructuralIdentity;
 import java.util.TreeSet;
 import java.util.UUID;
+import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.logical.CanonicalForm;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.LogicalProgram;
+import org.accrete.compiler.planner.logical.StructuralIdentity;
+import org.accrete.compiler.planner.statistics.RelationSource;
+import org.accrete.compiler.planner.statistics.RelationStats;
+
 /**
  * What a relation is to every query: its definition, and those of all that it reads, down to stored
  * tables and to facts. No name that a program chose is part of it.

@@ -106,7 +106,8 @@ public final class AccessPathEnumerator {
   /** Every way to start such a clause by scanning one of its atoms. */
   List<PartialPlan> scans(Clause clause) {
     return Lists.ofKind(Goal.Match.class, clause.body()).stream()
-        .map(match -> new ScanEnumerator(clause, match, statsOf(match.atom()), indexes, this::buildCost))
+        .map(match ->
+            new ScanEnumerator(clause, match, statsOf(match.atom()), indexes, this::buildCost))
         .flatMap(scans -> scans.all().stream())
         .toList();
   }

@@ -1,23 +1,23 @@
 package org.accrete.compiler.planner.stage;
 
-import org.accrete.core.plan.Expression.Register;
-
-import org.accrete.compiler.planner.logical.Clause;
 import java.util.Comparator;
-import org.accrete.compiler.planner.logical.Definition;
-import org.accrete.compiler.planner.statistics.Index;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.accrete.compiler.planner.logical.Lists;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.statistics.Index;
+import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Route;
+
 /**
  * Plans a count or a sum so that its rows are reduced where they are made. That takes one index
- * from which every clause can run without an exchange, and whose key is among the columns that
- * tell the rows apart: see {@link Step.Accumulate}.
+ * from which every clause can run without an exchange, and whose key is among the columns that tell
+ * the rows apart: see {@link Step.Accumulate}.
  */
 public final class PartialAggregation {
   /** An index that is scanned, and the columns of the head that get its key. */
@@ -46,7 +46,8 @@ public final class PartialAggregation {
         rows.clauses().stream().map(clause -> localPlans(clause, accessPaths, few)).toList();
     return options.getFirst().keySet().stream()
         .filter(start -> options.stream().allMatch(plans -> plans.containsKey(start)))
-        .map(start -> options.stream().map(plans -> Objects.requireNonNull(plans.get(start))).toList())
+        .map(start ->
+            options.stream().map(plans -> Objects.requireNonNull(plans.get(start))).toList())
         .min(Comparator.comparingDouble(PartialAggregation::cost))
         .filter(plans -> cost(plans) <= costOfSendingRows(rows, accessPaths));
   }
@@ -57,7 +58,7 @@ public final class PartialAggregation {
     Map<Start, PartialPlan> plans = new LinkedHashMap<>();
     for (PartialPlan scan : accessPaths.scans(clause)) {
       List<Register> key = scan.runs();
-      if (key.isEmpty() || !head.containsAll(key) ) {
+      if (key.isEmpty() || !head.containsAll(key)) {
         continue;
       }
       Index index = scan.indexes().getFirst();
@@ -77,7 +78,8 @@ public final class PartialAggregation {
 
   /** A partition is then a range of the key's hashes, which can be cut into slices. */
   private static boolean isRoutedByKey(Index index) {
-    return index.table().route().equals(new Route.Hashed(index.table().key())) && index.base().isEmpty();
+    return index.table().route().equals(new Route.Hashed(index.table().key()))
+        && index.base().isEmpty();
   }
 
   private static double cost(List<PartialPlan> plans) {

@@ -275,7 +275,9 @@ final class PartialPlan {
     }
   }
 
-  /** Computes what was put off, and adds the pipelines, whose last step takes the head's registers. */
+  /**
+   * Computes what was put off, and adds the pipelines, whose last step takes the head's registers.
+   */
   void finish(StageBuilder stage, Function<List<Integer>, Step> last) {
     evaluateRemainingGoals();
     steps.add(last.apply(registersOf(clause.head().variables())));

@@ -1,7 +1,5 @@
 package org.accrete.compiler.planner.stage;
 
-import org.accrete.core.plan.Reduction;
-import org.accrete.core.plan.Step;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,9 +18,11 @@ import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Source;
+import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Store.Merge;
 
@@ -180,7 +180,8 @@ public final class RecursiveGroupPlanner {
     for (PartialPlan partial : partials) {
       int store = Objects.requireNonNull(intakes.get(partial.clause().head().relation()));
       partial.finish(
-          stage, head -> accumulates ? new Step.Accumulate(store, head) : new Step.Emit(store, head));
+          stage,
+          head -> accumulates ? new Step.Accumulate(store, head) : new Step.Emit(store, head));
     }
   }
 

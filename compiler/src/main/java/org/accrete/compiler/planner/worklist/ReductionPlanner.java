@@ -1,6 +1,5 @@
 package org.accrete.compiler.planner.worklist;
 
-import org.accrete.core.plan.Seal;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -15,6 +14,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store.Merge;
 
 /**

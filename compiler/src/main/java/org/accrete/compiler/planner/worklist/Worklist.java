@@ -1,6 +1,5 @@
 package org.accrete.compiler.planner.worklist;
 
-import org.accrete.compiler.planner.stage.PartialAggregation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,6 +20,7 @@ import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.stage.AccessPathEnumerator;
 import org.accrete.compiler.planner.stage.ClauseEstimate;
 import org.accrete.compiler.planner.stage.JoinOrderRegret;
+import org.accrete.compiler.planner.stage.PartialAggregation;
 import org.accrete.compiler.planner.stage.RecursiveGroupPlanner;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.planner.statistics.Index;
@@ -184,7 +184,8 @@ public final class Worklist {
       return false;
     }
     Job job = job(List.of(rows), read);
-    return PartialAggregation.applies(job.group().getFirst(), accessPaths(job, new IndexCatalogue(context)), context);
+    return PartialAggregation.applies(
+        job.group().getFirst(), accessPaths(job, new IndexCatalogue(context)), context);
   }
 
   /** The most rows that any of the relations is known to have. */

@@ -1,18 +1,19 @@
 package org.accrete.verification.simulator.drills;
 
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
 import java.util.ArrayList;
-import org.accrete.verification.simulator.DrillCluster;
-import org.accrete.verification.simulator.DrillSettings;
-import org.accrete.verification.programs.Example;
-import org.accrete.verification.programs.ExampleSize;
-import org.accrete.verification.simulator.FaultType;
 import java.util.List;
 import java.util.Map;
 import org.accrete.control.state.RunningStage;
-import org.accrete.verification.programs.SeededRandom;
 import org.accrete.core.plan.Step;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.ExampleSize;
+import org.accrete.verification.programs.SeededRandom;
 import org.accrete.verification.reference.Value;
-import static org.accrete.verification.simulator.world.Timeline.SECOND;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
+import org.accrete.verification.simulator.FaultType;
 
 /** Faults while counts and sums are made in slices, where the rows lie. */
 final class AggregateDrills {
@@ -24,17 +25,14 @@ final class AggregateDrills {
       .output total
       """;
 
-  private static final String HANDED_ON =
-      """
-      .decl total(later: number, earlier: number, count particle: number)
-      total(h, a, p) :- member(p, s, h), member(p, s - 1, a).
-      total(h, a, p) :- member(p, s, h), !member(p, s - 1, _), member(p, s - 2, a).
-      """;
-
   /** In each, a slice that is left out or counted twice changes the answer. */
   private static final List<String> AGGREGATES =
       List.of(
-          HANDED_ON,
+          """
+          .decl total(later: number, earlier: number, count particle: number)
+          total(h, a, p) :- member(p, s, h), member(p, s - 1, a).
+          total(h, a, p) :- member(p, s, h), !member(p, s - 1, _), member(p, s - 2, a).
+          """,
           """
           .decl total(later: symbol, earlier: number, count particle: number)
           total(to_string(h % 3), a % 2, p) :- member(p, s, h), member(p, s + 1, a).
@@ -55,7 +53,10 @@ final class AggregateDrills {
 
   static final List<Drill> ALL =
       List.of(
-          new Drill("SLICES_CUT_AFRESH", DrillSettings.slow(5).withVectorsOf(16), AggregateDrills::slicesCutAfresh),
+          new Drill(
+              "SLICES_CUT_AFRESH",
+              DrillSettings.slow(5).withVectorsOf(16),
+              AggregateDrills::slicesCutAfresh),
           new Drill(
               "UNITED_PARTITIONS_PART",
               DrillSettings.slow(5).withVectorsOf(16),
@@ -64,7 +65,10 @@ final class AggregateDrills {
               "HOST_LOST_AMONG_SLICES",
               DrillSettings.slow(8).withTwoNodesPerHost(),
               AggregateDrills::hostLostLate),
-          new Drill("CRASH_IN_THE_SLICE_OF_A_HUB", DrillSettings.slow(5), AggregateDrills::inTheSliceOfAHub));
+          new Drill(
+              "CRASH_IN_THE_SLICE_OF_A_HUB",
+              DrillSettings.slow(5),
+              AggregateDrills::inTheSliceOfAHub));
 
   private AggregateDrills() {}
 
@@ -74,7 +78,8 @@ final class AggregateDrills {
     long query = submitAndAwaitSlices(cluster, job(random.pick(AGGREGATES), members(random, 700)));
     for (int crashes = 0; crashes < 3 && isAccumulating(cluster); crashes++) {
       cluster.advance(random.between(2, 9) * SECOND);
-      cluster.inject(random.oneOf(FaultType.KILL, FaultType.PAUSE), random.pick(cluster.nodes()), 2 * SECOND);
+      cluster.inject(
+          random.oneOf(FaultType.KILL, FaultType.PAUSE), random.pick(cluster.nodes()), 2 * SECOND);
     }
     cluster.finish(query);
   }
@@ -89,7 +94,13 @@ final class AggregateDrills {
   }
 
   static void hostLostLate(DrillCluster cluster) {
-    crashLate(cluster, job(HANDED_ON, members(cluster.random(), 5_000)));
+    String rules =
+        """
+        .decl total(later: number, earlier: number, count particle: number)
+        total(h, a, p) :- member(p, s, h), k = range(0, TRIES), member(p, s - 1 - 16 * k, a).
+        """;
+    Map<String, List<List<Value>>> input = Map.of("member", members(cluster.random(), 700));
+    crashLate(cluster, DrillPrograms.withRepeatedWork(DECLARATIONS + rules, input, 16));
   }
 
   /** One particle is too small for the planner to see, but its pairs of rows take minutes. */
@@ -113,7 +124,8 @@ final class AggregateDrills {
     long query = cluster.submitAgain(first);
     cluster.advance((long) (undisturbed * SECOND) * cluster.random().between(60, 95) / 100);
     cluster.inject(FaultType.POWER_CUT, cluster.random().pick(cluster.nodes()), 5 * SECOND);
-    cluster.assertAtMost("seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, MINUTE);
+    cluster.assertAtMost(
+        "seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, MINUTE);
   }
 
   private static long submitAndAwaitSlices(DrillCluster cluster, Example job) {
@@ -140,7 +152,8 @@ final class AggregateDrills {
     for (int particle = 0; particle < particles; particle++) {
       for (int snapshot = 0; snapshot < 16; snapshot++) {
         for (int haloes = random.chance(0.1) ? random.oneOf(0, 0, 2) : 1; haloes > 0; haloes--) {
-          int halo = snapshot * 100 + (random.chance(0.2) ? random.between(0, 3) : particle / 2 % 4);
+          int halo =
+              snapshot * 100 + (random.chance(0.2) ? random.between(0, 3) : particle / 2 % 4);
           rows.add(List.of(Value.of(particle), Value.of(snapshot), Value.of(halo)));
         }
       }

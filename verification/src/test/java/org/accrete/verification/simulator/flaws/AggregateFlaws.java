@@ -1,33 +1,56 @@
 package org.accrete.verification.simulator.flaws;
 
-import java.util.List;
 import static org.accrete.verification.simulator.flaws.Catcher.drill;
-import static org.accrete.verification.simulator.flaws.Catcher.test;
 import static org.accrete.verification.simulator.flaws.SourceEdit.edit;
+
+import java.util.List;
 
 /** Flaws in aggregating a scan slice by slice. */
 final class AggregateFlaws {
   static final List<Flaw> ALL =
       List.of(
-          new Flaw("NESTED_SLICES_BOTH_COUNT", drill("SLICES_CUT_AFRESH"),
+          new Flaw(
+              "NESTED_SLICES_BOTH_COUNT",
+              drill("SLICES_CUT_AFRESH"),
               edit("Slice", "start < coveredUpTo", "false")),
-          new Flaw("A_UNITED_PARTITION_COUNTS_AGAIN", drill("UNITED_PARTITIONS_PART"),
+          new Flaw(
+              "A_UNITED_PARTITION_COUNTS_AGAIN",
+              drill("UNITED_PARTITIONS_PART"),
               edit("Slice", "unitedIn[partition] = group;", "")),
-          new Flaw("PARTITIONS_ARE_UNITED_AFTER_A_FAULT", drill("UNITED_PARTITIONS_PART"),
+          new Flaw(
+              "PARTITIONS_ARE_UNITED_AFTER_A_FAULT",
+              drill("UNITED_PARTITIONS_PART"),
               edit("SliceAggregator", "rewinds.size() == 1", "true")),
-          new Flaw("A_LONGER_SLICE_GOES_ONLY_TO_THE_RESTORED", drill("SLICES_CUT_AFRESH"),
+          new Flaw(
+              "A_LONGER_SLICE_GOES_ONLY_TO_THE_RESTORED",
+              drill("SLICES_CUT_AFRESH"),
               edit("SlicePositions", "== count &&", "> 0 &&")),
-          new Flaw("A_SLICE_OUTLASTS_A_DEEPER_REWIND", drill("SLICES_CUT_AFRESH"),
+          new Flaw(
+              "A_SLICE_OUTLASTS_A_DEEPER_REWIND",
+              drill("SLICES_CUT_AFRESH"),
               edit("SliceAggregator", "firstPending() != current.start", "firstPending() < 0")),
-          new Flaw("A_FILTERED_SLICE_OUTLASTS_ITS_EPOCH", drill("SLICES_CUT_AFRESH"),
-              edit("SliceAggregator", "(current.onlyForRestored || positionsOf(current", "(positionsOf(current")),
-          new Flaw("A_HALF_SENT_SLICE_IS_NOT_SENT_AGAIN", drill("UNITED_PARTITIONS_PART"),
+          new Flaw(
+              "A_FILTERED_SLICE_OUTLASTS_ITS_EPOCH",
+              drill("SLICES_CUT_AFRESH"),
+              edit(
+                  "SliceAggregator",
+                  "(current.onlyForRestored || positionsOf(current",
+                  "(positionsOf(current")),
+          new Flaw(
+              "A_HALF_SENT_SLICE_IS_NOT_SENT_AGAIN",
+              drill("UNITED_PARTITIONS_PART"),
               edit("SliceAggregator", "current.sent = Math.min(current.sent, 0);", "")),
-          new Flaw("A_WINDOW_ENDS_WITHIN_A_KEY", drill("UNITED_PARTITIONS_PART"),
+          new Flaw(
+              "A_WINDOW_ENDS_WITHIN_A_KEY",
+              drill("UNITED_PARTITIONS_PART"),
               edit("ScanWindow", "groups -= cursor != null && groups > 1 ? 1 : 0;", "")),
-          new Flaw("A_HUB_STAYS_IN_ITS_SLICE", drill("CRASH_IN_THE_SLICE_OF_A_HUB"),
+          new Flaw(
+              "A_HUB_STAYS_IN_ITS_SLICE",
+              drill("CRASH_IN_THE_SLICE_OF_A_HUB"),
               edit("SliceAggregator", "watchForHub(current);", "")),
-          new Flaw("A_SLICE_GROWS_WITHOUT_LIMIT", drill("HOST_LOST_AMONG_SLICES"),
+          new Flaw(
+              "A_SLICE_GROWS_WITHOUT_LIMIT",
+              drill("HOST_LOST_AMONG_SLICES"),
               edit("SliceAggregator", "&& hasRoom(current, Math.min(left, current.length))", "")));
 
   private AggregateFlaws() {}
