@@ -37,8 +37,8 @@ final class GroupRanges {
   }
 
   void narrow(int i, int start, int end) {
-    rows[2 * i] = start;
-    rows[2 * i + 1] = end;
+    starts[i] = start;
+    ends[i] = end;
   }
 
   int start(int i) {
