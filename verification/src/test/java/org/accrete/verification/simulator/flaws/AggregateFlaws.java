@@ -51,7 +51,7 @@ final class AggregateFlaws {
           new Flaw(
               "A_SLICE_GROWS_WITHOUT_LIMIT",
               drill("HOST_LOST_AMONG_SLICES"),
-              edit("SliceAggregator", "&& hasRoom(current, Math.min(left, current.length))", "")));
+              edit("SliceAggregator", "&& hasRoom(current, more)", "")));
 
   private AggregateFlaws() {}
 }
