@@ -101,8 +101,7 @@ final class StagePrinter {
       case Source.Scan(_, boolean keysOnly, _) ->
           (keysOnly ? "scan the keys of " : "scan ") + scanned + bound;
       case Source.Fired(int store, _) -> "fire " + storeName(store) + bound;
-      case Source.LocalComponents _ ->
-          "unite " + (scanned.isEmpty() ? "facts" : scanned) + " in place, giving " + bound;
+      case Source.Centres _ -> "choose centres among the keys of " + scanned + ", giving " + bound;
       case Source.Literal _ -> source.bindings().isEmpty() ? "once" : "read facts" + bound;
     };
   }

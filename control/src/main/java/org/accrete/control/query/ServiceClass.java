@@ -47,7 +47,7 @@ final class ServiceClass {
 
   private static boolean isScanned(Table table, StagePlan stage) {
     return stage.pipelines().stream()
-        .flatMap(pipeline -> pipeline.source().underlying().stream())
+        .map(pipeline -> pipeline.source().underlying())
         .anyMatch(source -> source instanceof Source.Scan scan && scan.table() == table.id());
   }
 }

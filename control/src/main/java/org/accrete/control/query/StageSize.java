@@ -25,7 +25,7 @@ import org.accrete.core.table.Statistics;
  *
  * @param expected the planner's estimate
  * @param leastBytes that its sealed tables must take on disk, in one copy. Only rows that pass from
- *     a scan to a store with no join or filter on the way are that certain, and spanning forests.
+ *     a scan to a store with no join or filter on the way are that certain, and a flood's cells.
  */
 record StageSize(StateEstimate expected, long leastBytes) {
   /** Leaves room for the error of a count of distinct values, and for better packing. */
@@ -35,11 +35,9 @@ record StageSize(StateEstimate expected, long leastBytes) {
     StagePlan plan = next.stage();
     Map<Integer, Double> leastByStore = new HashMap<>();
     for (Pipeline pipeline : plan.pipelines()) {
-      for (Source source : pipeline.source().underlying()) {
-        if (source instanceof Source.Scan scan) {
-          for (int store : storesThatKeepAll(pipeline, plan)) {
-            leastByStore.merge(store, leastBytes(scan, plan, state), Math::max);
-          }
+      if (pipeline.source().underlying() instanceof Source.Scan scan) {
+        for (int store : storesThatKeepAll(pipeline, plan)) {
+          leastByStore.merge(store, leastBytes(scan, plan, state), Math::max);
         }
       }
     }
@@ -47,11 +45,10 @@ record StageSize(StateEstimate expected, long leastBytes) {
     return new StageSize(next.state(), (long) least);
   }
 
-  /** A forest has a row for each vertex, once the stages of all its slices have run. */
+  /** A flood gives a cell to each key of its index. */
   private static List<Integer> storesThatKeepAll(Pipeline pipeline, StagePlan plan) {
     return switch (pipeline.source()) {
-      case Source.LocalComponents _ when pipeline.steps().getLast() instanceof Step.Emit forest ->
-          List.of(forest.store());
+      case Source.Centres centres -> List.of(centres.store());
       case Source.Scan scan ->
           unconditionalEmits(pipeline).stream()
               .filter(emit -> keepsAll(scan, emit, plan))

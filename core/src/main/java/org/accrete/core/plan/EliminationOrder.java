@@ -29,6 +29,23 @@ public final class EliminationOrder {
     return new Expression.Hash(List.of(new Expression.Constant(SALT, Type.NUMBER), vertex));
   }
 
+  /** A test that the left vertex is the right one, or is eliminated before it. */
+  public static Expression isNoLater(Expression left, Expression right) {
+    Expression signBit = new Expression.Constant(Long.MIN_VALUE, Type.NUMBER);
+    Expression leftRank = apply(ScalarOperator.BIT_XOR, rank(left), signBit);
+    Expression rightRank = apply(ScalarOperator.BIT_XOR, rank(right), signBit);
+    Expression byValue =
+        apply(
+            ScalarOperator.BIT_AND,
+            apply(ScalarOperator.EQUAL, leftRank, rightRank),
+            apply(ScalarOperator.LESS_OR_EQUAL, left, right));
+    return apply(ScalarOperator.BIT_OR, apply(ScalarOperator.LESS, leftRank, rightRank), byValue);
+  }
+
+  private static Expression apply(ScalarOperator operator, Expression left, Expression right) {
+    return new Expression.Apply(operator, List.of(left, right), Type.NUMBER);
+  }
+
   /** Whichever of two vertices is eliminated later. */
   public long later(long left, long right) {
     long leftRank = Hashing.extend(SALTED, left & portableBits);

@@ -25,14 +25,14 @@ public record KeyedProbe(Table table, List<Integer> storeColumns) {
     Store store = plan.stores().get(number);
     int keyWidth =
         switch (store.merge()) {
-          case MIN, MAX -> store.types().size() - 1;
+          case MIN, MAX, FIRST -> store.types().size() - 1;
           case SET -> store.types().size();
           default -> 0;
         };
     if (keyWidth == 0
         || !(store.route() instanceof Route.Hashed)
         || !store.lookups().isEmpty()
-        || store.types().contains(Type.SYMBOL)) {
+        || (store.types().contains(Type.SYMBOL) && store.merge() != Store.Merge.FIRST)) {
       return Optional.empty();
     }
     List<Integer> key = IntStream.range(0, keyWidth).boxed().toList();

@@ -1,7 +1,6 @@
 package org.accrete.core.plan;
 
 import java.util.List;
-import org.accrete.core.columns.Type;
 
 /** Where a {@link Pipeline}'s rows come from. */
 public sealed interface Source {
@@ -24,22 +23,22 @@ public sealed interface Source {
   record Literal(byte[] block, List<Binding> bindings) implements Source {}
 
   /**
-   * Contracts links where they lie. It reads rows of (vertex, a vertex no earlier in the {@link
-   * EliminationOrder}) that have the same vertices and components as the partition's links, and are
-   * no more.
+   * The keys of an index for which a {@link Store.Merge#FIRST} store has no fact in this partition,
+   * each followed by a number that no other key gets. They are read a few at a time, whenever the
+   * stage is short of pending facts, so most keys get their facts before their turn comes.
    *
-   * @param links scans or literals, whose last two bindings are a link's ends. Any others are keys
-   *     that tell graphs apart; they come first in each row, and such links are not contracted.
-   * @param chunkLinks the most links that are contracted together, which bounds memory and what a
-   *     rewind repeats
+   * @param key the table's key columns, which are also the store's leading columns, in order
    */
-  record LocalComponents(List<Source> links, Type type, int chunkLinks, List<Binding> bindings)
-      implements Source {}
+  record Centres(long table, List<Integer> key, int store, int partitions, List<Binding> bindings)
+      implements Source {
+    @Override
+    public Source underlying() {
+      return new Scan(table, true, key.stream().map(each -> new Binding(each, each)).toList());
+    }
+  }
 
-  /** The scans and literals that it reads. */
-  default List<Source> underlying() {
-    return this instanceof LocalComponents localComponents
-        ? localComponents.links()
-        : List.of(this);
+  /** The source whose rows it chooses from. */
+  default Source underlying() {
+    return this;
   }
 }

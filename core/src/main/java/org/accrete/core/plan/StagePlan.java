@@ -68,7 +68,9 @@ public record StagePlan(
 
   /** Whether every schedule ends with the same rows in its stores. */
   public boolean hasUniqueFixpoint() {
-    return stores.stream().noneMatch(store -> store.merge() == Store.Merge.LINK);
+    return stores.stream()
+        .noneMatch(
+            store -> store.merge() == Store.Merge.LINK || store.merge() == Store.Merge.FIRST);
   }
 
   /** How many keys its stores and exchanges treat as hubs. */

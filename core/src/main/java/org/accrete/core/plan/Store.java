@@ -45,6 +45,12 @@ public record Store(
      * earlier one first. So what it holds and what it fires connect all that its rows did.
      */
     LINK,
+    /**
+     * A key keeps the first number that it is given, and fires once. Any other number is paired
+     * with that one, the lesser first, and the pair is merged into the plan's next store, in the
+     * same partition.
+     */
+    FIRST,
     /** It is appended, and repeats are removed at sealing. Cannot be fired or probed. */
     COLLECT;
 

@@ -170,8 +170,7 @@ public final class OperatorChain {
         () -> deferred.fillAfter(stack.depth(), stack.output()));
   }
 
-  /** Counts rows that the source joined to make its own. */
-  public void countJoined(int rows) {
+  private void countJoined(int rows) {
     counters.joined[fragment.number()] += rows;
   }
 

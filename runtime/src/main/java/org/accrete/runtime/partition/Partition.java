@@ -31,13 +31,14 @@ import org.accrete.runtime.state.Backlog;
 import org.accrete.runtime.state.Checkpointed;
 import org.accrete.runtime.state.FactSource;
 import org.accrete.runtime.state.FiringMarks;
+import org.accrete.runtime.state.FirstValueStore;
 import org.accrete.runtime.state.HeavyHitterSketch;
 import org.accrete.runtime.state.IndexKeys;
+import org.accrete.runtime.state.PendingCentres;
 import org.accrete.runtime.state.PendingFacts;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.accrete.runtime.state.SequentialPending;
 import org.accrete.runtime.state.SlicePositions;
-import org.accrete.runtime.state.SpanningForestSource;
 import org.accrete.runtime.state.StoreIndex;
 import org.accrete.runtime.state.StoreState;
 
@@ -60,7 +61,6 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private final List<List<StoreIndex>> indexes = new ArrayList<>();
   private final List<Optional<HeavyHitterSketch>> sketches = new ArrayList<>();
   private final List<PendingFacts> firingSources = new ArrayList<>();
-  private final List<SpanningForestSource> forests = new ArrayList<>();
   private final Map<Integer, SlicePositions> slicePositions = new HashMap<>();
   private final FiringMarks firingMarks;
   private final Set<EvaluationError> errors = new LinkedHashSet<>();
@@ -91,7 +91,12 @@ public final class Partition implements PartitionContext, AutoCloseable {
     uniqueFixpoint = fragmentedPlan.plan().hasUniqueFixpoint();
     for (Store store : fragmentedPlan.plan().stores()) {
       Optional<IndexKeys> index = fragmentedPlan.keyedProbe(stores.size()).flatMap(this::indexKeys);
-      StoreState state = StoreState.of(store, fragmentedPlan.fires(stores.size()), index, scratch);
+      int next = stores.size() + 1;
+      StoreState state =
+          store.merge() == Store.Merge.FIRST
+              ? new FirstValueStore(
+                  store.types(), index, (pairs, count) -> merge(next, pairs, count), scratch)
+              : StoreState.of(store, fragmentedPlan.fires(stores.size()), index, scratch);
       sketches.add(
           HeavyHitterSketch.of(store, fragmentedPlan.fires(stores.size()), scratch.vectorRows()));
       stores.add(state);
@@ -107,6 +112,9 @@ public final class Partition implements PartitionContext, AutoCloseable {
           switch (firingSource.source()) {
             case Source.Fired(int store, _) when store < stores.size() ->
                 stores.get(store).pending();
+            case Source.Centres centres ->
+                new PendingCentres(
+                    (FirstValueStore) stores.get(centres.store()), number, centres.partitions());
             case Source other ->
                 new SequentialPending(factSource(other, firingSource.deferred(), scratch, symbols));
           });
@@ -135,14 +143,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
       case Source.Literal literal when number == 0 ->
           new LiteralRows(RowBlock.decode(literal.block(), symbols));
       case Source.Literal _ -> new LiteralRows(new RowBlock(List.of(), new long[0][], 0, symbols));
-      case Source.LocalComponents localComponents -> {
-        List<FactSource> links =
-            localComponents.links().stream()
-                .map(each -> factSource(each, List.of(), scratch, symbols))
-                .toList();
-        forests.add(new SpanningForestSource(localComponents, links, scratch));
-        yield forests.getLast();
-      }
+      case Source.Centres _ -> throw new IllegalArgumentException("centres have no fixed rows");
       case Source.Fired exchange -> backlogs.byChannel().get(exchange.store());
     };
   }
@@ -411,7 +412,6 @@ public final class Partition implements PartitionContext, AutoCloseable {
     firingMarks.close();
     backlogs.close();
     probedTables.close();
-    forests.forEach(SpanningForestSource::close);
     indexes.forEach(each -> each.forEach(StoreIndex::close));
   }
 }

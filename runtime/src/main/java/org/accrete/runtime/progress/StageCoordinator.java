@@ -59,6 +59,7 @@ final class StageCoordinator {
   private Gather gather = Gather.NOTHING;
   private @Nullable CompletableFuture<StageOutput> gathered;
   private long waves;
+  private boolean admitsCentres;
   private int checkpointed = Rewind.NOTHING;
   private long effort = -1;
   private long effortNanos;
@@ -104,6 +105,7 @@ final class StageCoordinator {
     order = latest;
     if (phase == Phase.RECOVERING && order.rewinds().getLast().epoch() == epoch) {
       phase = Phase.RUNNING;
+      admitsCentres = order.rewinds().size() == 1;
       generations = new GenerationClock(order.rewinds().size() - 1, generationNanos, nowNanos);
       pacer.sendNow(nowNanos);
     }
@@ -136,6 +138,7 @@ final class StageCoordinator {
         checkpointPolicy.checkpoints(),
         window.horizon(),
         window.ordersByAge(),
+        admitsCentres,
         snapshot,
         gather,
         metrics.usageForNextLeader(orders));
@@ -197,6 +200,7 @@ final class StageCoordinator {
         nowNanos - metrics.startNanos,
         nowNanos);
     checkpointed = report.workload().checkpointed();
+    admitsCentres = report.workload().frontier().shortfall() >= 0;
     window.observe(report.workload().frontier(), nowNanos);
     if (window.binds() || termination.awaitsConfirmation() || generations.awaitsConfirmation()) {
       pacer.sendNow(nowNanos);

@@ -33,6 +33,7 @@ public sealed interface WaveMessage {
    * @param horizon the highest rank that may fire, in the stores that have a {@link
    *     DeltaSteppingWindow}
    * @param ordersByAge whether those stores must give up firing their best facts first
+   * @param admitsCentres whether floods are short of pending facts, and so should begin more cells
    * @param snapshot the {@code firstTable} of the snapshot being taken, or {@link #NO_SNAPSHOT}
    * @param usageForNextLeader now and then, what nobody would report to the next leader if this one
    *     were lost
@@ -46,6 +47,7 @@ public sealed interface WaveMessage {
       boolean wantsCheckpoints,
       long horizon,
       boolean ordersByAge,
+      boolean admitsCentres,
       long snapshot,
       Gather gather,
       Map<NodeId, WaveReport.NodeUsage> usageForNextLeader)

@@ -18,10 +18,10 @@ import org.accrete.runtime.operator.HubDetector;
 import org.accrete.runtime.operator.OperatorChain;
 import org.accrete.runtime.operator.PlanFragment;
 import org.accrete.runtime.partition.Partition;
-import org.accrete.runtime.state.FactSource;
 import org.accrete.runtime.state.FiringMarks;
 import org.accrete.runtime.state.FiringQueue;
 import org.accrete.runtime.state.FrontierStats;
+import org.accrete.runtime.state.PendingCentres;
 import org.accrete.runtime.state.PendingFacts;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +51,8 @@ public final class DeltaScheduler {
 
   /** Each append to a relation is an input. Beyond this many, idle ones keep no vectors. */
   private static final int MOST_INPUTS_KEPT = 64;
+
+  private static final int ROWS_SKIPPED_PER_FACT = 16;
 
   private static final class SourceState {
     final int number;
@@ -123,6 +125,7 @@ public final class DeltaScheduler {
   private final Deque<SourceState> inputs = new ArrayDeque<>();
 
   private final List<SourceState> stores = new ArrayList<>();
+  private final List<PendingCentres> centres = new ArrayList<>();
   private final List<FiringQueue> windowedQueues = new ArrayList<>();
 
   /** Holds the facts of the one firing that is under way, whichever source they are from. */
@@ -174,6 +177,10 @@ public final class DeltaScheduler {
       } else {
         int width = source.bindings().stream().mapToInt(Binding::column).max().orElse(-1) + 1;
         inputs.add(new SourceState(number, started, vectors(width)));
+        if (source instanceof Source.Centres) {
+          partitions.forEach(
+              each -> centres.add((PendingCentres) each.firingSources().get(number)));
+        }
       }
     }
   }
@@ -202,6 +209,11 @@ public final class DeltaScheduler {
     return windowedQueues.stream()
         .map(each -> each.setHorizon(horizon))
         .reduce(FrontierStats.NONE, FrontierStats::plus);
+  }
+
+  /** As {@link PendingCentres#admit}, for all floods and partitions together. */
+  public long admitCentres(boolean isShortOfWork) {
+    return centres.stream().mapToLong(each -> each.admit(isShortOfWork)).sum();
   }
 
   /** See {@link FiringQueue#orderByAge}. */
@@ -366,8 +378,6 @@ public final class DeltaScheduler {
     long fitting = (long) current.facts * firingRows / (current.work + 1);
     current.source.limit = Math.clamp(fitting, 1, Math.min(vectorRows, 8 * current.source.limit));
     firing = null;
-    FactSource.Preparation preparation = current.pending().preparation();
-    chains.getFirst().countJoined(preparation.joined());
-    return Math.max(1, current.facts + preparation.rows());
+    return Math.max(1, current.facts + current.pending().skipped() / ROWS_SKIPPED_PER_FACT);
   }
 }

@@ -9,14 +9,31 @@ package org.accrete.runtime.state;
  * @param superseded facts that had fired with a rank within the horizon, and then improved
  * @param held whether some worker has only facts beyond the horizon
  * @param byAge whether some store no longer fires by rank, and so is left out of the rest
+ * @param shortfall by how many pending facts floods fall short of what they aim at
  */
 public record FrontierStats(
-    long least, long furthest, long fired, long superseded, boolean held, boolean byAge) {
+    long least,
+    long furthest,
+    long fired,
+    long superseded,
+    boolean held,
+    boolean byAge,
+    long shortfall) {
   public static final FrontierStats NONE =
       new FrontierStats(Long.MAX_VALUE, Long.MIN_VALUE, 0, 0, false, false);
 
   static final FrontierStats BY_AGE =
       new FrontierStats(Long.MAX_VALUE, Long.MIN_VALUE, 0, 0, false, true);
+
+  /** For a stage that has no flood. */
+  public FrontierStats(
+      long least, long furthest, long fired, long superseded, boolean held, boolean byAge) {
+    this(least, furthest, fired, superseded, held, byAge, 0);
+  }
+
+  public FrontierStats withShortfall(long facts) {
+    return new FrontierStats(least, furthest, fired, superseded, held, byAge, facts);
+  }
 
   public FrontierStats plus(FrontierStats other) {
     return new FrontierStats(
@@ -25,6 +42,7 @@ public record FrontierStats(
         fired + other.fired,
         superseded + other.superseded,
         held || other.held,
-        byAge || other.byAge);
+        byAge || other.byAge,
+        shortfall + other.shortfall);
   }
 }

@@ -23,9 +23,9 @@ public interface PendingFacts {
   /** Copies up to {@code limit} of the best pending facts, and says how many. */
   int take(int limit, long[][] columns);
 
-  /** What the last {@link #take} did besides copying facts. */
-  default FactSource.Preparation preparation() {
-    return FactSource.Preparation.NONE;
+  /** How many rows the last {@link #take} passed over, which is work too. */
+  default int skipped() {
+    return 0;
   }
 
   /** Gives up the firing of the facts that were last taken. */

@@ -36,12 +36,7 @@ public final class SequentialPending implements PendingFacts {
 
   @Override
   public long priority() {
-    return source.holdsMemory() ? Long.MIN_VALUE : -count();
-  }
-
-  @Override
-  public FactSource.Preparation preparation() {
-    return source.preparation();
+    return -count();
   }
 
   @Override
@@ -63,7 +58,7 @@ public final class SequentialPending implements PendingFacts {
 
   @Override
   public void fired(int generation) {
-    position = source.after(position, taken);
+    position += taken;
     taken = 0;
     if (!marks.isEmpty() && marks.getLast().generation() == generation) {
       marks.removeLast();

@@ -17,6 +17,7 @@ public sealed interface StoreState extends Checkpointed, AutoCloseable
     return switch (merge) {
       case SET, COLLECT -> new RowStore(types, merge, scratch);
       case LINK -> new UnionFindStore(types, scratch);
+      case FIRST -> throw new IllegalArgumentException("such a store needs another for its pairs");
       case MIN, MAX -> new BestValueStore(types, merge, fires, scratch);
       case COUNT -> new CountStore(types, fires, scratch);
       case TOTAL -> new SlicedCountStore(types, fires, scratch);

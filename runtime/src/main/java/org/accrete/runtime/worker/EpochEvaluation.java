@@ -360,7 +360,7 @@ final class EpochEvaluation implements AutoCloseable {
     if (wave.ordersByAge()) {
       deltaScheduler.orderByAge();
     }
-    frontier = setHorizon(wave.horizon());
+    frontier = pace(wave);
   }
 
   /** Only directly after {@link #apply}, when nothing is buffered. */
@@ -381,11 +381,15 @@ final class EpochEvaluation implements AutoCloseable {
     return spillScheduler.beginIfShort();
   }
 
-  /** Partitions that take turns in memory must make the most of each, so they have no horizon. */
-  private FrontierStats setHorizon(long horizon) {
+  /**
+   * Partitions that take turns in memory must make the most of each, so nothing holds them back.
+   */
+  private FrontierStats pace(Wave wave) {
+    boolean inTurns = spillScheduler.hasBegun();
     FrontierStats sinceLastWave =
-        deltaScheduler.setHorizon(spillScheduler.hasBegun() ? Long.MAX_VALUE : horizon);
-    return spillScheduler.hasBegun() ? FrontierStats.NONE : sinceLastWave;
+        deltaScheduler.setHorizon(inTurns ? Long.MAX_VALUE : wave.horizon());
+    long shortfall = deltaScheduler.admitCentres(inTurns || wave.admitsCentres());
+    return inTurns ? FrontierStats.NONE : sinceLastWave.withShortfall(shortfall);
   }
 
   /** The facts that wait to be fired, and the rows that wait to be merged. */

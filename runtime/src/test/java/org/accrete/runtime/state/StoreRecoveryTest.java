@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import org.accrete.core.columns.ByteSink;
@@ -45,7 +46,11 @@ class StoreRecoveryTest {
       if (merge == Merge.LINK) {
         assertEquals(roots(history.input), followParents(facts), "seed " + seed);
       } else {
-        assertEquals(implied(merge, history.input), facts, "seed " + seed);
+        if (merge == Merge.FIRST) {
+          assertEquals(List.of(), unmet(history.input, facts, history.pairs), "seed " + seed);
+        } else {
+          assertEquals(implied(merge, history.input), facts, "seed " + seed);
+        }
         facts.removeAll(history.fired);
         assertEquals(Set.of(), facts, "never fired, with seed " + seed);
       }
@@ -53,11 +58,13 @@ class StoreRecoveryTest {
   }
 
   /** How much of each list a checkpoint holds, and the store's marks as it began. */
-  private record Cut(int generation, int merged, int fired, List<SequentialPending.Mark> marks) {}
+  private record Cut(
+      int generation, int merged, int fired, int pairs, List<SequentialPending.Mark> marks) {}
 
   private static final class History {
     final List<List<Long>> input = new ArrayList<>();
     final List<List<Long>> fired = new ArrayList<>();
+    final List<List<Long>> pairs = new ArrayList<>();
     StoreState store;
 
     private final Merge merge;
@@ -67,7 +74,7 @@ class StoreRecoveryTest {
     private final List<List<Long>> merged = new ArrayList<>();
     private final List<byte[]> sections = new ArrayList<>();
     private int generation = 1;
-    private Cut covered = new Cut(0, 0, 0, List.of());
+    private Cut covered = new Cut(0, 0, 0, 0, List.of());
     private Cut begun = covered;
 
     History(Merge merge, Random random) {
@@ -141,7 +148,7 @@ class StoreRecoveryTest {
       if (begun.generation() == covered.generation()) {
         List<SequentialPending.Mark> marks =
             store.pending() instanceof SequentialPending cursor ? cursor.marks() : List.of();
-        begun = new Cut(generation++, merged.size(), fired.size(), marks);
+        begun = new Cut(generation++, merged.size(), fired.size(), pairs.size(), marks);
         store.beginCheckpoint();
       }
       ByteSink out = new ByteSink();
@@ -170,6 +177,7 @@ class StoreRecoveryTest {
       inTransit.addAll(uncovered);
       uncovered.clear();
       fired.subList(covered.fired(), fired.size()).clear();
+      pairs.subList(covered.pairs(), pairs.size()).clear();
 
       sections.clear();
       store.markAllDirty();
@@ -190,7 +198,11 @@ class StoreRecoveryTest {
     private StoreState emptyStore() {
       ScratchBuffers scratch =
           new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), VECTOR);
-      return StoreState.of(merge, Collections.nCopies(width, Type.NUMBER), true, scratch);
+      List<Type> types = Collections.nCopies(width, Type.NUMBER);
+      return merge == Merge.FIRST
+          ? new FirstValueStore(
+              types, Optional.empty(), (rows, count) -> pairs.addAll(rows(rows, count)), scratch)
+          : StoreState.of(merge, types, true, scratch);
     }
   }
 
@@ -213,6 +225,18 @@ class StoreRecoveryTest {
     Set<List<Long>> facts = new HashSet<>();
     values.forEach((key, value) -> facts.add(List.of(key, value)));
     return facts;
+  }
+
+  /** The offers that are neither held nor paired with what is. */
+  private static List<List<Long>> unmet(
+      List<List<Long>> offers, Set<List<Long>> facts, List<List<Long>> pairs) {
+    Set<List<Long>> met = new HashSet<>(facts);
+    for (List<Long> fact : facts) {
+      pairs.stream()
+          .filter(pair -> pair.contains(fact.get(1)))
+          .forEach(pair -> pair.forEach(cell -> met.add(List.of(fact.get(0), cell))));
+    }
+    return offers.stream().filter(offer -> !met.contains(offer)).toList();
   }
 
   /** For each vertex, the one of its component that is eliminated last. */

@@ -5,11 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.accrete.core.columns.ByteSink;
@@ -17,9 +14,7 @@ import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.NativeMemory;
-import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.EliminationOrder;
-import org.accrete.core.plan.Source;
 import org.accrete.core.plan.Store.Merge;
 import org.junit.jupiter.api.Test;
 
@@ -35,62 +30,6 @@ class UnionFindStoreTest {
   private final Random random = new Random(1);
 
   private record Link(long from, long to) {}
-
-  @Test
-  void aChunkBecomesAStarAroundEachComponentsLastVertex() {
-    List<Link> links = links(900);
-    List<Link> rows = fire(forest(links, 1000), Integer.MAX_VALUE, 1);
-    assertArrayEquals(leastLinked(links), leastLinked(rows));
-    assertEquals(vertices(links), vertices(rows));
-    assertEquals(rows.size(), rows.stream().map(Link::from).distinct().count());
-    Set<Long> centres = rows.stream().map(Link::to).collect(Collectors.toSet());
-    rows.forEach(row -> assertTrue(row.from() == row.to() || !centres.contains(row.from())));
-    rows.forEach(row -> assertEquals(row.to(), ORDER.later(row.from(), row.to())));
-  }
-
-  @Test
-  void aChunkWhoseLinksDoNotMeetIsOnlyOriented() {
-    List<Link> links =
-        LongStream.range(0, 2000).mapToObj(at -> new Link(2 * at, 2 * at + 1)).toList();
-    List<Link> rows = fire(forest(links, 2000), Integer.MAX_VALUE, 1);
-    assertArrayEquals(leastLinked(links), leastLinked(rows));
-    rows.forEach(row -> assertEquals(row.to(), ORDER.later(row.from(), row.to())));
-  }
-
-  private static Set<Long> vertices(List<Link> links) {
-    return links.stream()
-        .flatMap(link -> Stream.of(link.from(), link.to()))
-        .collect(Collectors.toSet());
-  }
-
-  @Test
-  void aForestThatIsRestoredAnywhereGoesOnWithTheSameRows() {
-    List<Link> links = links(400);
-    List<Link> whole = fire(forest(links, 70), Integer.MAX_VALUE, 1);
-    assertEquals(Arrays.toString(leastLinked(links)), Arrays.toString(leastLinked(whole)));
-    for (int takes = 0; takes < 150; takes++) {
-      SequentialPending first = forest(links, 70);
-      List<Link> before = fire(first, takes, 1);
-      SequentialPending elsewhere = forest(links, 70);
-      elsewhere.restore(first.marks());
-      fire(first, 20, 2);
-      first.rewind(1, 1);
-      List<Link> rest = whole.subList(before.size(), whole.size());
-      assertEquals(rest, fire(elsewhere, Integer.MAX_VALUE, 3));
-      assertEquals(rest, fire(first, Integer.MAX_VALUE, 3));
-    }
-  }
-
-  @Test
-  void aForestHasTheSameRowsInTheSameOrderWhateverTheVectorSize() {
-    List<Link> links = links(400);
-    List<Link> usual = fire(forest(links, 70), Integer.MAX_VALUE, 1);
-    for (int vectorRows : List.of(2, 3, 7, 1024)) {
-      ScratchBuffers other =
-          new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), vectorRows);
-      assertEquals(usual, fire(forest(links, 70, other), Integer.MAX_VALUE, 1));
-    }
-  }
 
   @Test
   void aCheckpointConnectsAllThatWasMergedBeforeItThoughParentsChangeMeanwhile() {
@@ -197,20 +136,6 @@ class UnionFindStoreTest {
         .longs(count, 0, VERTICES)
         .mapToObj(from -> new Link(from, random.nextInt(VERTICES)))
         .toList();
-  }
-
-  private SequentialPending forest(List<Link> links, int plotLinks) {
-    return forest(links, plotLinks, scratch);
-  }
-
-  private static SequentialPending forest(List<Link> links, int plotLinks, ScratchBuffers scratch) {
-    RowStore rows = new RowStore(TYPES, Merge.COLLECT, scratch);
-    links.forEach(link -> merge(rows, link));
-    List<Binding> ends = List.of(new Binding(0, 0), new Binding(1, 1));
-    Source.LocalComponents source =
-        new Source.LocalComponents(
-            List.of(new Source.Scan(1, false, ends)), Type.NUMBER, plotLinks, ends);
-    return new SequentialPending(new SpanningForestSource(source, List.of(rows), scratch));
   }
 
   private static void merge(StoreState store, Link link) {

@@ -163,8 +163,10 @@ final class QuerySession {
       }
       if (stage.title().contains(".parents")) {
         count("stages that unite links", stage);
-        monitor.count(
-            "later slices of links", stage.title().matches(".*\\.parents_[2-9].*") ? 1 : 0);
+      }
+      if (stage.title().contains(".contacts")) {
+        count("floods", stage);
+        monitor.count("floods of cells", stage.title().contains("reduced.contacts") ? 1 : 0);
       }
     }
   }

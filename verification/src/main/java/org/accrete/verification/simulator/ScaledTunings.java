@@ -48,7 +48,8 @@ final class ScaledTunings {
     long copiedRows = hurried ? 0 : random.oneOf(0, 0, 30, 300, 100_000);
     long hubRows = random.oneOf(2, 5, 20, 2_000);
     long wholeRows = random.oneOf(0, 20, 100_000);
-    long propagatedEdges = scenario.isAmbush() ? 0 : random.oneOf(0, 100_000);
+    long propagatedEdges =
+        scenario.isAmbush() ? random.oneOf(0, 8, 4_000) : random.oneOf(0, 100_000);
     long largeRows = scenario.isRace() ? 100_000 : random.oneOf(0, 100_000);
     PlannerThresholds thresholds =
         new PlannerThresholds(

@@ -13,12 +13,12 @@ import org.accrete.verification.programs.SeededRandom;
 
 /**
  * What a {@link RandomScenario} is too small or too tidy to make: an {@link AwkwardGraph} that is
- * eliminated in slices, in stages that are old enough for checkpoints, on nodes that differ in
+ * flooded or eliminated, in stages that are old enough for checkpoints, on nodes that differ in
  * memory. Several queries share its views, while those are dropped, edges are appended, spills are
  * damaged and nodes are killed.
  */
 public record WideScenario(long seed) implements Scenario {
-  /** A stage's memory for each vertex, by which the planner counts slices. */
+  /** The planner is told of up to this much memory for each vertex. */
   private static final int BYTES_PER_VERTEX = 128;
 
   private static final int MOST_QUERIES = 3;
@@ -43,10 +43,10 @@ public record WideScenario(long seed) implements Scenario {
     SeededRandom random = new SeededRandom(~seed).fork();
     int nodes = random.between(4, 5);
     int vertices = isLong() ? random.between(4000, 6000) : random.between(300, 1200);
-    int slices = isLong() ? random.oneOf(1, 1, 2) : random.between(1, 4);
+    int shortage = isLong() ? random.oneOf(1, 1, 2) : random.between(1, 4);
     DrillSettings settings =
         DrillSettings.slow(nodes)
-            .withPartitionBytes((long) vertices * BYTES_PER_VERTEX / (2L * nodes) / slices + 1);
+            .withPartitionBytes((long) vertices * BYTES_PER_VERTEX / (2L * nodes) / shortage + 1);
     AwkwardGraph graph = new AwkwardGraph(random.fork(), vertices);
     List<Integer> small =
         random
@@ -55,7 +55,7 @@ public record WideScenario(long seed) implements Scenario {
     long budgetBytes = random.logUniform(1, 10_000);
     return DrillCluster.play(
         this,
-        settings,
+        seed % 6 == 0 ? settings.withoutFloods() : settings,
         cluster -> small.forEach(node -> cluster.spillAt(cluster.nodes().get(node), budgetBytes)),
         cluster -> new Script(cluster, graph, small).play(isLong()));
   }

@@ -20,7 +20,7 @@ class RecoveryModelTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"recovery.pml", "elimination.pml", "parents.pml"})
+  @ValueSource(strings = {"recovery.pml", "elimination.pml", "parents.pml", "flood.pml"})
   void noInterleavingFinishesWithAFactMissing(String model) throws Exception {
     String verdict = search(model, "INTACT");
     assertTrue(verdict.contains("errors: 0"), verdict);
@@ -47,9 +47,17 @@ class RecoveryModelTest {
         verdict.contains("assertion violated (((") && verdict.contains("sealedParent"), verdict);
   }
 
-  @Test
-  void eliminationCanFinishAfterAFault() throws Exception {
-    String verdict = search("elimination.pml", "NEVER_FINISHES");
+  @ParameterizedTest
+  @ValueSource(strings = {"DROPS_ROWS", "COUNTED_CELLS", "OFFERS_ONCE"})
+  void eachSafeguardOfTheFloodIsNeeded(String flaw) throws Exception {
+    String verdict = search("flood.pml", flaw);
+    assertTrue(verdict.contains("assertion violated  !(wrong)"), verdict);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"elimination.pml", "flood.pml"})
+  void componentsCanFinishAfterAFault(String model) throws Exception {
+    String verdict = search(model, "NEVER_FINISHES");
     assertTrue(verdict.contains("assertion violated (faults"), verdict);
   }
 

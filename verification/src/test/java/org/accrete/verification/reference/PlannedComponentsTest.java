@@ -23,8 +23,11 @@ import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
 import org.accrete.core.columns.Type;
 import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.GraphShape;
+import org.accrete.verification.programs.SeededRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Labels that are propagated over symmetric links, and only those, are found by contraction. */
@@ -137,7 +140,6 @@ class PlannedComponentsTest {
         .forEach(seed -> check(programs.get(seed % programs.size()), seed));
   }
 
-  /** Memory is short, so the graph is eliminated in several slices. */
   @Test
   void answersOverViewsThatComeAndGoAreTheReferences() {
     IntStream.range(0, 100)
@@ -158,7 +160,7 @@ class PlannedComponentsTest {
   }
 
   @Test
-  void slicesAreNotMixedWhenAnotherQueryRebuildsTheirLinks() {
+  void floodsAreNotMixedWhenAnotherQueryRebuildsTheirLinks() {
     Program program = Compiler.compile(Example.FILE, text(OVER_A_VIEW, "number", "min"));
     PlannerThresholds thresholds = new PlannerThresholds(0, 999, 0, 0, 1, 1, 4_096);
     InterpretedQuery query = new InterpretedQuery(2, thresholds, new Random(1));
@@ -174,7 +176,7 @@ class PlannedComponentsTest {
     List<String> rebuilt = new ArrayList<>();
     query.betweenStages =
         () -> {
-          if (rebuilt.isEmpty() && query.stages.getLast().title().contains("parents_1_of")) {
+          if (rebuilt.isEmpty() && query.stages.getLast().title().contains("cc.cells")) {
             query.cached().stream()
                 .filter(name -> name.endsWith("join of edge and seed"))
                 .forEach(rebuilt::add);
@@ -189,6 +191,47 @@ class PlannedComponentsTest {
             .mapToObj(at -> List.of(Value.of(at), Value.of(0)))
             .collect(Collectors.toSet()),
         labels);
+  }
+
+  /** The flood that replaces it grows other cells, to which no table of the first one applies. */
+  @ParameterizedTest
+  @ValueSource(strings = {".cells", ".contacts"})
+  void eitherTableOfAFloodMayBeLostAfterAnyStage(String table) {
+    Example example = GraphShape.PATHS.components(new SeededRandom(1), 600);
+    for (int stage = 2; stage < 7; stage++) {
+      InterpretedQuery query = loaded(example, new Random(stage));
+      int lostAfter = stage;
+      query.betweenStages =
+          () -> {
+            if (query.stages.size() == lostAfter) {
+              List.copyOf(query.context().sealed().keySet()).stream()
+                  .filter(name -> name.endsWith(table) && !name.contains("reduced"))
+                  .forEach(query::drop);
+            }
+          };
+      PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+      assertEquals(
+          2, query.stages.stream().filter(each -> each.title().contains("least.cells")).count());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void everyShapeIsContractedInFewJoins(GraphShape shape) {
+    int vertices = 20_000;
+    Example example = shape.components(new SeededRandom(1), vertices);
+    InterpretedQuery query = loaded(example, new Random(1));
+    PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+    assertTrue(query.joined <= 3L * 2 * vertices, query.joined + " joins");
+  }
+
+  private static InterpretedQuery loaded(Example example, Random random) {
+    InterpretedQuery query =
+        new InterpretedQuery(4, new PlannerThresholds(0, 99, 0, 0, 1, 1), random);
+    example
+        .inputs()
+        .forEach((name, rows) -> query.load(name, example.program().relation(name).types(), rows));
+    return query;
   }
 
   @Test
@@ -208,20 +251,20 @@ class PlannedComponentsTest {
             .toList());
     query.betweenStages =
         () -> {
-          if (query.stages.getLast().title().contains("best_below")) {
+          if (query.stages.getLast().title().contains("members")) {
             query.betweenStages = () -> {};
             query.cached().forEach(query::drop);
           }
         };
     assertInstanceOf(NextAction.Done.class, query.run(program, 0));
     assertEquals(
-        1, query.stages.stream().filter(stage -> stage.title().contains("parents")).count());
+        1, query.stages.stream().filter(stage -> stage.title().contains("cc.cells")).count());
   }
 
   @Test
   void onlySymmetricLinksAreContracted() {
-    SYMMETRIC.forEach(rules -> assertTrue(plan(rules).contains("tree_labels"), rules));
-    NOT_SYMMETRIC.forEach(rules -> assertFalse(plan(rules).contains("tree_labels"), rules));
+    SYMMETRIC.forEach(rules -> assertTrue(plan(rules).contains("contacts"), rules));
+    NOT_SYMMETRIC.forEach(rules -> assertFalse(plan(rules).contains("contacts"), rules));
   }
 
   @ParameterizedTest

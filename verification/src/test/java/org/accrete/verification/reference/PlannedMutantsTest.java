@@ -31,7 +31,8 @@ class PlannedMutantsTest {
         .forEach(seed -> check(seed, titles));
     for (String rewrite :
         List.of(
-            "tree_labels",
+            "contacts",
+            "parents",
             "first labels",
             "counts over",
             "join of",

@@ -46,6 +46,7 @@ final class StageInterpreter {
   private final Random random;
   private final SymbolDictionary symbols = new SymbolDictionary();
   private final List<Runnable> waiting = new ArrayList<>();
+  private final List<Runnable> centres = new ArrayList<>();
   private final Map<Place, Map<List<Value>, List<Value>>> facts = new HashMap<>();
   private final Map<Place, Map<List<Value>, Set<Value>>> witnesses = new HashMap<>();
   private final Map<Place, Map<List<Value>, Map<Value, Long>>> slices = new HashMap<>();
@@ -67,9 +68,11 @@ final class StageInterpreter {
 
   void run() {
     plan.pipelines().forEach(this::start);
-    while (!waiting.isEmpty()) {
-      Collections.swap(waiting, random.nextInt(waiting.size()), waiting.size() - 1);
-      waiting.removeLast().run();
+    int leastWaiting = centres.isEmpty() ? 0 : 1 << random.nextInt(8);
+    while (!waiting.isEmpty() || !centres.isEmpty()) {
+      List<Runnable> next = waiting.size() < leastWaiting && !centres.isEmpty() ? centres : waiting;
+      Collections.swap(next, random.nextInt(next.size()), next.size() - 1);
+      next.removeLast().run();
     }
   }
 
@@ -83,6 +86,21 @@ final class StageInterpreter {
       for (List<Value> row : read(pipeline.source(), partition, anywhere)) {
         enter(pipeline, partition, row);
       }
+      if (pipeline.source() instanceof Source.Centres source) {
+        addCentres(pipeline, source, new Place(source.store(), partition));
+      }
+    }
+  }
+
+  private void addCentres(Pipeline pipeline, Source.Centres source, Place place) {
+    for (List<Value> row : table(source.table()).scan(place.partition(), true)) {
+      List<Value> key = pick(row, source.key());
+      List<Value> offer = Stream.concat(key.stream(), Stream.of(Value.of(centres.size()))).toList();
+      centres.add(() -> {
+        if (!facts.getOrDefault(place, Map.of()).containsKey(key)) {
+          enter(pipeline, place.partition(), offer);
+        }
+      });
     }
   }
 
@@ -91,16 +109,7 @@ final class StageInterpreter {
       case Source.Scan scan -> table(scan.table()).scan(partition, scan.keysOnly());
       case Source.Literal literal when partition == ofLiterals ->
           RowBlocks.rows(RowBlock.decode(literal.block(), symbols));
-      case Source.Literal _, Source.Fired _ -> List.of();
-      case Source.LocalComponents localComponents -> {
-        List<List<Value>> links = new ArrayList<>();
-        for (Source each : localComponents.links()) {
-          List<Integer> ends = each.bindings().stream().map(Binding::column).toList();
-          read(each, partition, 0).forEach(row -> links.add(pick(row, ends)));
-        }
-        joined += links.size();
-        yield InterpretedForest.rows(localComponents, links, this::compareForElimination);
-      }
+      case Source.Literal _, Source.Fired _, Source.Centres _ -> List.of();
     };
   }
 
@@ -254,6 +263,14 @@ final class StageInterpreter {
     int better = merge == Store.Merge.MIN ? -1 : 1;
     if (merge == Store.Merge.LINK) {
       held.put(key, old == null ? fact : link(place, old, fact));
+      return;
+    }
+    if (merge == Store.Merge.FIRST && old != null) {
+      if (!old.equals(fact)) {
+        merge(
+            new Place(place.store() + 1, place.partition()),
+            Stream.of(old.getLast(), fact.getLast()).sorted().toList());
+      }
       return;
     }
     if (old == null

@@ -29,10 +29,13 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.rows.RowSource;
 import org.accrete.core.usage.ResourceUsage;
+import org.accrete.core.wire.Codec;
 import org.accrete.runtime.port.RuntimeLimits;
+import org.accrete.runtime.progress.WaveMessage;
 import org.accrete.server.library.RuleLibrary;
 import org.accrete.verification.simulator.drills.Drill;
 import org.accrete.verification.simulator.world.LatencyModel;
+import org.accrete.verification.simulator.world.SimulatedNetwork;
 import org.accrete.workloads.ConstructedAnswers;
 import org.accrete.workloads.GeneratorSpec;
 import org.accrete.workloads.direct.DirectSolver;
@@ -171,6 +174,7 @@ class CostPerRowTest {
     private final GeneratorSpec spec;
     private long sentBytes;
     private long checkpointBytes;
+    private long lastWaveBytes;
     private long rows;
 
     Run(Job job, DrillCluster cluster) {
@@ -181,14 +185,24 @@ class CostPerRowTest {
           .network()
           .watch(frame -> {
             sentBytes += frame.from().equals(frame.to()) ? 0 : frame.bytes().length;
+            lastWaveBytes += bringsSealedTables(frame) ? frame.bytes().length : 0;
             checkpointBytes += frame.traffic() == Traffic.CHECKPOINTS ? frame.bytes().length : 0;
           });
+    }
+
+    /** That wave also brings a stage's final counts, which therefore cannot include it. */
+    private static boolean bringsSealedTables(SimulatedNetwork.Frame frame) {
+      return frame.traffic() == Traffic.WAVES
+          && !frame.from().equals(frame.to())
+          && Codec.decode(WaveMessage.class, frame.bytes()) instanceof WaveMessage.Echo echo
+          && !echo.report().output().stores().isEmpty();
     }
 
     List<Figure> play() {
       ResourceUsage atFirst = observed();
       ResourceUsage reportedLoad = load();
       ResourceUsage loaded = observed();
+      lastWaveBytes = 0;
       QueryReport report = query();
       ResourceUsage load = loaded.less(atFirst);
       ResourceUsage query = observed().less(loaded);
@@ -202,7 +216,7 @@ class CostPerRowTest {
                       output -> new OutputDigest(output.rows(), output.digest()))));
       assertTrue(checkpointBytes > rows, "no stage counted as long");
       assertAgree(load, reportedLoad);
-      assertAgree(query, report.resources());
+      assertAgree(query.less(new ResourceUsage(lastWaveBytes, 0, 0)), report.resources());
       return List.of(
           figure("load network", load.networkBytes()),
           figure("load disk", load.diskBytes()),

@@ -42,9 +42,10 @@ final class SimulationTest {
 
   @Test
   void everyPromiseHoldsWhenFaultsFallOnSeals() {
-    Map<String, Long> counters = run(200, RandomScenario::ambush);
+    Map<String, Long> counters = run(300, RandomScenario::ambush);
     assertAtLeast(400, counters, "queries complete");
     assertAtLeast(500, counters, "ambushes");
+    assertAtLeast(200, counters, "recoveries in floods");
     assertAtLeast(200, counters, "recoveries in stages that unite links");
   }
 
@@ -52,7 +53,8 @@ final class SimulationTest {
   void everyPromiseHoldsOnAwkwardGraphsWithSharedViewsAndSpills() {
     Map<String, Long> counters = run(60, WideScenario::new);
     assertAtLeast(90, counters, "queries complete");
-    assertAtLeast(100, counters, "later slices of links");
+    assertAtLeast(100, counters, "floods of cells");
+    assertAtLeast(20, counters, "recoveries in floods");
     assertAtLeast(20, counters, "recoveries in stages that unite links");
     assertAtLeast(30, counters, "drops of views");
     assertAtLeast(20, counters, "appends beside a query");

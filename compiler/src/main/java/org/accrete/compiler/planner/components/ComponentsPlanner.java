@@ -1,6 +1,5 @@
 package org.accrete.compiler.planner.components;
 
-import java.util.List;
 import java.util.Optional;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.statistics.RelationStats;
@@ -9,15 +8,19 @@ import org.accrete.compiler.planner.worklist.Worklist;
 /**
  * Plans the propagation of labels over symmetric links as the search for connected components that
  * it is. Propagation itself joins every link at least once, takes as many hops as the graph is
- * wide, and on a path with rising labels is quadratic. So a large graph goes through {@link
- * VertexElimination}, after setting its {@link AfforestSampling} component aside where that pays:
- * where its index will serve later queries, or uniting would gain little.
+ * wide, and on a path with rising labels is quadratic. So a large graph is contracted: by {@link
+ * AfforestSampling} if it is a small world, and otherwise by a {@link Flood}. That is repeated
+ * until what is left is small enough for {@link VertexElimination}.
  */
 final class ComponentsPlanner {
-  private static final double VERTICES_PER_LINK_IN_A_CHUNK = 4;
-
-  /** The links that a giant leaves count as few up to this many times {@code propagatedEdges}. */
+  /**
+   * What a contraction leaves is few up to this many times {@code propagatedEdges}, or up to that
+   * for each partition.
+   */
   private static final int FEW_LINKS_TO_PROPAGATED = 64;
+
+  /** A flood both ways is followed by another only if it left at most this share of the links. */
+  private static final double MOST_LEFT = 0.75;
 
   private final Worklist worklist;
 
@@ -30,64 +33,62 @@ final class ComponentsPlanner {
    * vertex of a link is its own.
    */
   void define(Definition labels, String links, Optional<String> seeds) {
-    solve(new ComponentsProblem(labels, links, seeds), true);
+    solve(new ComponentsProblem(labels, links, seeds), Level.FIRST);
   }
 
-  private void solve(ComponentsProblem problem, boolean isWhole) {
+  /**
+   * How far the contraction has got.
+   *
+   * @param mostLinks with more than this, it has stalled
+   */
+  private record Level(boolean isFirst, long mostLinks) {
+    static final Level FIRST = new Level(true, Long.MAX_VALUE);
+
+    Level after(RelationStats links) {
+      return new Level(false, isFirst ? mostLinks : (long) (MOST_LEFT * (double) links.rows()));
+    }
+  }
+
+  private void solve(ComponentsProblem problem, Level level) {
     worklist.defineLater(
         problem.labels().name(),
         () -> {
           problem.seeds().ifPresent(worklist::need);
           worklist
               .need(problem.links())
-              .ifPresent(links -> reduce(problem.over(links), links, isWhole));
+              .ifPresent(links -> reduce(problem.over(links), links, level));
         });
   }
 
-  private void reduce(ComponentsProblem problem, RelationStats links, boolean isWhole) {
+  private void reduce(ComponentsProblem problem, RelationStats links, Level level) {
     long propagatedEdges = worklist.context().thresholds().propagatedEdges();
-    long fewLinks = isWhole ? propagatedEdges : propagatedEdges * FEW_LINKS_TO_PROPAGATED;
+    long fewLinks =
+        level.isFirst()
+            ? propagatedEdges
+            : propagatedEdges * Math.max(FEW_LINKS_TO_PROPAGATED, worklist.context().partitions());
     if (links.rows() <= propagatedEdges / FEW_LINKS_TO_PROPAGATED) {
       // Even as a path they take only a hundred hops.
       problem.propagate(worklist);
       return;
-    } else if (links.rows() <= fewLinks) {
+    } else if (links.rows() <= fewLinks || links.rows() > level.mostLinks()) {
       // A stage costs more than these joins, and the forest is shallow whatever the graph.
-      List<String> forest = new VertexElimination(worklist, problem, links).forest();
-      if (worklist.needAll(forest)) {
-        problem.propagateOver(worklist, forest);
-      }
+      String forest = VertexElimination.defineForest(worklist, problem, links);
+      worklist.need(forest).ifPresent(_ -> problem.propagateOver(worklist, forest));
       return;
     }
     Optional<AfforestSampling> afforest =
-        isWhole && problem.keys().isEmpty() && (links.isShared() || isThinlySpread(links))
+        level.isFirst() && problem.keys().isEmpty()
             ? AfforestSampling.suspected(worklist, problem, links)
             : Optional.empty();
     Optional<Boolean> isLarge =
         afforest.isPresent() ? afforest.get().isLarge() : Optional.of(false);
     if (isLarge.isPresent() && isLarge.get()) {
-      solve(afforest.orElseThrow().setAside(), false);
+      solve(afforest.orElseThrow().setAside(), level.after(links));
     } else if (isLarge.isPresent()) {
-      eliminate(problem, links);
+      // Contacts have no direction, so only a flood both ways is sure to shrink them.
+      FloodIndex index = new FloodIndex(worklist.indexes(), links);
+      Flood.need(worklist, problem, level.isFirst() ? index::cheapest : index::bothWays)
+          .ifPresent(flood -> solve(flood.contract(), level.after(links)));
     }
-  }
-
-  private void eliminate(ComponentsProblem problem, RelationStats links) {
-    if (problem.seeds().isEmpty()) {
-      ForestLabelling.advance(worklist, problem, new VertexElimination(worklist, problem, links));
-    } else {
-      ComponentsProblem own = problem.withOwnIds();
-      worklist.defineLater(own.labels().name(), () -> eliminate(own, links));
-      problem.spreadSeeds(worklist, own.labels().name());
-    }
-  }
-
-  /** Whether links in no order would seldom meet in a chunk, so that uniting them gains little. */
-  private boolean isThinlySpread(RelationStats links) {
-    long inChunk =
-        Math.min(
-            links.rows() / 2 / worklist.context().partitions(),
-            VertexElimination.chunkLinks(worklist));
-    return inChunk * VERTICES_PER_LINK_IN_A_CHUNK < links.distinct(List.of(0));
   }
 }

@@ -1,6 +1,5 @@
 package org.accrete.compiler.planner.components;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.compiler.planner.logical.Atom;
@@ -129,40 +128,6 @@ record ComponentsProblem(
         : new Seal.Temporary();
   }
 
-  /** The problem of giving each vertex the best id in its component. */
-  ComponentsProblem withOwnIds() {
-
-    Definition own =
-        new Definition(
-            name("own"),
-            keys.types(List.of(vertexType(), vertexType())),
-            labels.merge(),
-            new Definition.Free(),
-            List.of());
-    return new ComponentsProblem(own, links, Optional.empty());
-  }
-
-  /** Defines the labels from the seeds, given a relation that names each vertex's component. */
-  void spreadSeeds(Worklist worklist, String components) {
-    Register vertex = vertex("vertex");
-    Register component = vertex("component");
-    Register label = label();
-    Atom member = Atom.of(components, vertex, component);
-    Clause offer = seedsIn(member, Atom.of(name("component_seeds"), component, label));
-    String offered = worklist.define(Definition.of(labels.merge(), List.of(offer)));
-    Clause alone =
-        seedsWhere(
-            components, Atom.of(name("unlinked"), vertex, label), Goal.absent(components, vertex));
-    String unlinked = worklist.define(Definition.of(labels.merge(), List.of(alone)));
-    conclude(
-        worklist,
-        clause(
-            Atom.of(labels.name(), vertex, label),
-            new Goal.Match(member),
-            Goal.match(offered, component, label)),
-        Clause.copying(labels.name(), unlinked, labels.types()));
-  }
-
   /** Defines the labels by clauses that agree on each vertex, so that nothing needs merging. */
   void conclude(Worklist worklist, Clause... clauses) {
     worklist.define(Definition.of(Merge.SET, List.of(clauses)).as(labels.form()));
@@ -174,18 +139,17 @@ record ComponentsProblem(
   }
 
   /**
-   * Defines the labels by passing them both ways between the pairs of some tables, which connect
-   * just what the links do. The pairs are exchanged in the same stage, to spare one for an index.
+   * Defines the labels by passing them both ways between the pairs of a table, which connect just
+   * what the links do. The pairs are exchanged in the same stage, to spare one for an index.
    */
-  void propagateOver(Worklist worklist, List<String> tables) {
+  void propagateOver(Worklist worklist, String table) {
     Register from = vertex("from");
     Register to = vertex("to");
     String pairs = name("pairs");
-    List<Clause> bothWays = new ArrayList<>();
-    for (String table : tables) {
-      bothWays.add(clause(Atom.of(pairs, from, to), Goal.match(table, from, to)));
-      bothWays.add(clause(Atom.of(pairs, to, from), Goal.match(table, from, to)));
-    }
+    List<Clause> bothWays =
+        List.of(
+            clause(Atom.of(pairs, from, to), Goal.match(table, from, to)),
+            clause(Atom.of(pairs, to, from), Goal.match(table, from, to)));
     worklist.define(List.of(passingAlong(pairs), Definition.of(Merge.SET, bothWays)));
   }
 

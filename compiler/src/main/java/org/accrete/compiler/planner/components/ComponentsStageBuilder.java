@@ -30,20 +30,14 @@ import org.accrete.core.plan.Table;
  * set of registers.
  */
 record ComponentsStageBuilder(
-    StageBuilder stage, Worklist worklist, Type vertexType, Type labelType, KeyPrefix keys) {
+    StageBuilder stage, Worklist worklist, Type vertexType, KeyPrefix keys) {
   static final int VERTEX = 0;
   static final int PARENT = 1;
-  static final int LABEL = 2;
-  static final int GIANT = 3;
+  static final int GIANT = 2;
   static final List<Integer> FIRST = List.of(0);
-  static final Route BY_VERTEX = new Route.Hashed(FIRST);
 
-  /** A test that every row passes, which {@link #pipe} leaves out. */
-  static final Step NO_STEP = new Step.Filter(Expressions.number(1));
-
-  private static final int FOUND = 4;
-  private static final List<String> NAMES =
-      List.of("vertex", "parent", "label", "giant", "found", "found");
+  private static final int FOUND = 3;
+  private static final List<String> NAMES = List.of("vertex", "parent", "giant", "found", "found");
 
   /** Has the stage derive a table of the problem as the layout says. */
   static void build(
@@ -60,29 +54,19 @@ record ComponentsStageBuilder(
         stage ->
             layout.accept(
                 new ComponentsStageBuilder(
-                    stage,
-                    worklist,
-                    problem.vertexType(),
-                    problem.labels().types().getLast(),
-                    new KeyPrefix(keys))));
+                    stage, worklist, problem.vertexType(), new KeyPrefix(keys))));
   }
 
-  /** Adds a store that is sealed, unless its table is there already. */
-  int store(Shape shape, Store.Merge merge, Route route, List<Integer> key, long rows) {
-    Optional<Seal> seal =
-        Optional.of(
-                new Seal(
-                    shape.name(),
-                    key.isEmpty() ? key : keys.columns(key),
-                    shape.role(),
-                    Optional.empty()))
-            .filter(_ -> !worklist.context().sealed().containsKey(shape.name()));
+  /** Adds a store that is partitioned by its first column, and sealed with that as its key. */
+  int store(Shape shape, Store.Merge merge, long rows) {
+    List<Integer> key = keys.columns(FIRST);
+    Optional<Seal> seal = Optional.of(new Seal(shape.name(), key, shape.role(), Optional.empty()));
     return stage.add(
         new Store(
             StageBuilder.displayName(shape.name()),
             keys.types(shape.types()),
             merge,
-            keys.route(route),
+            new Route.Hashed(key),
             List.of(),
             seal),
         (double) rows);
@@ -113,18 +97,13 @@ record ComponentsStageBuilder(
     return new Shape(name, List.of(vertexType, vertexType), new Seal.Temporary());
   }
 
-  Shape labels(String name) {
-    return new Shape(name, List.of(vertexType, labelType), new Seal.Temporary());
-  }
-
   /** The source must be one of this builder's. */
   void pipe(Source source, Step... steps) {
     List<Type> registers =
         Lists.concat(
-            List.of(vertexType, vertexType, labelType, vertexType, Type.NUMBER, Type.NUMBER),
+            List.of(vertexType, vertexType, vertexType, Type.NUMBER, Type.NUMBER),
             keys.types(List.of()));
-    List<Step> needed =
-        Stream.of(steps).filter(step -> !step.equals(NO_STEP)).map(keys::step).toList();
+    List<Step> needed = Stream.of(steps).map(keys::step).toList();
     stage.add(
         new Pipeline(Clause.NO_RULE, registers, source, needed),
         Lists.concat(NAMES, Collections.nCopies(keys.variables().size(), "key")));
@@ -134,12 +113,6 @@ record ComponentsStageBuilder(
   Source fired(int store, List<Binding> bindings) {
     stage.markShallow(store);
     return new Source.Fired(store, keys.bindings(bindings));
-  }
-
-  Source contracted(RelationStats links, List<Binding> ends, int chunkLinks) {
-    List<Binding> bindings = keys.bindings(ends);
-    return new Source.LocalComponents(
-        stage.scan(links, bindings), vertexType, chunkLinks, bindings);
   }
 
   /** Adds a pipeline for each of the relation's sources. */
@@ -169,19 +142,11 @@ record ComponentsStageBuilder(
     return worklist.known(name).orElseThrow();
   }
 
-  List<Long> hubsOf(String sliced) {
-    return ((Route.Sliced) worklist.context().table(sliced).route()).hubs();
-  }
-
   /** Makes a table one of the stage's inputs, and gives its id. */
   private long read(String name) {
     Table table = worklist.context().table(name);
     stage.read(table, name);
     return table.id();
-  }
-
-  Step probe(String table, int key, int column, int register) {
-    return new Step.Probe(read(table), List.of(key), List.of(new Binding(column, register)));
   }
 
   static Step emit(int store, Integer... registers) {
@@ -193,11 +158,6 @@ record ComponentsStageBuilder(
     return IntStream.range(0, registers.length)
         .mapToObj(column -> new Binding(column, registers[column]))
         .toList();
-  }
-
-  /** Compares two registers that hold vertices. */
-  Step keep(int left, ScalarOperator comparison, int right) {
-    return new Step.Filter(Expressions.numeric(comparison, vertex(left), vertex(right)));
   }
 
   Register vertex(int register) {

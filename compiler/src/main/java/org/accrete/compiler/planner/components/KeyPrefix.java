@@ -8,7 +8,6 @@ import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Expression.Register;
-import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Step;
 
 /**
@@ -53,24 +52,10 @@ record KeyPrefix(List<Register> variables) {
     return Lists.concat(keys, shiftedBindings(own));
   }
 
-  /** The route of a store. */
-  Route route(Route own) {
-    return switch (own) {
-      case Route.Hashed(var key) -> new Route.Hashed(columns(key));
-      case Route.Sliced(var key, var hubs, var spread) ->
-          new Route.Sliced(columns(key), hubs, shifted(spread));
-      default -> own;
-    };
-  }
-
   Step step(Step own) {
     return switch (own) {
-      case Step.Probe(long table, var key, var bindings) ->
-          new Step.Probe(table, registers(key), shiftedBindings(bindings));
       case Step.Exists(long table, var key, int found) ->
           new Step.Exists(table, registers(key), found);
-      case Step.Exchange(Route.Sliced(var key, var hubs, var spread)) ->
-          new Step.Exchange(new Route.Sliced(registers(key), hubs, spread));
       case Step.Emit(int store, var values) -> new Step.Emit(store, registers(values));
       default -> own;
     };

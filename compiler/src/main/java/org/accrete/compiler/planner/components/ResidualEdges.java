@@ -1,7 +1,5 @@
 package org.accrete.compiler.planner.components;
 
-import static org.accrete.compiler.planner.components.ComponentsStageBuilder.BY_VERTEX;
-import static org.accrete.compiler.planner.components.ComponentsStageBuilder.FIRST;
 import static org.accrete.compiler.planner.components.ComponentsStageBuilder.GIANT;
 import static org.accrete.compiler.planner.components.ComponentsStageBuilder.PARENT;
 import static org.accrete.compiler.planner.components.ComponentsStageBuilder.VERTEX;
@@ -75,7 +73,7 @@ record ResidualEdges(
 
   private void scan(ComponentsStageBuilder builder, String residual, String copies) {
     long rows = builder.stats(copies).rows();
-    int store = builder.store(builder.links(residual), Merge.COLLECT, BY_VERTEX, FIRST, rows);
+    int store = builder.store(builder.links(residual), Merge.COLLECT, rows);
     int touching = builder.passage(builder.links(problem.name("touching")));
     List<Binding> ends = into(VERTEX, PARENT);
     Step findFrom = builder.find(copies, VERTEX, 0);

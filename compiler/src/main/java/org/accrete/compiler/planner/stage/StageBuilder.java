@@ -94,7 +94,7 @@ public final class StageBuilder {
     names.add(
         new Names(
             registers,
-            pipeline.source().underlying().getFirst() instanceof Source.Scan scan
+            pipeline.source().underlying() instanceof Source.Scan scan
                 ? inputName(scan.table())
                 : ""));
   }

@@ -20,6 +20,8 @@ public record StateEstimate(long rowBytes, long memoryBytes) {
         switch (store.merge()) {
           case COLLECT -> width;
           case SET, MIN, MAX, COUNT, TOTAL -> width + HASH_BYTES_PER_ROW;
+          // Its facts lie beside an index, which holds their keys.
+          case FIRST -> Long.BYTES;
           // A parent for each vertex, and about as many pairs of parents.
           case LINK -> 2 * (width + HASH_BYTES_PER_ROW);
         };

@@ -104,8 +104,7 @@ public final class RelationStats {
    * others.
    */
   public RelationStats oneWay() {
-    List<Integer> swapped = new ArrayList<>(Lists.upTo(types.size()));
-    Collections.swap(swapped, types.size() - 2, types.size() - 1);
+    List<Integer> swapped = lastTwoSwapped();
     List<RelationSource> kept = new ArrayList<>();
     for (RelationSource source : rowSources) {
       if (!kept.contains(source) && !kept.contains(source.select(swapped))) {
@@ -115,11 +114,17 @@ public final class RelationStats {
     return new RelationStats(RelationNames.helper(name, "one_way"), types, kept, context);
   }
 
-  /** Of a relation of two columns: the same with those swapped. */
+  /** The same rows, with their last two columns swapped. */
   public RelationStats mirrored() {
     List<RelationSource> swapped =
-        rowSources.stream().map(source -> source.select(List.of(1, 0))).toList();
+        rowSources.stream().map(source -> source.select(lastTwoSwapped())).toList();
     return new RelationStats(RelationNames.helper(name, "mirrored"), types, swapped, context);
+  }
+
+  private List<Integer> lastTwoSwapped() {
+    List<Integer> swapped = new ArrayList<>(Lists.upTo(types.size()));
+    Collections.swap(swapped, types.size() - 2, types.size() - 1);
+    return swapped;
   }
 
   /** True if two columns have the same values, and perhaps if they have nearly the same. */

@@ -79,6 +79,11 @@ public final class Worklist {
     return context;
   }
 
+  /** The stage builds the indexes that are requested here. */
+  public IndexCatalogue indexes() {
+    return indexes;
+  }
+
   /**
    * When the relation is needed, the definer defines it, needs whatever that must wait for, or
    * names another definer.

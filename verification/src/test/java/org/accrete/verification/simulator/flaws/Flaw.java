@@ -16,6 +16,7 @@ record Flaw(String name, Catcher catcher, List<SourceEdit> edits) {
     return Stream.of(
             AggregateFlaws.ALL,
             ExchangeFlaws.ALL,
+            FloodFlaws.ALL,
             MembershipFlaws.ALL,
             PlannerFlaws.ALL,
             ProgressFlaws.ALL,

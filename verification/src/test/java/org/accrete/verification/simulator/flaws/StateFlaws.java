@@ -30,7 +30,7 @@ final class StateFlaws {
           // Something like it was made: a vertex with a self-loop came back from a crash as a root.
           new Flaw(
               "A_FORMER_ROOT_IS_NOT_SAVED_AGAIN",
-              seeds(n -> new WideScenario(3 * n)),
+              seeds(n -> new WideScenario(6 * n)),
               edit("UnionFindStore", "later); dirty.mark(row);", "later);")),
           new Flaw(
               "SNAPSHOT_IGNORES_ITS_PREDECESSOR",

@@ -1,0 +1,85 @@
+package org.accrete.runtime.state;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.SelectionVectors;
+import org.accrete.core.columns.Type;
+import org.accrete.core.memory.RowList;
+import org.accrete.core.plan.Store;
+
+/**
+ * A {@link Store.Merge#FIRST} store: the cell of each vertex that a flood has reached.
+ *
+ * <p>Invariant: each cell that a vertex was offered is the one that it holds, or has a contact with
+ * that one. A vertex's cell never changes, and contacts go straight to a store of the same
+ * partition, so the invariant holds for all offers that a checkpoint covers. A partition that loses
+ * a vertex may give it another cell. That fires like any new fact, and meets the old cell at the
+ * vertex's neighbours.
+ */
+public final class FirstValueStore extends KeyedStore {
+  private static final int RECENT_CONTACTS_PER_VECTOR_ROW = 4;
+
+  final Optional<IndexKeys> index;
+  private final RowList.Sink contacts;
+
+  /** A direct-mapped cache of contacts, two longs each. Large cells meet over and over. */
+  private long[] recent = {};
+
+  public FirstValueStore(
+      List<Type> types, Optional<IndexKeys> index, RowList.Sink contacts, ScratchBuffers scratch) {
+    super(types, types.size() - 1, null, true, index, scratch);
+    this.index = index;
+    this.contacts = contacts;
+  }
+
+  @Override
+  public void merge(long[][] columns, int count) {
+    int[] found = scratch.rows;
+    int[] chosen = scratch.chosen;
+    long[] offered = columns[facts.keyWidth()];
+    int added = facts.findOrAdd(columns, count, found);
+    for (int i = 0; i < added; i++) {
+      int fact = found[chosen[i]];
+      facts.setValue(fact, offered[chosen[i]]);
+      facts.changed(fact);
+      firingQueue.improved(fact);
+    }
+    if (added == count) {
+      return;
+    }
+    long[] differences = scratch.values;
+    facts.gather(facts.keyWidth(), found, count, differences);
+    for (int i = 0; i < count; i++) {
+      differences[i] ^= offered[i];
+    }
+    int disputed = SelectionVectors.nonZero(differences, count, chosen);
+    int made = 0;
+    for (int i = 0; i < disputed; i++) {
+      long cell = offered[chosen[i]];
+      long held = cell ^ differences[chosen[i]];
+      columns[0][made] = Math.min(cell, held);
+      columns[1][made] = Math.max(cell, held);
+      made += isNew(columns[0][made], columns[1][made]) ? 1 : 0;
+    }
+    contacts.add(columns, made);
+  }
+
+  /** An empty entry pairs a cell with itself, as no contact does. */
+  private boolean isNew(long lesser, long greater) {
+    if (recent.length == 0) {
+      recent = new long[2 * RECENT_CONTACTS_PER_VECTOR_ROW * scratch.vectorRows];
+    }
+    long hash = Hashing.extend(Hashing.extend(Hashing.SEED, lesser), greater);
+    int at = 2 * Hashing.partition(hash, recent.length / 2);
+    boolean isNew = recent[at] != lesser || recent[at + 1] != greater;
+    recent[at] = lesser;
+    recent[at + 1] = greater;
+    return isNew;
+  }
+
+  /** Whether the index's key of this number is known to have a cell. */
+  boolean hasCell(int key) {
+    return key < facts.indexedKeys() && facts.exists(key);
+  }
+}

@@ -1,0 +1,145 @@
+package org.accrete.runtime.state;
+
+import java.util.Objects;
+import org.accrete.core.plan.Source;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition's rows of a {@link Source.Centres}: a cursor over the index's keys, which offers a
+ * new cell to each key that has none when the cursor gets there.
+ *
+ * <p>A cell's number is its centre's place in the index. So it names the same vertex on any node
+ * and in any epoch, and no loss can make one number stand for two components.
+ *
+ * <p>Nothing here is checkpointed. Every rewind takes the cursor back to the start, which makes
+ * again any offer that was lost, and passes quickly over the keys that have cells.
+ *
+ * <p>The fewer centres there are, the smaller is the graph that is left, but the more hops the
+ * flood takes. So centres are admitted only at a wave which says that the whole cluster is short of
+ * pending facts. A slow or paused worker piles facts up, and so holds back everyone's centres.
+ */
+public final class PendingCentres implements PendingFacts {
+  /**
+   * The backlog that is aimed at, over the square root of the number of keys. Hops cost time in
+   * inverse proportion to the backlog, and what is left costs time in proportion to it.
+   */
+  private static final double BACKLOG_PER_ROOT = 1;
+
+  /** How much more each wave admits while the shortage lasts, so that tiny cells take few waves. */
+  private static final double GROWTH = 1.25;
+
+  /** Numbers that fit an int take less memory in the store. */
+  private static final long FIRST_CELL = Integer.MIN_VALUE;
+
+  private final @Nullable IndexKeys index;
+  private final FirstValueStore cells;
+  private final int partition;
+  private final int partitions;
+  private final int keys;
+  private final int wantedBacklog;
+
+  private int cursor;
+  private int takenUpTo;
+  private int taken;
+  private int admitted;
+  private double nextAdmission;
+
+  public PendingCentres(FirstValueStore cells, int partition, int partitions) {
+    index = cells.index.orElse(null);
+    this.cells = cells;
+    this.partition = Objects.checkIndex(partition, partitions);
+    this.partitions = partitions;
+    keys = cells.index.map(IndexKeys::count).orElse(0);
+    wantedBacklog = (int) Math.ceil(BACKLOG_PER_ROOT * Math.sqrt(keys));
+    nextAdmission = wantedBacklog;
+  }
+
+  /**
+   * At a wave, admits more centres if the cluster is short of work. Says by how many facts this
+   * partition is then short of its share, which is negative if it has more.
+   */
+  public long admit(boolean isShortOfWork) {
+    long shortfall = wantedBacklog - cells.pending().count() - (isDue() ? admitted : 0);
+    if (!isShortOfWork) {
+      nextAdmission = wantedBacklog;
+    } else if (admitted <= 0) {
+      admitted = (int) nextAdmission;
+      nextAdmission *= GROWTH;
+    }
+    return shortfall;
+  }
+
+  @Override
+  public long count() {
+    return keys - cursor;
+  }
+
+  @Override
+  public boolean isDue() {
+    return cursor < keys && admitted > 0;
+  }
+
+  @Override
+  public long priority() {
+    return -admitted;
+  }
+
+  @Override
+  public int take(int limit, long[][] columns) {
+    taken = 0;
+    takenUpTo = cursor;
+    if (index == null) {
+      return 0;
+    }
+    int[] centres = cells.scratch.rows;
+    int wanted = Math.min(limit, admitted);
+    int end = (int) Math.min(keys, (long) cursor + centres.length);
+    int count = 0;
+    for (; count < wanted && takenUpTo < end; takenUpTo++) {
+      centres[count] = takenUpTo;
+      count += cells.hasCell(takenUpTo) ? 0 : 1;
+    }
+    int cellColumn = columns.length - 1;
+    for (int column = 0; column < cellColumn; column++) {
+      index.gather(column, centres, count, columns[column]);
+    }
+    // A key that is in several runs has a number in each, but only one of those is used.
+    int[] used = cells.scratch.chosen;
+    index.find(columns, count, cells.scratch.hashes, used);
+    for (int i = 0; i < count; i++) {
+      for (int column = 0; column < cellColumn; column++) {
+        columns[column][taken] = columns[column][i];
+      }
+      columns[cellColumn][taken] = FIRST_CELL + (long) centres[i] * partitions + partition;
+      taken += used[i] == centres[i] ? 1 : 0;
+    }
+    return taken;
+  }
+
+  @Override
+  public int skipped() {
+    return takenUpTo - cursor - taken;
+  }
+
+  @Override
+  public void putBack() {
+    taken = 0;
+    takenUpTo = cursor;
+  }
+
+  @Override
+  public void fired(int generation) {
+    admitted -= taken;
+    cursor = takenUpTo;
+    taken = 0;
+  }
+
+  @Override
+  public long rewind(int point, int ahead) {
+    cursor = 0;
+    admitted = 0;
+    nextAdmission = wantedBacklog;
+    putBack();
+    return 0;
+  }
+}

@@ -1,0 +1,94 @@
+package org.accrete.verification.simulator.drills;
+
+import static org.accrete.verification.simulator.world.Timeline.MICROSECOND;
+import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.List;
+import org.accrete.control.api.QueryReport;
+import org.accrete.core.plan.Store;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.GraphShape;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
+import org.accrete.verification.simulator.FaultType;
+import org.accrete.verification.simulator.SealDetector;
+
+/** Faults in the floods that find components, on every {@link GraphShape}. */
+final class FloodDrills {
+  static final List<Drill> ALL =
+      List.of(
+          new Drill("FLOOD_SEALS", DrillSettings.of(5).withHubRows(20), FloodDrills::asItSeals),
+          new Drill(
+              "FAULTS_IN_FLOODS",
+              DrillSettings.slow(5).withGenerationsOf(10 * MILLISECOND).withHubRows(20),
+              FloodDrills::atAnyTime),
+          new Drill(
+              "FAULTS_IN_FLOODS_THAT_SPILL",
+              DrillSettings.slow(5).shortOfMemory(),
+              FloodDrills::atAnyTime),
+          new Drill("FLOOD_AFTER_A_CRASH", DrillSettings.slow(5), FloodDrills::stillContracts));
+
+  private FloodDrills() {}
+
+  /** The partitions that are lost may then grow other cells, which reach the sealed ones. */
+  static void asItSeals(DrillCluster cluster) {
+    cluster
+        .network()
+        .delay(frame ->
+            switch (frame.traffic()) {
+              case FACTS -> cluster.random().logUniform(MICROSECOND, 5 * MILLISECOND);
+              case PARTS -> 10 * MILLISECOND;
+              default -> 0;
+            });
+    for (GraphShape shape : GraphShape.values()) {
+      SealDetector sealDetector = new SealDetector();
+      RaceDrills.killAfter(
+          cluster,
+          frame -> sealDetector.announcesNewSeal(frame) && floods(cluster),
+          2 * MILLISECOND,
+          _ -> cluster.random().pick(cluster.workers()));
+      cluster.finish(cluster.submit(shape.components(cluster.random(), 1_000)));
+      cluster.advance(SECOND);
+      cluster.settle();
+    }
+  }
+
+  /** The later faults meet checkpoints, and the stages that follow the first flood. */
+  static void atAnyTime(DrillCluster cluster) {
+    GraphShape shape = cluster.random().oneOf(GraphShape.values());
+    long query = cluster.submit(shape.components(cluster.random(), 3_000));
+    cluster.timeline().runUntil(() -> floods(cluster), 60 * SECOND);
+    for (int faults = 0; faults < 6 && !cluster.status(query).state().ended(); faults++) {
+      cluster.advance(cluster.random().logUniform(10 * MILLISECOND, 5 * SECOND));
+      cluster.takeSnapshot(query);
+      FaultType fault =
+          cluster.random().oneOf(FaultType.KILL, FaultType.POWER_CUT, FaultType.PAUSE);
+      cluster.inject(fault, cluster.random().pick(cluster.nodes()), 2 * SECOND);
+      cluster.advance(3 * SECOND);
+    }
+    cluster.finish(query);
+  }
+
+  /** Centres wait while the survivors sweep, or most lost vertices would become centres. */
+  static void stillContracts(DrillCluster cluster) {
+    int vertices = 20_000;
+    Example paths = GraphShape.PATHS.components(cluster.random(), vertices);
+    long query = cluster.submit(paths);
+    cluster.timeline().runUntil(() -> floods(cluster), 120 * SECOND);
+    cluster.advance(cluster.random().logUniform(SECOND, 15 * SECOND));
+    cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), 5 * SECOND);
+    long contacts =
+        cluster.finish(query).stages().stream()
+            .flatMap(stage -> stage.rowsByRelation().stream())
+            .filter(rows -> rows.name().equals("least.contacts"))
+            .mapToLong(QueryReport.Count::count)
+            .max()
+            .orElseThrow();
+    cluster.assertAtMost("contacts for each vertex", (double) contacts / vertices, 0.25);
+  }
+
+  private static boolean floods(DrillCluster cluster) {
+    return RaceDrills.runsAStore(cluster, Store.Merge.FIRST);
+  }
+}

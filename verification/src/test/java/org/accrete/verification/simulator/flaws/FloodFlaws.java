@@ -1,0 +1,38 @@
+package org.accrete.verification.simulator.flaws;
+
+import static org.accrete.verification.simulator.flaws.Catcher.drill;
+import static org.accrete.verification.simulator.flaws.SourceEdit.edit;
+
+import java.util.List;
+
+/** Flaws in the flood that finds components. */
+final class FloodFlaws {
+  static final List<Flaw> ALL =
+      List.of(
+          new Flaw(
+              "A_FLOOD_STOPS_AT_THE_SEAL",
+              drill("FLOOD_SEALS"),
+              edit("StagePlan", "store.merge() == Store.Merge.FIRST", "false")),
+          new Flaw(
+              "CELLS_ARE_NUMBERED_AS_THEY_ARE_MADE",
+              drill("FAULTS_IN_FLOODS"),
+              edit("PendingCentres", "private int cursor;", "private int cursor, made;"),
+              edit(
+                  "PendingCentres",
+                  "(long) centres[i] * partitions",
+                  "(long) made++ * partitions")),
+          new Flaw(
+              "A_LOST_CENTRE_IS_NOT_OFFERED_AGAIN",
+              drill("FAULTS_IN_FLOODS"),
+              edit("PendingCentres", "cursor = 0;", "")),
+          new Flaw(
+              "CENTRES_DO_NOT_WAIT",
+              drill("FLOOD_AFTER_A_CRASH"),
+              edit("StageCoordinator", "frontier().shortfall() >= 0", "frontier() != null")),
+          new Flaw(
+              "A_HUB_FLOODS_ONLY_ITS_OWN_PARTITION",
+              drill("FLOOD_SEALS"),
+              edit("FloodStages", "if (links.route() instanceof Route.Sliced)", "if (false)")));
+
+  private FloodFlaws() {}
+}
