@@ -70,6 +70,45 @@ final class LineChecksums {
     }
   }
 
+  /** Reads consecutive words, from a word's offset on. Whole lines are verified in the array. */
+  void getWords(long offset, long[] out, int from, int count) {
+    long first = offset >>> 3;
+    Reader edges = new Reader();
+    for (int done = 0; done < count; ) {
+      if (beginsWholeLine(first + done, count - done)) {
+        int words = (count - done) & -LINE_WORDS;
+        NativeAccess.getLongs(address + (first + done) * Long.BYTES, out, from + done, words);
+        for (int end = done + words; done < end; done += LINE_WORDS) {
+          expect((first + done) >>> LINE_BITS, sumOf(out, from + done));
+        }
+      } else {
+        out[from + done] = edges.word(first + done);
+        done++;
+      }
+    }
+  }
+
+  /** Writes consecutive words. A whole line gets a new checksum, since nothing of it is left. */
+  void putWords(long offset, long[] values, int from, int count) {
+    long first = offset >>> 3;
+    for (int done = 0; done < count; ) {
+      if (beginsWholeLine(first + done, count - done)) {
+        int words = (count - done) & -LINE_WORDS;
+        NativeAccess.putLongs(address + (first + done) * Long.BYTES, values, from + done, words);
+        for (int end = done + words; done < end; done += LINE_WORDS) {
+          sums.putLong(((first + done) >>> LINE_BITS) * Long.BYTES, sumOf(values, from + done));
+        }
+      } else {
+        replace(first + done, values[from + done], -1L);
+        done++;
+      }
+    }
+  }
+
+  private static boolean beginsWholeLine(long word, int wordsLeft) {
+    return (word & (LINE_WORDS - 1)) == 0 && wordsLeft >= LINE_WORDS;
+  }
+
   /** Takes the lines as they are now for right. */
   void computeAll() {
     long[] words = new long[LINE_WORDS];
@@ -127,9 +166,13 @@ final class LineChecksums {
   /** Returns the checksum of the copy. */
   private long copyLine(long line, long[] words) {
     NativeAccess.getLongs(address + line * LINE_BYTES, words, 0, LINE_WORDS);
+    return sumOf(words, 0);
+  }
+
+  private static long sumOf(long[] words, int from) {
     long sum = 0;
     for (int at = 0; at < LINE_WORDS; at++) {
-      sum += term(words[at], at);
+      sum += term(words[from + at], at);
     }
     return sum;
   }

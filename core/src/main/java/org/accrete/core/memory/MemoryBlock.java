@@ -92,7 +92,9 @@ public final class MemoryBlock {
   public void getLongs(long offset, long stride, long[] out, int from, int count) {
     LineChecksums lines = checksums;
     long at = offset;
-    if (lines != null) {
+    if (lines != null && stride == Long.BYTES && offset % Long.BYTES == 0) {
+      lines.getWords(offset, out, from, count);
+    } else if (lines != null) {
       LineChecksums.Reader reader = lines.new Reader();
       for (int i = from; i < from + count; i++, at += stride) {
         out[i] = reader.getLong(at);
@@ -110,6 +112,9 @@ public final class MemoryBlock {
   public void putLongs(long offset, long stride, long[] values, int from, int count) {
     if (checksums == null && stride == Long.BYTES) {
       NativeAccess.putLongs(address + offset, values, from, count);
+      return;
+    } else if (checksums != null && stride == Long.BYTES && offset % Long.BYTES == 0) {
+      checksums.putWords(offset, values, from, count);
       return;
     }
     long at = offset;

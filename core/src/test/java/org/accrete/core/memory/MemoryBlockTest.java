@@ -54,6 +54,24 @@ class MemoryBlockTest {
   }
 
   @Test
+  void norDoTheyInStretchesOfWholeLines() {
+    MemoryBlock plain = memory.allocate(BYTES);
+    plain.copyFrom(spilled);
+    for (int round = 0; round < 1000; round++) {
+      long[] values = random.longs(1 + random.nextInt(200)).toArray();
+      long at = random.nextLong(1000) * Long.BYTES;
+      plain.putLongs(at, Long.BYTES, values, 1, values.length - 1);
+      spilled.putLongs(at, Long.BYTES, values, 1, values.length - 1);
+      long from = random.nextLong(1000) * Long.BYTES;
+      long[] read = values.clone();
+      plain.getLongs(from, Long.BYTES, values, 1, values.length - 1);
+      spilled.getLongs(from, Long.BYTES, read, 1, read.length - 1);
+      assertArrayEquals(values, read);
+    }
+    spilled.verify();
+  }
+
+  @Test
   void noWayOfReadingPassesAFlippedBit() {
     for (int bit = 0; bit < MemoryBlock.LINE_BYTES * Byte.SIZE; bit++) {
       int at = MemoryBlock.LINE_BYTES + bit / Byte.SIZE;
@@ -63,6 +81,8 @@ class MemoryBlockTest {
               () -> spilled.getLong(at - 7),
               () -> spilled.getInt(at),
               () -> spilled.getLongs(at - 27, 9, new long[4], 0, 4),
+              () -> spilled.getLongs(at & -8, 8, new long[4], 0, 4),
+              () -> spilled.getLongs(8, 8, new long[100], 1, 99),
               () -> spilled.read(at, 1),
               () -> memory.allocate(BYTES).copyFrom(spilled),
               spilled::verify)) {
