@@ -1,5 +1,7 @@
 package org.accrete.core.memory;
 
+import java.lang.foreign.MemorySegment;
+
 /**
  * Moves a {@link Memory}'s blocks between memory and disk. A block keeps its address and contents,
  * and can be used wherever it is, so only speed depends on these calls. Safe for any thread.
@@ -64,4 +66,7 @@ public interface Pager {
 
   /** Says that a block is about to be read through, where it lies. */
   void prefetch(MemoryBlock block);
+
+  /** The same for a stretch of a mapped file. */
+  default void readAhead(MemorySegment mapped) {}
 }

@@ -135,6 +135,11 @@ final class LegacyFile implements TableFile {
   }
 
   @Override
+  public int blockRows() {
+    return Integer.MAX_VALUE;
+  }
+
+  @Override
   public Statistics.ColumnBounds bounds(int column, int fromRow, int toRow) {
     return Statistics.ColumnBounds.UNKNOWN;
   }

@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.ref.Reference;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.memory.NativeAccess;
@@ -39,8 +40,10 @@ final class LineReader {
   private final long bytes;
   private final long lines;
   private final int[] salts;
+  private final Consumer<MemorySegment> readAhead;
 
-  LineReader(Part part, MemorySegment file, Footer footer) {
+  LineReader(Part part, MemorySegment file, Footer footer, Consumer<MemorySegment> readAhead) {
+    this.readAhead = readAhead;
     this.part = part;
     this.file = file;
     address = file.address();
@@ -163,6 +166,13 @@ final class LineReader {
         LONGS.set(copy, start + at - Integer.BYTES, (long) LONGS.get(copy, start + at));
       }
     }
+  }
+
+  /** Begins to bring a stretch in from the disk. */
+  void readAhead(long firstBit, long endBit) {
+    long first = firstBit / BODY_BITS;
+    long end = Math.min(lines, Math.ceilDiv(endBit, BODY_BITS));
+    readAhead.accept(file.asSlice(first * LINE_BYTES, (end - first) * LINE_BYTES));
   }
 
   private int tag(long line) {

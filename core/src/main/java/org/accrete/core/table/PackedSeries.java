@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PackedSeries implements Series {
   private static final int PIECE = RowList.BLOCK_ROWS;
+  private static final int BLOCKS_AHEAD = 16;
   private static final ThreadLocal<long[]> SCRATCH =
       ThreadLocal.withInitial(() -> new long[2 * PIECE]);
 
@@ -41,10 +42,15 @@ final class PackedSeries implements Series {
   private final long size;
   private final int blockBits;
 
+  /** In a wide run, the system's own reading ahead would mostly fetch other columns. */
+  private final boolean readsAhead;
+
   /** Read at first use, so that a column costs nothing until then. */
   private volatile @Nullable Blocks blocks;
 
-  PackedSeries(LineReader body, long descriptorOffset, long size, int blockBits) {
+  PackedSeries(
+      LineReader body, long descriptorOffset, long size, int blockBits, boolean readsAhead) {
+    this.readsAhead = readsAhead;
     this.body = body;
     this.descriptorOffset = descriptorOffset;
     this.size = size;
@@ -103,6 +109,9 @@ final class PackedSeries implements Series {
       int block = (int) ((from + done) >>> blockBits);
       int index = indexInBlock((int) (from + done));
       some = Math.min(Math.min(PIECE, count - done), (1 << blockBits) - index);
+      if (readsAhead && index == 0 && (count > 1 || block > 0)) {
+        readAhead(words, block == 0 ? 0 : block + BLOCKS_AHEAD, block + BLOCKS_AHEAD);
+      }
       long layout = words[block * WORDS + LAYOUT];
       if ((layout & RUN_LENGTH) == 0) {
         readResiduals(layout, index, some, out, at + done);
@@ -113,6 +122,21 @@ final class PackedSeries implements Series {
       if ((layout & HASHED) != 0) {
         Hashing.invertEach(out, at + done, at + done + some);
       }
+    }
+  }
+
+  /** A block in runs is shorter than its width says, and the next block's start may show that. */
+  private void readAhead(long[] words, int firstBlock, int lastBlock) {
+    for (int block = firstBlock; block <= lastBlock && block * WORDS < words.length; block++) {
+      long layout = words[block * WORDS + LAYOUT];
+      long start =
+          (layout & RUN_LENGTH) == 0
+              ? bitOf(layout, 0)
+              : BlockDescriptor.firstMarkBit(layout, lengthOf(block));
+      long end = bitOf(layout, lengthOf(block));
+      long next =
+          (block + 1) * WORDS < words.length ? bitOf(words[(block + 1) * WORDS + LAYOUT], 0) : end;
+      body.readAhead(start, next > start ? Math.min(end, next) : end);
     }
   }
 

@@ -136,7 +136,8 @@ final class Run implements TableFile {
     return packed[column].firstWidth();
   }
 
-  int blockRows() {
+  @Override
+  public int blockRows() {
     return 1 << header.blockBits();
   }
 

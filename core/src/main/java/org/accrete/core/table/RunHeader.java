@@ -83,7 +83,9 @@ record RunHeader(
         body.bytes() - (long) (FIXED_WORDS + schema.width() + schema.key().size()) * Long.BYTES;
     for (int i = sizes.length - 1; i >= 0; i--) {
       offset -= (long) PackedSeries.descriptorWords(sizes[i], blockBits) * Long.BYTES;
-      series[i] = new PackedSeries(body, offset, sizes[i], blockBits);
+      series[i] =
+          new PackedSeries(
+              body, offset, sizes[i], blockBits, schema.width() > RunLimits.NARROW_COLUMNS);
     }
     return series;
   }

@@ -202,10 +202,7 @@ public final class RunList {
             .takeWhile(at -> ordered && at >= 0)
             .toList();
     RowOrder order = new RowOrder(projected, sortedBy, runs.getFirst().symbols());
-    RunLimits limits =
-        runs.getFirst() instanceof Run run
-            ? RunLimits.forVectorsOf(run.blockRows())
-            : RunLimits.DEFAULT;
+    RunLimits limits = RunLimits.forVectorsOf(runs.getFirst().blockRows());
     return RunMerger.merge(cursors, order, columns.size(), limits);
   }
 

@@ -3,6 +3,7 @@ package org.accrete.core.table;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.RowBlock;
@@ -22,12 +23,21 @@ public sealed interface TableFile permits Run, LegacyFile {
 
   /** Opens the part's bytes, which must be native memory. Symbols are read into the dictionary. */
   static TableFile open(Part part, MemorySegment file, SymbolDictionary symbols) {
+    return open(part, file, symbols, _ -> {});
+  }
+
+  /**
+   * The same for a mapped file. Scans of a wide run tell {@code readAhead} what they will read
+   * next.
+   */
+  static TableFile open(
+      Part part, MemorySegment file, SymbolDictionary symbols, Consumer<MemorySegment> readAhead) {
     if (!file.isNative()) {
       throw new IllegalArgumentException("a table file must be in native memory");
     }
     Footer footer = Footer.of(part, file);
     return footer.isOfRun()
-        ? new Run(part, new LineReader(part, file, footer), symbols)
+        ? new Run(part, new LineReader(part, file, footer, readAhead), symbols)
         : new LegacyFile(part, file, footer, symbols);
   }
 
@@ -64,6 +74,8 @@ public sealed interface TableFile permits Run, LegacyFile {
   }
 
   boolean isKey(int column);
+
+  int blockRows();
 
   /** Bounds that hold for a column of these rows. They are those of whole blocks. */
   Statistics.ColumnBounds bounds(int column, int fromRow, int toRow);

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.accrete.core.columns.Digest;
@@ -111,7 +112,7 @@ class TableFileTest {
             .toArray();
     TableImage image = image(Arrays.stream(hashes).map(Hashing::invert).toArray());
     Part part = image.part(0, 0, 0);
-    LineReader body = new LineReader(part, image.bytes(), Footer.of(part, image.bytes()));
+    LineReader body = new LineReader(part, image.bytes(), Footer.of(part, image.bytes()), _ -> {});
     RunHeader header = RunHeader.read(body);
     KeyDirectory directory =
         new KeyDirectory(
@@ -133,6 +134,22 @@ class TableFileTest {
       assertTrue(writer.finish().bytes() > 100 * memory.peak, memory.peak + " bytes");
     }
     assertEquals(0, memory.bytes);
+  }
+
+  @Test
+  void aScanOfAWideRunAsksAheadForItsOwnColumnsAlone() {
+    long[][] columns = new long[25][];
+    Arrays.setAll(columns, column -> new Random(column).longs(ROWS).toArray());
+    TableImage image = TableImage.unordered(numbers(columns), memory);
+    AtomicLong asked = new AtomicLong();
+    TableFile file =
+        TableFile.open(
+            image.part(0, 0, 0),
+            image.bytes(),
+            symbols,
+            stretch -> asked.addAndGet(stretch.byteSize()));
+    RunList.of(List.of(file)).cursor(List.of(0, 12, 24), HashRange.ALL).drainTo((_, _) -> {});
+    assertEquals(3.0 / 25, (double) asked.get() / file.bytes(), 0.001);
   }
 
   private TableFile index(long[]... columns) {

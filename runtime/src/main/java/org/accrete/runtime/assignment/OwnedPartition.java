@@ -165,7 +165,9 @@ public final class OwnedPartition implements AutoCloseable {
         if (part.partitionAmong(assignment.orders.placement().size()) == number) {
           Optional<MemorySegment> open = context.parts().open(part);
           open.ifPresent(bytes -> {
-            files.add(TableFile.open(part, bytes, assignment.symbols));
+            files.add(
+                TableFile.open(
+                    part, bytes, assignment.symbols, context.memory().pager()::readAhead));
             each.accept(part, bytes);
           });
           whole &= open.isPresent();

@@ -14,7 +14,6 @@ import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.Rows;
-import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.KeyedProbe;
@@ -115,8 +114,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
             case Source.Centres centres ->
                 new PendingCentres(
                     (FirstValueStore) stores.get(centres.store()), number, centres.partitions());
-            case Source other ->
-                new SequentialPending(factSource(other, firingSource.deferred(), scratch, symbols));
+            default -> new SequentialPending(factSource(firingSource, symbols));
           });
     }
     for (Accumulation accumulation : fragmentedPlan.accumulations()) {
@@ -132,13 +130,13 @@ public final class Partition implements PartitionContext, AutoCloseable {
         .map(index -> new IndexKeys(index, probe));
   }
 
-  private FactSource factSource(
-      Source source, List<Binding> deferred, ScratchBuffers scratch, SymbolDictionary symbols) {
-    return switch (source) {
+  private FactSource factSource(FragmentedPlan.FiringSource source, SymbolDictionary symbols) {
+    return switch (source.source()) {
       case Source.Scan scan ->
           new TableScan(
               scan,
-              deferred,
+              source.deferred(),
+              ScanBounds.of(scan.bindings(), source.fragments().getFirst().steps()),
               plan.layers(scan.table()).stream().flatMap(layer -> parts(layer).stream()).toList());
       case Source.Literal literal when number == 0 ->
           new LiteralRows(RowBlock.decode(literal.block(), symbols));

@@ -147,6 +147,12 @@ public final class BudgetedMemory implements Memory, Pager {
     }
   }
 
+  @Override
+  public void readAhead(MemorySegment mapped) {
+    long start = mapped.address() & -RegionBacking.UNIT_BYTES;
+    Libc.readAhead(start, mapped.address() + mapped.byteSize() - start);
+  }
+
   private boolean isPageable(MemoryBlock block) {
     return block.size() >= SMALL_BYTES && region.holds(block.unverified());
   }
