@@ -17,6 +17,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [spilling](spilling.md) | The memory budget, and partitions that take turns beyond it |
 | [the deep graph](deep-graph.md) | Components by vertex elimination, and state as large as the input |
 | [index building](index-building.md) | Packed runs, sorted as they arrive, and what a first query still pays |
+| [runs](runs.md) | The table format: checked cache lines, keys as residuals from a line, and what sorting and probing cost |
 | [clustering](clustering.md) | A table that is its own index, with blocks staged once; an index with one copy lost to it |
 | [table descriptors](table-descriptors.md) | A table records how it was derived, so that nothing parses its name |
 | [first runs](first-runs.md) | Bytes and packets are the cost on real machines; recomputing an index build; appends |
