@@ -8,6 +8,9 @@ public final class ClusterSize {
   /** Among more nodes than this, rows travel by relays and not by a link to each node. */
   public static final int MOST_DIRECTLY_LINKED = 48;
 
+  /** Among more nodes than this, even large frames take no direct link. */
+  public static final int MOST_FULLY_MESHED = 256;
+
   private static final int MOST_IN_SMALL_CLUSTER = 8;
   private static final int FEWEST_IN_LARGE_CLUSTER = 20;
   private static final int FEWEST_ON_CROWDED_HOST = 16;

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
@@ -21,6 +22,9 @@ import org.accrete.core.wire.Codec;
 public final class Router implements Network, Network.Receiver {
   /** Room for two addresses. */
   private static final int MAX_RELAYED_BYTES = MAX_FRAME_BYTES - 4096;
+
+  /** Sending so many bytes a second time costs as much as a packet of their own. */
+  private static final int LEAST_BULK_BYTES = 8 << 10;
 
   private static final long NANOS_PER_SMALL_PACKET = 2_000_000;
 
@@ -64,7 +68,7 @@ public final class Router implements Network, Network.Receiver {
 
   @Override
   public void send(NodeId to, Traffic traffic, byte[] frame) {
-    NodeId hop = traffic == Traffic.FACTS && frame.length <= MAX_RELAYED_BYTES ? nextHop(to) : to;
+    NodeId hop = traffic == Traffic.FACTS && isWorthRelaying(frame) ? nextHop(to) : to;
     if (hop.equals(to)) {
       links.send(to, traffic, frame);
     } else {
@@ -75,6 +79,11 @@ public final class Router implements Network, Network.Receiver {
           Traffic.RELAYED,
           ByteBuffer.allocate(start + frame.length).putInt(start).put(envelope).put(frame).array());
     }
+  }
+
+  private boolean isWorthRelaying(byte[] frame) {
+    return frame.length
+        < (grid.size() > ClusterSize.MOST_FULLY_MESHED ? MAX_RELAYED_BYTES : LEAST_BULK_BYTES);
   }
 
   @Override

@@ -46,6 +46,15 @@ class RouterTest {
   }
 
   @Test
+  void largeFramesGoDirectlyUnlessTheClusterIsHuge() {
+    form(289);
+    assertEquals(32, mostLinksAfterExchange(Traffic.FACTS, 8192));
+    up.subList(200, 289).clear();
+    routers.values().forEach(router -> router.update(up, up, up.size()));
+    assertEquals(199, mostLinksAfterExchange(Traffic.FACTS, 8192));
+  }
+
+  @Test
   void onlyFactsAreRelayed() {
     form(16);
     assertEquals(6, mostLinksAfterExchange(Traffic.FACTS, 8));
