@@ -34,6 +34,7 @@ import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.routing.Router;
+import org.accrete.core.table.RunLimits;
 import org.accrete.core.usage.ResourceUsage;
 import org.accrete.core.usage.UsageMeter;
 import org.accrete.core.wire.Codec;
@@ -120,7 +121,8 @@ public final class Node implements Network.Receiver {
             watched,
             disk,
             memory,
-            settings.tuning().storage());
+            settings.tuning().storage(),
+            RunLimits.forVectorsOf(settings.tuning().limits().vectorRows()));
     router = new Router(self.id(), settings.tuning().routing(), watched, this::dispatch);
     heap = new HeapBudget(settings.tuning().limits().heapBytes());
     UsageMeter meter = new UsageMeter(totals);

@@ -1,5 +1,6 @@
 package org.accrete.control;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableParts;
+import org.accrete.control.state.UncopiedStage;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.Replicas;
 import org.accrete.core.table.Part;
@@ -53,8 +55,16 @@ final class OrdersBuilder {
   }
 
   ClusterOrders orders(Catalogue state) {
-    List<StageOrder> stages =
-        state.all(RunningStage.class).stream().map(s -> order(state, s)).toList();
+    List<StageOrder> stages = new ArrayList<>();
+    state
+        .all(RunningStage.class)
+        .forEach(stage -> stages.add(order(state, stage, stage.id(), List.of())));
+    for (UncopiedStage stage : state.all(UncopiedStage.class)) {
+      stage
+          .rebuild()
+          .filter(_ -> stage.inputs().stream().allMatch(state::hasTable))
+          .ifPresent(rebuild -> stages.add(order(state, rebuild, stage.id(), stage.lostParts())));
+    }
     Epoch epoch = view.epoch();
     return new ClusterOrders(epoch.number(), epoch.leader(), view.liveIds(), placement, stages);
   }
@@ -63,11 +73,11 @@ final class OrdersBuilder {
     Map<Long, List<Part>> committed = new LinkedHashMap<>();
     state.all(TableParts.class).forEach(table -> committed.put(table.table(), table.parts()));
     Set<Long> open = new TreeSet<>();
-    state.all(RunningStage.class).forEach(stage -> stage.openTables().forEach(open::add));
+    state.stagesAndRebuilds().forEach(stage -> stage.openTables().forEach(open::add));
     state.all(LoadEntry.class).stream()
         .filter(load -> load.phase() == LoadEntry.Phase.OPEN)
         .forEach(load -> open.addAll(load.tables()));
-    Set<Long> staged = new TreeSet<>();
+    Set<Long> staged = new TreeSet<>(state.uncopiedTables());
     state.all(LoadEntry.class).forEach(load -> staged.addAll(load.stagedTables()));
     return new Manifest(
         version,
@@ -84,7 +94,8 @@ final class OrdersBuilder {
         state.counters().nextTable());
   }
 
-  private static StageOrder order(Catalogue state, RunningStage stage) {
+  private static StageOrder order(
+      Catalogue state, RunningStage stage, long firstTable, List<Part> lostParts) {
     Map<Long, List<Part>> inputs = new LinkedHashMap<>();
     stage.plan().inputs().forEach(table -> inputs.put(table.id(), state.parts(table)));
     return new StageOrder(
@@ -92,12 +103,13 @@ final class OrdersBuilder {
         stage.analyst(),
         stage.plan(),
         inputs,
-        stage.id(),
+        firstTable,
         stage.rewinds(),
         stage.quotaBytes(),
         stage.snapshot().map(pendingSnapshot -> snapshot(state, pendingSnapshot)),
         stage.suspended(),
-        stage.afterFault());
+        stage.afterFault(),
+        lostParts);
   }
 
   private static StageOrder.Snapshot snapshot(

@@ -149,7 +149,7 @@ final class StateDispatcher {
     usage.follow(state);
     storage.update(manifest);
     storage.identifyStages(
-        state.all(RunningStage.class).stream()
+        state.stagesAndRebuilds().stream()
             .collect(Collectors.toMap(RunningStage::id, RunningStage::term)));
     if (!next.placement().isEmpty()) {
       engine.update(ordersBuilder.orders(state));

@@ -31,7 +31,7 @@ final class UsageReporter {
 
   void follow(Catalogue state) {
     meter.track(
-        state.all(RunningStage.class).stream().map(RunningStage::id).toList(),
+        state.stagesAndRebuilds().stream().map(RunningStage::id).toList(),
         state.all(LoadEntry.class).stream()
             .filter(LoadEntry::isCounted)
             .map(LoadEntry::id)

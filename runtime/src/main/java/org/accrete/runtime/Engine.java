@@ -24,6 +24,7 @@ import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.ArrivalSpace;
 import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.memory.MemoryAdmission;
+import org.accrete.runtime.memory.SortMemory;
 import org.accrete.runtime.output.SealQueue;
 import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.port.ClusterOrders;
@@ -119,6 +120,7 @@ public final class Engine implements Network.Receiver {
             memory,
             new MemoryAdmission(memory.pager()),
             new SealQueue(memory.pager()::capacityBytes),
+            new SortMemory(memory.pager(), limits.sortBufferBytes()),
             parts,
             checkpoints,
             meter);

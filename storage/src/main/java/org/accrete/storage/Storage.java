@@ -22,6 +22,7 @@ import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Part;
+import org.accrete.core.table.RunLimits;
 import org.accrete.storage.download.PartLease;
 import org.accrete.storage.files.BackgroundSync;
 import org.accrete.storage.files.DiskMonitor;
@@ -45,6 +46,7 @@ public final class Storage implements PartStorage {
   private final LocalParts local;
   private final PartFiles files;
   private final DiskMonitor monitor;
+  private final Memory memory;
   private final DiskCheckpoints checkpoints;
   private final StorageAgent agent;
   private final Set<Part> queuedDemands = ConcurrentHashMap.newKeySet();
@@ -60,7 +62,9 @@ public final class Storage implements PartStorage {
       Network network,
       Disk disk,
       Memory memory,
-      StorageTuning tuning) {
+      StorageTuning tuning,
+      RunLimits runLimits) {
+    this.memory = memory;
     io = new StorageIo(self, scheduler, network, tuning.chunking());
     monitor = new DiskMonitor(io, disk);
     BackgroundSync backgroundSync = new BackgroundSync(disk, scheduler::nanos, scheduler::blocking);
@@ -69,7 +73,7 @@ public final class Storage implements PartStorage {
             disk, monitor::write, monitor::hasJustRefusedAPart, backgroundSync, build);
     files = new PartFiles(disk, monitor, backgroundSync, scheduler.nanos());
     local = new LocalParts(io, files);
-    agent = new StorageAgent(io, files, local, monitor, backgroundSync, memory, tuning);
+    agent = new StorageAgent(io, files, local, monitor, backgroundSync, memory, tuning, runLimits);
     io.start(agent);
   }
 
@@ -148,7 +152,7 @@ public final class Storage implements PartStorage {
 
   @Override
   public PartDraft newDraft() {
-    return new DraftFile(io.self(), files, this::upload);
+    return new DraftFile(io, files, memory, this::upload);
   }
 
   @Override
@@ -158,6 +162,10 @@ public final class Storage implements PartStorage {
 
   @Override
   public CompletableFuture<Optional<MemorySegment>> openLocal(Part part) {
+    Optional<MemorySegment> mapping = local.mapping(part);
+    if (mapping.isPresent()) {
+      return CompletableFuture.completedFuture(mapping);
+    }
     CompletableFuture<Optional<MemorySegment>> outcome = new CompletableFuture<>();
     io.post(() -> agent.openLocal(part, outcome));
     return outcome;

@@ -1,6 +1,7 @@
 package org.accrete.storage;
 
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -10,9 +11,11 @@ import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Part;
+import org.accrete.core.table.RunLimits;
 import org.accrete.storage.download.DownloadScheduler;
 import org.accrete.storage.download.PartFetcher;
 import org.accrete.storage.download.PartLease;
+import org.accrete.storage.download.PartMerger;
 import org.accrete.storage.download.PartReads;
 import org.accrete.storage.download.ReplicaRepair;
 import org.accrete.storage.files.BackgroundSync;
@@ -64,14 +67,22 @@ final class StorageAgent implements Agent {
       DiskMonitor monitor,
       BackgroundSync backgroundSync,
       Memory memory,
-      StorageTuning tuning) {
+      StorageTuning tuning,
+      RunLimits runLimits) {
     this.backgroundSync = backgroundSync;
     this.local = local;
     this.monitor = monitor;
     this.io = io;
     view = new ManifestView(io.self());
     downloads = new DownloadScheduler(io, view);
-    fetcher = new PartFetcher(io, view, files, local, downloads);
+    fetcher =
+        new PartFetcher(
+            io,
+            view,
+            files,
+            local,
+            downloads,
+            new PartMerger(files, memory, io.chunking(), runLimits));
     uploads = new PartUploads(io, files, local, fetcher);
     scrubber = new Scrubber(io, files, local, tuning.scrubAfterSeconds());
     chunkServer = new ChunkServer(io, files, local, uploads, scrubber::suspect);
@@ -93,6 +104,9 @@ final class StorageAgent implements Agent {
       fetcher.advance();
       downloads.advance();
       gc.advance();
+      if (monitor.hasJustRefusedAPart()) {
+        gc.dropCheckpointedRuns();
+      }
 
       report =
           new ReplicaReport(
@@ -155,7 +169,8 @@ final class StorageAgent implements Agent {
       return;
     }
     switch (frame.message()) {
-      case StorageMessage.Offer(Part part, _) -> fetcher.offered(from, part, frame.payload());
+      case StorageMessage.Offer(Part part, List<Part> runs) ->
+          fetcher.offered(from, part, runs, frame.payload());
       case StorageMessage.Stored(Part part) ->
           uploads.of(part).forEach(each -> each.storedAt(from));
       case StorageMessage.Refused(Part part, String reason) ->

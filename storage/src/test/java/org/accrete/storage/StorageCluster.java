@@ -37,6 +37,7 @@ import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.Replicas;
 import org.accrete.core.table.Checksums;
 import org.accrete.core.table.Part;
+import org.accrete.core.table.RunLimits;
 import org.accrete.core.table.TableImage;
 import org.accrete.storage.manifest.Manifest;
 
@@ -295,7 +296,8 @@ final class StorageCluster {
           this,
           disk,
           new NativeMemory(),
-          StorageTuning.withChunksOf(CHUNK_BYTES));
+          StorageTuning.withChunksOf(CHUNK_BYTES),
+          RunLimits.DEFAULT);
     }
 
     private void tick(Agent agent) {

@@ -30,6 +30,7 @@ import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
 import org.accrete.control.state.TimelineEntry;
+import org.accrete.control.state.UncopiedStage;
 import org.accrete.core.query.FairShare;
 
 /**
@@ -91,11 +92,22 @@ public final class CatalogueGc {
         .skip(MOST_CACHED_INDEXES)
         .forEach(workingState::remove);
     state.all(CachedIndex.class).forEach(cachedIndex -> wanted.add(cachedIndex.table()));
+    keepInputsOfUncopied(wanted);
     state.all(TableParts.class).stream()
         .map(TableParts::table)
         .filter(table -> !wanted.contains(table))
         .forEach(workingState::removeTable);
     removeIf(IrreplaceableTable.class, mark -> !wanted.contains(mark.table()));
+  }
+
+  /** A kept index gets its copies once nothing but its rebuilding needs one of its inputs. */
+  private void keepInputsOfUncopied(Set<Long> wanted) {
+    List<UncopiedStage> inUse = UncopiedStage.inUse(state);
+    for (UncopiedStage stage : UncopiedStage.lineageOf(wanted, state.all(UncopiedStage.class))) {
+      if (wanted.addAll(stage.inputs()) && !inUse.contains(stage)) {
+        workingState.beginCopying(stage);
+      }
+    }
   }
 
   /** Deletes a query that has ended. */
@@ -175,6 +187,7 @@ public final class CatalogueGc {
         .forEach(submission -> tables.addAll(submission.storedTables()));
     state.all(SealedWork.class).forEach(work -> tables.addAll(work.heldTables()));
     state.all(RunningStage.class).forEach(stage -> tables.addAll(stage.inputs()));
+
     state
         .all(SnapshotWatermark.class)
         .forEach(watermark -> tables.addAll(watermark.tables().values()));

@@ -88,9 +88,10 @@ public final class ReplicaTracker {
   /** Whether every part of the table would survive the loss of a host, or of a rack. */
   public boolean isSafe(long table) {
     ClusterView view = state.view();
-    return replicaSetsOf(table)
-        .allMatch(
-            each -> view.areSpreadEnough(holding(each, table), each.holders(), view.copies()));
+    return !state.uncopiedTables().contains(table)
+        && replicaSetsOf(table)
+            .allMatch(
+                each -> view.areSpreadEnough(holding(each, table), each.holders(), view.copies()));
   }
 
   /** Whether every part of the table is with one of its partition's holders. */
@@ -100,9 +101,15 @@ public final class ReplicaTracker {
 
   /** If some part of the table is on no live node, those parts that their owners may lack. */
   public List<Part> possiblyLost(long table) {
-    if (!unavailable().contains(table)) {
-      return List.of();
-    }
+    return !unavailable().contains(table) ? List.of() : lackedByOwners(table);
+  }
+
+  public boolean haveOwnersReported() {
+    return state.view().placement().stream().allMatch(each -> hasReported(each.owner(), _ -> true));
+  }
+
+  /** The parts of the table that their owners may lack. */
+  public List<Part> lackedByOwners(long table) {
     return state.parts(table).stream()
         .filter(part -> {
           int partition = state.view().partitionOf(part);

@@ -31,6 +31,7 @@ import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TableParts;
+import org.accrete.control.state.UncopiedStage;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.plan.Table;
@@ -205,6 +206,15 @@ public final class WorkingState {
     put(new TableDescription(table));
   }
 
+  /** Has the stage's tables copied to their backups, unless that has begun. */
+  public void beginCopying(UncopiedStage stage) {
+    if (!stage.copying()) {
+      put(stage.withCopying());
+      // Backups that have reported that they lack nothing now lack these tables.
+      put(state.epoch().nextReportVersion());
+    }
+  }
+
   public void removeTable(long table) {
     state.find(TableParts.class, table).ifPresent(this::remove);
     state.find(TableDescription.class, table).ifPresent(this::remove);
@@ -289,6 +299,7 @@ public final class WorkingState {
    */
   private void discardBuildSpecificWork() {
     state.all(RunningStage.class).forEach(this::remove);
+    state.all(UncopiedStage.class).forEach(this::remove);
     state.all(CachedIndex.class).forEach(this::remove);
     state.all(SealedWork.class).forEach(work -> put(SealedWork.none(work.query())));
   }

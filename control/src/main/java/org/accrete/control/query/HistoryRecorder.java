@@ -122,10 +122,22 @@ final class HistoryRecorder {
     }
   }
 
+  /** Parts may be rebuilt long after the fault that took them, and still count towards its cost. */
+  void rebuilt(ActiveQuery run, RunningStage rebuild) {
+    QueryHistoryEntry history = including(run, rebuild, true, false);
+    workingState.put(history);
+    if (history.openRecovery().isEmpty()) {
+      addToLastRecovery(run, workingState.millis() - rebuild.startedAtMillis());
+    }
+  }
+
   private void saveHandoverCost(ActiveQuery run) {
-    long millis = run.handoverCost.take();
-    if (millis > 0) {
-      QueryHistoryEntry history = state.get(QueryHistoryEntry.class, run.id());
+    addToLastRecovery(run, run.handoverCost.take());
+  }
+
+  private void addToLastRecovery(ActiveQuery run, long millis) {
+    QueryHistoryEntry history = state.get(QueryHistoryEntry.class, run.id());
+    if (millis > 0 && !history.recoveries().isEmpty()) {
       List<QueryHistoryEntry.Recovery> recoveries = new ArrayList<>(history.recoveries());
       recoveries.add(recoveries.removeLast().plusHandover(millis));
       workingState.put(history.withRecoveries(recoveries));

@@ -20,11 +20,13 @@ import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.UncopiedStage;
 
 /**
  * Deals with tables of which some part is on no live node. One that can be derived again is dropped
- * and not waited for. Loaded, saved and finished tables cannot be, so they are never dropped. Nor
- * can a snapshot that was handed out: no query waits for it, but it is kept until it expires.
+ * and not waited for, unless the {@link PartRebuilder} can make the part again. Loaded, saved and
+ * finished tables cannot be, so they are never dropped. Nor can a snapshot that was handed out: no
+ * query waits for it, but it is kept until it expires.
  *
  * <p>The nodes that held a derived part usually held some of its sources too. While those are away
  * nothing can be derived again, and whoever brings them back will probably bring the part. So the
@@ -58,6 +60,9 @@ final class LostTableHandler {
   void step(Collection<ActiveQuery> runs) {
     Set<Long> lost = replicaTracker.unavailable();
     lost.removeIf(table -> !state.hasTable(table));
+    if (!lost.isEmpty()) {
+      UncopiedStage.inUse(state).forEach(stage -> stage.tables().forEach(lost::remove));
+    }
     if (state.members().stream().allMatch(Member::live)) {
       waitUntilMillis.clear();
     } else if (!lost.isEmpty()) {
@@ -73,6 +78,17 @@ final class LostTableHandler {
         .forEach(outcome -> outcome.answers().values().forEach(lost::remove));
     runs.forEach(run -> run.submission.storedTables().forEach(lost::remove));
     keepIfNotDerivable(runs, lost);
+    // No query uses these, and they could not be rebuilt for the next.
+    state.all(UncopiedStage.class).stream()
+        .filter(stage ->
+            stage.isSealed()
+                && !Collections.disjoint(stage.inputs(), lost)
+                && !UncopiedStage.inUse(state).contains(stage))
+        .flatMap(stage ->
+            state.all(CachedIndex.class).stream()
+                .map(CachedIndex::table)
+                .filter(stage.tables()::contains))
+        .forEachOrdered(lost::add);
     state.all(CachedIndex.class).stream()
         .filter(k -> lost.contains(k.table()))
         .forEach(workingState::remove);

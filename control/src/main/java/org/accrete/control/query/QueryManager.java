@@ -51,6 +51,8 @@ public final class QueryManager implements ClusteringQueries {
   private final StageLifecycle stages;
   private final QueryScheduler queryScheduler;
   private final LostTableHandler lostTables;
+  private final CopyPolicy copyPolicy;
+  private final PartRebuilder rebuilder;
   private final SnapshotManager snapshots;
   private final StatusReporter statusReporter;
   private final SubmissionBudget budget;
@@ -69,7 +71,8 @@ public final class QueryManager implements ClusteringQueries {
     this.datasets = datasets;
     historyRecorder = new HistoryRecorder(context, workingState, rebalancer);
     budget = new SubmissionBudget(workingState);
-    stages = new StageLifecycle(workingState, historyRecorder, budget);
+    copyPolicy = new CopyPolicy(context, workingState, replicaTracker);
+    stages = new StageLifecycle(workingState, historyRecorder, budget, copyPolicy);
     saves = new SavedRelations(workingState, datasets);
     QueryFinisher finisher = new QueryFinisher(workingState, saves, stages, historyRecorder);
 
@@ -85,6 +88,7 @@ public final class QueryManager implements ClusteringQueries {
             budget);
     intake = new SubmissionIntake(context, workingState, budget, queryScheduler);
     lostTables = new LostTableHandler(workingState, replicaTracker, stages, historyRecorder);
+    rebuilder = new PartRebuilder(workingState, replicaTracker, historyRecorder, queryScheduler);
     snapshots = new SnapshotManager(workingState, replicaTracker, stages, queryScheduler);
     statusReporter = new StatusReporter(workingState, queryScheduler, historyRecorder, lostTables);
   }
@@ -92,6 +96,8 @@ public final class QueryManager implements ClusteringQueries {
   public void step() {
     lostTables.step(queryScheduler.all());
     queryScheduler.step();
+    copyPolicy.step();
+    rebuilder.step();
   }
 
   /** Now and then counts what queries hold, and takes any excess from those who hold most. */
@@ -249,7 +255,7 @@ public final class QueryManager implements ClusteringQueries {
 
   /** The engine's decisions, for the control thread. */
   public StageDecisions decisions(MembershipManager membership) {
-    return new StageDecisionHandler(stages, queryScheduler, snapshots, membership);
+    return new StageDecisionHandler(stages, rebuilder, queryScheduler, snapshots, membership);
   }
 
   private long accept(

@@ -386,6 +386,7 @@ final class QueryScheduler {
   }
 
   private void complete(ActiveQuery run, Map<String, Table> answers) {
+    stages.requireCopies(answers.values());
     if (answers.values().stream().allMatch(table -> replicaTracker.isSafe(table.id()))) {
       finisher.complete(run, answers);
       runs.remove(run.id());

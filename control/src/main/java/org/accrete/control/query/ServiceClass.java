@@ -24,11 +24,14 @@ final class ServiceClass {
 
   /** Whether the stage is known to be heavy before it starts, by the tables that it scans. */
   static boolean isHeavy(StagePlan stage) {
+    return scannedRows(stage) >= SMALL_ROWS;
+  }
+
+  static long scannedRows(StagePlan stage) {
     return stage.inputs().stream()
-            .filter(table -> isScanned(table, stage))
-            .mapToLong(table -> table.statistics().rows())
-            .sum()
-        >= SMALL_ROWS;
+        .filter(table -> isScanned(table, stage))
+        .mapToLong(table -> table.statistics().rows())
+        .sum();
   }
 
   static boolean hasProvedHeavy(StageProgress progress) {

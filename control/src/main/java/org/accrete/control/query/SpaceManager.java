@@ -264,9 +264,10 @@ final class SpaceManager {
   }
 
   private Optional<QuerySpace.DiskFailure> currentFailure(ActiveQuery run) {
-    Optional<Long> stage = state.find(RunningStage.class, run.id()).map(RunningStage::id);
+
     return run.space.failure.filter(failure ->
-        failure.epoch() == state.epoch().number() && stage.equals(Optional.of(failure.stage())));
+        failure.epoch() == state.epoch().number()
+            && state.stagesAndRebuilds().stream().anyMatch(stage -> stage.id() == failure.stage()));
   }
 
   private List<ActiveQuery> largeOnesOldestFirst() {

@@ -1,9 +1,11 @@
 package org.accrete.control.query;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.accrete.control.membership.MembershipManager;
 import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.UncopiedStage;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.query.QueryState;
 import org.accrete.runtime.port.Rewind;
@@ -16,6 +18,7 @@ import org.accrete.runtime.port.StageFailure;
  */
 record StageDecisionHandler(
     StageLifecycle stages,
+    PartRebuilder rebuilder,
     QueryScheduler queryScheduler,
     SnapshotManager snapshots,
     MembershipManager membership)
@@ -35,12 +38,14 @@ record StageDecisionHandler(
         .filter(stage -> stage.rewinds().getLast().epoch() < rewind.epoch())
         .filter(stage -> !membership.seeksCheckpoints(stage, staleCovers))
         .ifPresent(stage -> stages.rewind(stage, rewind));
+    rebuilder.current(id, rewind.epoch()).ifPresent(stage -> rebuilder.rewind(stage, rewind));
   }
 
   @Override
   public void sealed(
       long id, long epoch, Map<Integer, WrittenTable> stores, Set<EvaluationError> errors) {
     stages.current(id, epoch).ifPresent(stage -> stages.seal(run(stage), stage, stores, errors));
+    rebuilder.current(id, epoch).ifPresent(rebuilder::finish);
   }
 
   @Override
@@ -57,6 +62,18 @@ record StageDecisionHandler(
   @Override
   public void failed(long id, long epoch, StageFailure failure) {
     stages.current(id, epoch).ifPresent(stage -> failed(run(stage), stage, failure));
+    rebuilder.current(id, epoch).ifPresent(stage -> rebuildFailed(stage, failure));
+  }
+
+  /** A damaged or a full disk is dealt with as in any stage. */
+  private void rebuildFailed(UncopiedStage stage, StageFailure failure) {
+    RunningStage rebuild = stage.rebuild().orElseThrow();
+    Optional<ActiveQuery> run = queryScheduler.find(rebuild.query());
+    if (run.isPresent() && failure.endsWithEpoch()) {
+      failed(run.get(), rebuild, failure);
+    } else {
+      rebuilder.giveUp(stage, failure.reason());
+    }
   }
 
   private void failed(ActiveQuery run, RunningStage stage, StageFailure failure) {
@@ -89,7 +106,9 @@ record StageDecisionHandler(
 
   @Override
   public void stuck(long id, long epoch) {
-    stages.current(id, epoch).ifPresent(_ -> membership.startEpoch("a message was lost"));
+    if (stages.current(id, epoch).isPresent() || rebuilder.current(id, epoch).isPresent()) {
+      membership.startEpoch("a message was lost");
+    }
   }
 
   private ActiveQuery run(RunningStage stage) {

@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -35,9 +36,14 @@ final class StageLifecycle {
   private final Catalogue state;
   private final HistoryRecorder historyRecorder;
   private final SubmissionBudget budget;
+  private final CopyPolicy copyPolicy;
 
   StageLifecycle(
-      WorkingState workingState, HistoryRecorder historyRecorder, SubmissionBudget budget) {
+      WorkingState workingState,
+      HistoryRecorder historyRecorder,
+      SubmissionBudget budget,
+      CopyPolicy copyPolicy) {
+    this.copyPolicy = copyPolicy;
     this.budget = budget;
     this.workingState = workingState;
     this.state = workingState.state();
@@ -115,7 +121,7 @@ final class StageLifecycle {
     StagePlan plan = next.stage();
     long quotaBytes = QueryLimitPolicy.quotaBytes(run.submission, plan, state);
 
-    workingState.put(
+    RunningStage stage =
         new RunningStage(
             run.id(),
             workingState.issueTables(plan.stores().size()),
@@ -128,7 +134,9 @@ final class StageLifecycle {
             state.history().terms().getLast().id(),
             run.heavy,
             false,
-            !state.get(QueryHistoryEntry.class, run.id()).recoveries().isEmpty()));
+            !state.get(QueryHistoryEntry.class, run.id()).recoveries().isEmpty());
+    workingState.put(stage);
+    copyPolicy.started(run, stage);
   }
 
   /** Those that the stage reads or that its plan rests on, unless they have gone since. */
@@ -144,6 +152,10 @@ final class StageLifecycle {
           }
         });
     return cached;
+  }
+
+  void requireCopies(Collection<Table> answers) {
+    copyPolicy.requireCopies(answers.stream().flatMap(table -> table.segments().stream()).toList());
   }
 
   void rewind(RunningStage stage, Rewind rewind) {
@@ -180,6 +192,7 @@ final class StageLifecycle {
             .withSealed(tables, mostRows, errors)
             .withCached(cached));
     run.repeats.sealed(stage.plan());
+    copyPolicy.sealed(stage);
     end(run, stage, true);
   }
 

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.Recipe;
 import org.accrete.core.env.NodeId;
@@ -158,6 +159,22 @@ public final class Catalogue {
 
   public boolean isIrreplaceable(long table) {
     return find(IrreplaceableTable.class, table).isPresent();
+  }
+
+  /** The derived tables that only their partitions' owners keep. */
+  public List<Long> uncopiedTables() {
+    return all(UncopiedStage.class).stream()
+        .filter(stage -> !stage.copying())
+        .flatMap(stage -> stage.tables().stream())
+        .toList();
+  }
+
+  /** The queries' stages, and those that rebuild lost parts. */
+  public List<RunningStage> stagesAndRebuilds() {
+    return Stream.concat(
+            all(RunningStage.class).stream(),
+            all(UncopiedStage.class).stream().flatMap(stage -> stage.rebuild().stream()))
+        .toList();
   }
 
   /** On how many hosts the table is to be. */

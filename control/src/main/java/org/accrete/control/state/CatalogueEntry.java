@@ -17,6 +17,7 @@ public sealed interface CatalogueEntry
         TableParts,
         IrreplaceableTable,
         RunningStage,
+        UncopiedStage,
         LoadEntry,
         LoadedBlock,
         TableDescription,

@@ -25,6 +25,8 @@ public enum EntryKind {
   IRREPLACEABLE(IrreplaceableTable.class, true),
   @Tag(6)
   STAGE(RunningStage.class, true),
+  @Tag(60)
+  UNCOPIED_STAGE(UncopiedStage.class, true),
   @Tag(7)
   LOAD(LoadEntry.class, true),
   @Tag(8)

@@ -119,6 +119,7 @@ class CachedTablesTest extends QueryScenario {
   void aQueryWhoseIndexIsLostAgainAndAgainIsNotTakenToGoInCircles() {
     long query = submit(LeaderFixture.ADA, request(REACH));
     for (int loss = 0; loss < 20; loss++) {
+      sealWithCopies(query);
       outputStage(query);
       cluster.unavailable.add(cluster.state().all(CachedIndex.class).getFirst().table());
       cluster.pass(100);
@@ -226,6 +227,7 @@ class CachedTablesTest extends QueryScenario {
             both(y) :- both(x), edge(x, y), !other(y).
             """;
     long query = submit(LeaderFixture.ADA, request(program));
+    sealWithCopies(query);
     while (!stage(query).plan().title().equals("other")) {
       seal(stage(query));
     }

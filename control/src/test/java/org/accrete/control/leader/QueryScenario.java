@@ -136,6 +136,13 @@ abstract class QueryScenario {
     return stage(query);
   }
 
+  /** Seals the running stage so late that its tables have their copies. */
+  void sealWithCopies(long query) {
+    cluster.pass(21_000);
+    seal(stage(query));
+    cluster.pass(100);
+  }
+
   QueryReport finish(long query) {
     while (cluster.state().find(RunningStage.class, query).isPresent()) {
       seal(stage(query));

@@ -125,6 +125,7 @@ class QueryingTest extends QueryScenario {
   void aLostIndexIsBuiltAgainAsSoonAsItsInputIsBack() {
     long query = submit(ADA, request(REACH));
     String build = stage(query).plan().title();
+    sealWithCopies(query);
     loseIndexAndInput(query);
     cluster.unavailable.remove(edges);
     cluster.pass(100);
@@ -147,6 +148,7 @@ class QueryingTest extends QueryScenario {
   @Test
   void aStageThatIsGivenUpCountsAsLostUntilItIsRedone() {
     long query = submit(ADA, request(REACH));
+    sealWithCopies(query);
     List<Long> indexes = new ArrayList<>(outputStage(query).inputs());
     indexes.remove(Long.valueOf(edges));
     cluster.pass(30_000);

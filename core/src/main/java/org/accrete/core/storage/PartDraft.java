@@ -7,7 +7,8 @@ import org.accrete.core.table.Part;
 
 /**
  * A file that is written as a stream, and becomes a part once its length and checksum are known.
- * Its methods wait for the disk, and throw {@link java.io.UncheckedIOException} if that refuses.
+ * Its methods may wait for the disk. They throw {@link java.io.UncheckedIOException} if the file
+ * vanishes.
  */
 public interface PartDraft extends AutoCloseable {
   void append(MemorySegment bytes);
@@ -20,8 +21,8 @@ public interface PartDraft extends AutoCloseable {
    */
   CompletableFuture<DurablePart> publish(Part part, List<Part> mergedFrom);
 
-  /** Makes it a part on this node alone, and gives its bytes as {@link PartStorage#open} would. */
-  CompletableFuture<MemorySegment> keepLocally(Part part);
+  /** Makes it a part on this node alone. */
+  CompletableFuture<DurablePart> keepLocally(Part part);
 
   /** Deletes the file, unless it has become a part. */
   @Override

@@ -33,7 +33,7 @@ public interface PartStorage {
 
   /**
    * Has these nodes fsync a copy of a part that was {@linkplain PartDraft#keepLocally kept
-   * locally}. A node that is down is not waited for. Cancelling the future stops the copying.
+   * locally}. A node that is down is not waited for.
    */
   CompletableFuture<DurablePart> copyTo(List<NodeId> nodes, Part part, MemorySegment bytes);
 

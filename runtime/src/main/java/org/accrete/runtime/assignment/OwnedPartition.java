@@ -23,6 +23,7 @@ import org.accrete.runtime.memory.WorkingSet;
 import org.accrete.runtime.output.PartBuilder;
 import org.accrete.runtime.output.PartPublisher;
 import org.accrete.runtime.output.PartitionSealer;
+import org.accrete.runtime.output.PartitionWriter;
 import org.accrete.runtime.output.SealJob;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.partition.PartitionState;
@@ -52,8 +53,7 @@ public final class OwnedPartition implements AutoCloseable {
   public final boolean takenOver;
 
   private final WorkerContext context;
-  private final PartBuilder partBuilder;
-  private final PartPublisher publisher;
+  private final PartitionWriter writer;
   private final PartitionSealer sealer;
 
   private StageAssignment assignment;
@@ -62,48 +62,32 @@ public final class OwnedPartition implements AutoCloseable {
   private @Nullable SealJob snapshot;
   private long snapshotTable;
 
-  private volatile boolean closed;
+  /** A partition as it is before any restore, and what writes its files. */
+  record Empty(Partition partition, PartitionWriter writer) {}
 
   /** The {@code restorer} is absent if the stage has just begun. */
   OwnedPartition(
       WorkerContext context,
       StageAssignment assignment,
-      Partition partition,
+      Empty empty,
       WorkingSet workingSet,
       @Nullable CheckpointRestorer restorer) {
     this.restorer = restorer;
     this.workingSet = workingSet;
     this.context = context;
     this.assignment = assignment;
-    this.partition = partition;
+    partition = empty.partition();
+    writer = empty.writer();
     long stage = assignment.order.id();
-    partBuilder =
-        new PartBuilder(
-            new RunContext(
-                context.memory(),
-                assignment.symbols,
-                RunLimits.forVectorsOf(context.limits().vectorRows())));
-    publisher =
-        new PartPublisher(
-            context.parts(),
-            context.scheduler()::compute,
-            context.sealQueue(),
-            context.limits().fewRows(),
-            () -> !closed);
-    sealer =
-        new PartitionSealer(
-            partition,
-            assignment.order.plan().stores(),
-            assignment.order.firstTable(),
-            partBuilder,
-            publisher);
+    sealer = new PartitionSealer(partition, assignment.order, writer);
     checkpointSender =
         new CheckpointSender(
             stage,
             partition,
             context.limits().checkpointChunkBytes(),
             context.scheduler().nanos(),
-            this::post);
+            this::post,
+            context.parts()::copyTo);
     takenOver = restorer != null;
     if (!takenOver) {
       partition.moveTo(PartitionState.RUNNING);
@@ -121,23 +105,28 @@ public final class OwnedPartition implements AutoCloseable {
       Memory memory) {
     WorkingSet workingSet = new WorkingSet(memory);
     return empty(context, assignment, number, shared, memory, workingSet)
-        .map(partition -> {
+        .map(empty -> {
           CheckpointRestorer restorer =
               assignment.mayFire()
                   ? null
-                  : CheckpointRestorer.of(context.checkpoints(), assignment.order.id(), partition);
-          return new OwnedPartition(context, assignment, partition, workingSet, restorer);
+                  : CheckpointRestorer.of(
+                      context.checkpoints(),
+                      context.parts(),
+                      assignment.order.id(),
+                      empty.partition());
+          return new OwnedPartition(context, assignment, empty, workingSet, restorer);
         });
   }
 
-  static Optional<Partition> empty(
+  static Optional<Empty> empty(
       WorkerContext context,
       StageAssignment assignment,
       int number,
       ScratchBuffers shared,
       Memory memory,
       WorkingSet workingSet) {
-    ScratchBuffers scratch = new ScratchBuffers(shared, workingSet);
+    PartitionWriter writer = newWriter(context, assignment, number, memory);
+    ScratchBuffers scratch = new ScratchBuffers(shared, workingSet, writer);
     BiConsumer<Part, MemorySegment> noteIfProbed =
         (part, bytes) -> {
           if (assignment.fragmentedPlan.probes(part.table())) {
@@ -147,7 +136,26 @@ public final class OwnedPartition implements AutoCloseable {
     return openAll(context, assignment, assignment.order.inputs(), number, noteIfProbed)
         .map(files ->
             new Partition(
-                number, assignment.fragmentedPlan, files, scratch, memory, assignment.symbols));
+                number, assignment.fragmentedPlan, files, scratch, memory, assignment.symbols))
+        .map(partition -> new Empty(partition, writer));
+  }
+
+  private static PartitionWriter newWriter(
+      WorkerContext context, StageAssignment assignment, int number, Memory memory) {
+    RunLimits limits = RunLimits.forVectorsOf(context.limits().vectorRows());
+    return new PartitionWriter(
+        assignment.order,
+        number,
+        context.limits(),
+        context.sortMemory(),
+        new RunContext(memory, assignment.symbols, limits),
+        new PartBuilder(new RunContext(context.memory(), assignment.symbols, limits)),
+        new PartPublisher(
+            context.parts(),
+            context.scheduler()::compute,
+            context.sealQueue(),
+            context.limits().fewRows(),
+            assignment.order.lostParts()));
   }
 
   /** Asks for every part, even after one is found missing, so that all are fetched at once. */
@@ -290,8 +298,7 @@ public final class OwnedPartition implements AutoCloseable {
                       partition,
                       request.firstTable(),
                       previous,
-                      partBuilder,
-                      publisher))
+                      writer))
               .orElse(null);
     }
   }
@@ -321,7 +328,7 @@ public final class OwnedPartition implements AutoCloseable {
 
   @Override
   public void close() {
-    closed = true;
+    writer.publisher().close();
     sealer.close();
   }
 }

@@ -22,16 +22,20 @@ public final class Standby implements AutoCloseable {
   public final Stream stream;
   public final WorkingSet workingSet;
   private final WorkerContext context;
+  private final OwnedPartition.Empty empty;
   private final Partition partition;
   private final CheckpointRestorer restorer;
 
   private Standby(
-      WorkerContext context, Stream stream, Partition partition, WorkingSet workingSet) {
+      WorkerContext context, Stream stream, OwnedPartition.Empty empty, WorkingSet workingSet) {
     this.context = context;
     this.stream = stream;
-    this.partition = partition;
+    this.empty = empty;
+    partition = empty.partition();
     this.workingSet = workingSet;
-    restorer = new CheckpointRestorer(context.checkpoints().read(stream), partition);
+    restorer =
+        new CheckpointRestorer(
+            context.checkpoints().read(stream), context.parts()::openLocal, partition);
   }
 
   /** Begins with an empty partition, unless some of its input is not on this node yet. */
@@ -43,7 +47,7 @@ public final class Standby implements AutoCloseable {
       Memory memory) {
     WorkingSet workingSet = new WorkingSet(memory);
     return OwnedPartition.empty(context, assignment, stream.partition(), shared, memory, workingSet)
-        .map(partition -> new Standby(context, stream, partition, workingSet));
+        .map(empty -> new Standby(context, stream, empty, workingSet));
   }
 
   /** Whether more of the stream has arrived than has been restored. */
@@ -73,11 +77,12 @@ public final class Standby implements AutoCloseable {
       close();
       return Optional.empty();
     }
-    return Optional.of(new OwnedPartition(context, assignment, partition, workingSet, restorer));
+    return Optional.of(new OwnedPartition(context, assignment, empty, workingSet, restorer));
   }
 
   @Override
   public void close() {
+    empty.writer().publisher().close();
     partition.close();
   }
 }

@@ -3,6 +3,7 @@ package org.accrete.runtime.exchange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.memory.Memory;
@@ -51,6 +52,7 @@ public final class Outbox implements RowSender, AutoCloseable {
   private final FrameWriter frameWriter;
   private final ChannelSender[] senders;
   private final boolean[] behind;
+  private boolean[] rebuilt = {};
   private boolean onlyForRestored;
   private int generation;
   private int senderCount;
@@ -120,6 +122,12 @@ public final class Outbox implements RowSender, AutoCloseable {
     onlyForRestored = toThoseBehind;
   }
 
+  /** Says that no other partitions' stores are wanted. */
+  public void restrictToRebuilt(IntStream wanted) {
+    rebuilt = new boolean[partitions];
+    wanted.forEach(partition -> rebuilt[partition] = true);
+  }
+
   @Override
   public boolean hasCredit(int level) {
     return mayRelay() && isOpen(relayLevel) && isOpen(level);
@@ -150,7 +158,8 @@ public final class Outbox implements RowSender, AutoCloseable {
 
   @Override
   public void send(int channel, long[][] columns, int count, int cause, int from) {
-    sendOn(onlyForRestored ? channel : firstHopChannel[channel], columns, count, cause, from);
+    boolean isForFew = onlyForRestored || rebuilt.length > 0;
+    sendOn(isForFew ? channel : firstHopChannel[channel], columns, count, cause, from);
   }
 
   private void sendOn(int channel, long[][] columns, int count, int cause, int from) {
@@ -180,7 +189,10 @@ public final class Outbox implements RowSender, AutoCloseable {
     }
     int stamp = Math.min(cause, generation);
     boolean combinable = cause >= generation;
-    if (onlyForRestored && channels.get(channel).isLastHop()) {
+    boolean isLastHop = channels.get(channel).isLastHop();
+    if (rebuilt.length > 0 && isLastHop) {
+      senders[channel].sendOnlyTo(rebuilt, columns, count, stamp, combinable, from);
+    } else if (onlyForRestored && isLastHop) {
       senders[channel].sendOnlyTo(behind, columns, count, stamp, combinable, from);
     } else {
       senders[channel].send(columns, count, stamp, combinable, from);

@@ -1,84 +1,103 @@
 package org.accrete.runtime.output;
 
+import java.lang.foreign.MemorySegment;
 import java.util.List;
-import org.accrete.core.columns.SymbolDictionary;
-import org.accrete.core.columns.Type;
-import org.accrete.core.memory.Memory;
+import java.util.function.Consumer;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
-import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
-import org.accrete.core.query.Cancellation;
 import org.accrete.core.table.HashRange;
 import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RowMerge;
 import org.accrete.core.table.RunContext;
 import org.accrete.core.table.RunSchema;
-import org.accrete.core.table.RunSorter;
+import org.accrete.core.table.RunWriter;
 import org.accrete.core.table.TableFile;
-import org.accrete.core.table.TableImage;
+import org.accrete.core.table.WrittenRun;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.accrete.runtime.state.StoreState;
 
 /** Turns one partition's facts into a table file. It keeps no state, so any thread may use it. */
 public record PartBuilder(RunContext context) {
-  public PartBuilder(Memory memory, SymbolDictionary symbols) {
-    this(new RunContext(memory, symbols));
-  }
-
-  Memory memory() {
-    return context.memory();
-  }
-
-  /** The facts must not change meanwhile. */
-  TableImage seal(Store store, RowList facts, int partition) {
+  /**
+   * The facts must not change meanwhile. An answer is never rebuilt, so its rows may be in any
+   * order.
+   */
+  WrittenRun seal(Store store, RowList facts, int partition, Consumer<MemorySegment> output) {
     Seal seal = store.seal().orElseThrow();
-    List<Type> types = store.readTypes();
     boolean distinct = store.merge() != Store.Merge.COLLECT;
-    if (seal.reduction().isEmpty()) {
-      return write(facts, types, seal.key(), distinct);
+    if (distinct
+        && seal.key().isEmpty()
+        && seal.reduction().isEmpty()
+        && seal.role() instanceof Seal.Visible) {
+      return write(RowCursor.of(facts), RunWriter.unordered(store.readTypes(), context, output));
     }
-    Reduction reduction = seal.reduction().get();
-    List<Type> reducedTypes = reduction.reducedTypes(types);
-    try (Rows reduced = new Rows(memory(), reducedTypes.size())) {
-      GroupAggregator aggregator = new GroupAggregator(reduction, types.size(), partition, reduced);
-      try (RunSorter sorter = new RunSorter(new RunSchema(types, seal.key()), context)) {
-        RowCursor.of(facts).drainTo(sorter);
-        sorter.sorted(RowMerge.SET).drainTo(aggregator);
-      }
+    try (ExternalSort sort =
+        new ExternalSort(new RunSchema(store.readTypes(), seal.key()), context)) {
+      return sealOrdered(
+          store,
+          sort.of(RowCursor.of(facts), distinct ? RowMerge.ALL : RowMerge.SET),
+          partition,
+          output);
+    }
+  }
+
+  /** For rows that are distinct, and in the order of the seal's key. */
+  WrittenRun sealOrdered(
+      Store store, RowCursor rows, int partition, Consumer<MemorySegment> output) {
+    Seal seal = store.seal().orElseThrow();
+    RunWriter writer =
+        new RunWriter(new RunSchema(store.sealedTypes(), seal.key()), context, output);
+    if (seal.reduction().isEmpty()) {
+      return write(rows, writer);
+    }
+    try (writer;
+        Rows reduced = new Rows(context.memory(), store.sealedTypes().size())) {
+      GroupAggregator aggregator =
+          new GroupAggregator(seal.reduction().get(), rows.width(), partition, reduced);
+      rows.drainTo((columns, count) -> {
+        aggregator.add(columns, count);
+        if (reduced.size() >= context.limits().blockRows()) {
+          reduced.forEachBlock(0, writer);
+          reduced.truncate(0);
+        }
+      });
       aggregator.finish();
-      return TableImage.ordered(
-          RowCursor.of(reduced), new RunSchema(reducedTypes, seal.key()), context);
+      reduced.forEachBlock(0, writer);
+      return writer.finish();
     }
   }
 
   /** Merges the facts with the previous snapshot's, so the result is at least as good as either. */
-  TableImage snapshot(Store store, RowList facts, List<TableFile> previous) {
+  WrittenRun snapshot(
+      Store store, RowCursor facts, List<TableFile> previous, Consumer<MemorySegment> output) {
     Store.Merge merge =
         store.seal().orElseThrow().role() instanceof Seal.Preview preview
             ? preview.merge()
             : store.merge().ofFacts();
-    ScratchBuffers scratch = new ScratchBuffers(memory(), context.symbols(), RowList.BLOCK_ROWS);
+    ScratchBuffers scratch =
+        new ScratchBuffers(context.memory(), context.symbols(), RowList.BLOCK_ROWS);
     try (StoreState merged = StoreState.of(merge, store.readTypes(), false, scratch)) {
-      RowList.Sink sink =
-          (columns, count) -> {
-            Cancellation.check();
-            merged.merge(columns, count);
-          };
-      facts.forEachBlock(0, sink);
+      facts.drainTo(merged::merge);
       for (TableFile file : previous) {
-        file.cursor(HashRange.ALL).drainTo(sink);
+        file.cursor(HashRange.ALL).drainTo(merged::merge);
       }
-      return write(merged.facts(), store.readTypes(), List.of(), merge != Store.Merge.COLLECT);
+      try (ExternalSort sort =
+          new ExternalSort(new RunSchema(store.readTypes(), List.of()), context)) {
+        RowCursor rows = RowCursor.of(merged.facts());
+        return write(
+            merge == Store.Merge.COLLECT ? sort.of(rows, RowMerge.SET) : rows,
+            RunWriter.unordered(store.readTypes(), context, output));
+      }
     }
   }
 
-  private TableImage write(RowList facts, List<Type> types, List<Integer> key, boolean distinct) {
-    RowCursor rows = RowCursor.of(facts);
-    return distinct && key.isEmpty()
-        ? TableImage.unordered(rows, types, context)
-        : TableImage.sorted(
-            rows, new RunSchema(types, key), distinct ? RowMerge.ALL : RowMerge.SET, context);
+  /** Closes the writer. */
+  static WrittenRun write(RowCursor rows, RunWriter writer) {
+    try (writer) {
+      rows.drainTo(writer);
+      return writer.finish();
+    }
   }
 }

@@ -6,53 +6,114 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.accrete.core.query.Cancellation;
 import org.accrete.core.storage.DurablePart;
+import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.PartStorage;
+import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Checksums;
+import org.accrete.core.table.CorruptBlock;
+import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
-import org.accrete.core.table.TableImage;
+import org.accrete.core.table.WrittenRun;
 import org.accrete.runtime.port.StageDecisions.WrittenTable;
+import org.accrete.runtime.state.StoredRun;
 
-/**
- * Builds table files off the workers' threads, and sees them onto two disks.
- *
- * @param fewRows so small a file is built at once, or a lookup would queue behind others' sealing
- * @param wanted false once the partition has been given up, after which its files are too
- */
-public record PartPublisher(
-    PartStorage parts, Executor compute, SealQueue queue, int fewRows, BooleanSupplier wanted) {
+/** Streams one partition's files to the disk, off the workers' threads, and has them copied. */
+public final class PartPublisher implements AutoCloseable {
   /** An empty partition has no file. */
   static final CompletableFuture<WrittenTable> NOTHING =
       CompletableFuture.completedFuture(new WrittenTable(List.of(), Statistics.EMPTY));
 
-  /** The file is built from so many rows, which now take so many bytes. */
+  /** Writes a file from its start to its end. */
+  interface Contents {
+    WrittenRun writeTo(Consumer<MemorySegment> output);
+  }
+
+  /** A part that has been written, and is on its way to its replicas. */
+  record Upload(Part part, CompletableFuture<WrittenTable> table) {}
+
+  private final PartStorage parts;
+  private final Executor compute;
+  private final SealQueue queue;
+  private final int fewRows;
+  private final List<Part> lostParts;
+  private volatile boolean closed;
+
+  /**
+   * @param fewRows so small a file is built at once, or a lookup would queue behind others' sealing
+   * @param lostParts if there are any, each part must be one of them
+   */
+  public PartPublisher(
+      PartStorage parts, Executor compute, SealQueue queue, int fewRows, List<Part> lostParts) {
+    this.parts = parts;
+    this.compute = compute;
+    this.queue = queue;
+    this.fewRows = fewRows;
+    this.lostParts = lostParts;
+  }
+
+  /** The file is built from so many rows, and sorting them may take so many bytes. */
   CompletableFuture<WrittenTable> publish(
-      long table, int partition, int rows, long bytes, Supplier<TableImage> build) {
-    // Building holds the rows once more while it measures them, and then the file too.
-    SealQueue.Reservation memory = queue.reserve(2 * bytes);
+      long table, int partition, int rows, long bytes, Contents contents) {
+    SealQueue.Reservation memory = queue.reserve(bytes);
     return memory
         .granted
-        .thenApplyAsync(_ -> whileWanted(build), rows <= fewRows ? Runnable::run : compute)
-        .thenCompose(image -> {
-          memory.resize(image.bytes().byteSize());
-          return parts
-              .publish(image.part(table, partition, 0), image.bytes())
-              .whenComplete((_, _) -> image.close())
-              .thenApply(durable -> new WrittenTable(List.of(durable), image.statistics()));
-        })
-        .whenComplete((_, _) -> memory.resize(0));
+        .thenApplyAsync(
+            _ -> write(table, partition, 0, List.of(), contents),
+            rows <= fewRows ? Runnable::run : compute)
+        .whenComplete((_, _) -> memory.resize(0))
+        .thenCompose(Upload::table);
   }
 
-  private TableImage whileWanted(Supplier<TableImage> build) {
-    requireWanted();
-    return Cancellation.run(this::requireWanted, build);
+  /** For rows that need no further memory. See {@link PartDraft#publish}. */
+  CompletableFuture<Upload> beginUpload(
+      long table, int partition, List<Part> mergedFrom, Contents contents) {
+    return CompletableFuture.supplyAsync(
+        () -> write(table, partition, 0, mergedFrom, contents), compute);
   }
 
-  private void requireWanted() {
-    if (!wanted.getAsBoolean()) {
+  CompletableFuture<StoredRun> keepRun(long table, int partition, int number, Contents contents) {
+    return CompletableFuture.supplyAsync(
+            () -> write(table, partition, TemporaryRuns.ordinal(number), List.of(), contents),
+            compute)
+        .thenCompose(this::localCopyOf);
+  }
+
+  /** This node may have its copy even if another has refused one. */
+  CompletableFuture<StoredRun> localCopyOf(Upload upload) {
+    return upload
+        .table()
+        .handle((_, failure) -> failure == null ? new CorruptBlock(upload.part(), 0) : failure)
+        .thenCompose(ifMissing ->
+            parts
+                .openLocal(upload.part())
+                .thenCompose(bytes ->
+                    bytes.isPresent()
+                        ? CompletableFuture.completedFuture(
+                            new StoredRun(upload.part(), bytes.get()))
+                        : CompletableFuture.failedFuture(ifMissing)));
+  }
+
+  private Upload write(
+      long table, int partition, int ordinal, List<Part> mergedFrom, Contents contents) {
+    requireOpen();
+    try (PartDraft draft = parts.newDraft()) {
+      WrittenRun run = Cancellation.run(this::requireOpen, () -> contents.writeTo(draft::append));
+      Part part = run.part(table, partition, ordinal);
+      if (!TemporaryRuns.contains(part) && !lostParts.isEmpty() && !lostParts.contains(part)) {
+        throw new IllegalStateException(part + " differs from the part that was lost");
+      }
+      CompletableFuture<DurablePart> stored =
+          TemporaryRuns.contains(part) ? draft.keepLocally(part) : draft.publish(part, mergedFrom);
+      return new Upload(
+          part, stored.thenApply(durable -> new WrittenTable(List.of(durable), run.statistics())));
+    }
+  }
+
+  private void requireOpen() {
+    if (closed) {
       throw new CancellationException();
     }
   }
@@ -72,5 +133,11 @@ public record PartPublisher(
         parts
             .publish(before.part(), file)
             .thenApply(durable -> new WrittenTable(List.of(durable), written.statistics())));
+  }
+
+  /** The partition has been given up, and so are the files that are still being written. */
+  @Override
+  public void close() {
+    closed = true;
   }
 }

@@ -1,10 +1,9 @@
 package org.accrete.runtime.output;
 
-import java.util.List;
 import java.util.Optional;
-import org.accrete.core.plan.Store;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.partition.PartitionState;
+import org.accrete.runtime.port.StageOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,30 +14,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionSealer implements AutoCloseable {
   private final Partition partition;
-  private final List<Store> stores;
-  private final long firstTable;
-  private final PartBuilder builder;
-  private final PartPublisher publisher;
+  private final StageOrder order;
+  private final PartitionWriter writer;
 
   /** Present exactly while the partition is {@link PartitionState#SEALING}. */
   private @Nullable SealJob job;
 
-  public PartitionSealer(
-      Partition partition,
-      List<Store> stores,
-      long firstTable,
-      PartBuilder builder,
-      PartPublisher publisher) {
+  public PartitionSealer(Partition partition, StageOrder order, PartitionWriter writer) {
     this.partition = partition;
-    this.stores = stores;
-    this.firstTable = firstTable;
-    this.builder = builder;
-    this.publisher = publisher;
+    this.order = order;
+    this.writer = writer;
   }
 
   public void begin() {
     partition.moveTo(PartitionState.SEALING);
-    job = SealJob.ofFinal(stores, partition, firstTable, builder, publisher);
+    job = SealJob.ofFinal(order, partition, writer);
   }
 
   public Optional<SealJob> job() {

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.accrete.core.memory.RowList;
-import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
@@ -20,6 +19,7 @@ import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableFile;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.StageDecisions.WrittenTable;
+import org.accrete.runtime.port.StageOrder;
 
 /** One partition's stores on their way to being tables: final ones, or a snapshot. */
 public final class SealJob {
@@ -43,34 +43,19 @@ public final class SealJob {
   }
 
   /** Seals a finished partition. It must stay open until this has {@link #finished}. */
-  public static SealJob ofFinal(
-      List<Store> stores,
-      Partition from,
-      long firstTable,
-      PartBuilder partBuilder,
-      PartPublisher publisher) {
+  public static SealJob ofFinal(StageOrder order, Partition from, PartitionWriter writer) {
     int number = from.number();
-    SealJob sealJob = new SealJob(stores, number, publisher);
+    List<Store> stores = order.plan().stores();
+    SealJob sealJob = new SealJob(stores, number, writer.publisher());
     int tables =
         (int) stores.stream().filter(store -> store.seal().isPresent()).count() * PARTS_PER_NODE;
     for (int i = 0; i < stores.size(); i++) {
       Store store = stores.get(i);
       RowList facts = from.stores().get(i).facts();
-      long table = firstTable + i;
-      if (store.seal().isPresent()) {
+
+      if (order.seals(i, number)) {
         sealJob.start(
-            i,
-            () ->
-                facts.size() == 0
-                    ? PartPublisher.NOTHING
-                    : publisher
-                        .publish(
-                            table,
-                            number,
-                            facts.size(),
-                            facts.bytes(),
-                            () -> partBuilder.seal(store, facts, number))
-                        .thenApply(written -> written.asOneOf(tables)));
+            i, () -> writer.seal(store, facts).thenApply(written -> written.asOneOf(tables)));
       }
     }
     return sealJob;
@@ -82,9 +67,8 @@ public final class SealJob {
       Partition from,
       long firstTable,
       Map<Integer, List<TableFile>> previous,
-      PartBuilder partBuilder,
-      PartPublisher publisher) {
-    SealJob sealJob = new SealJob(stores, from.number(), publisher);
+      PartitionWriter writer) {
+    SealJob sealJob = new SealJob(stores, from.number(), writer.publisher());
     for (int i = 0; i < stores.size(); i++) {
       Store store = stores.get(i);
       if (store.seal().filter(SealJob::isShown).isEmpty()) {
@@ -95,18 +79,7 @@ public final class SealJob {
       if (facts.size() == 0 && before.isEmpty()) {
         sealJob.results.put(i, PartPublisher.NOTHING);
       } else {
-        int rows = facts.size() + before.stream().mapToInt(TableFile::rows).sum();
-        Rows copy = facts.copy(partBuilder.memory());
-        sealJob.results.put(
-            i,
-            publisher
-                .publish(
-                    firstTable + i,
-                    from.number(),
-                    rows,
-                    copy.bytes(),
-                    () -> partBuilder.snapshot(store, copy, before))
-                .whenComplete((_, _) -> copy.close()));
+        sealJob.results.put(i, writer.snapshot(store, facts, before, firstTable + i));
       }
     }
     return sealJob;

@@ -1,11 +1,13 @@
 package org.accrete.runtime.output;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -14,7 +16,8 @@ import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Store;
 import org.accrete.core.storage.PartStorage;
-import org.accrete.core.table.TableImage;
+import org.accrete.core.table.RunContext;
+import org.accrete.core.table.WrittenRun;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.StageDecisions.WrittenTable;
 import org.accrete.runtime.port.StageOrder;
@@ -66,7 +69,7 @@ public record SmallResultCollector(PartStorage parts, Memory memory, int fewRows
     }
     PartPublisher publisher =
         new PartPublisher(
-            parts, Runnable::run, new SealQueue(() -> Long.MAX_VALUE), fewRows, () -> true);
+            parts, Runnable::run, new SealQueue(() -> Long.MAX_VALUE), fewRows, List.of());
     int partition = Math.floorMod(order.id(), partitions);
     Map<Integer, WrittenTable> written = new ConcurrentSkipListMap<>();
     List<CompletableFuture<Void>> results = new ArrayList<>();
@@ -78,21 +81,29 @@ public record SmallResultCollector(PartStorage parts, Memory memory, int fewRows
           own.isEmpty()
               ? PartPublisher.NOTHING
               : publisher.publish(
-                  order.firstTable() + index, partition, 0, 0, () -> seal(store, own, partition));
+                  order.firstTable() + index,
+                  partition,
+                  0,
+                  0,
+                  output -> seal(store, own, partition, output));
       results.add(result.thenAccept(table -> written.put(index, table)));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
         .thenApply(_ -> new StageOutput(written, List.of(), collected.errors()));
   }
 
-  private TableImage seal(Store store, List<StageOutput.InlineRows> inlineRows, int partition) {
+  private WrittenRun seal(
+      Store store,
+      List<StageOutput.InlineRows> inlineRows,
+      int partition,
+      Consumer<MemorySegment> output) {
     SymbolDictionary symbols = new SymbolDictionary();
     try (Rows rows = new Rows(memory, store.readTypes().size())) {
       for (StageOutput.InlineRows each : inlineRows) {
         RowBlock block = RowBlock.decode(each.block(), symbols);
         rows.append(block.columns(), block.rows());
       }
-      return new PartBuilder(memory, symbols).seal(store, rows, partition);
+      return new PartBuilder(new RunContext(memory, symbols)).seal(store, rows, partition, output);
     }
   }
 

@@ -26,6 +26,7 @@ import org.accrete.runtime.operator.Accumulation;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.operator.PartitionContext;
 import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.state.Arrangement;
 import org.accrete.runtime.state.Backlog;
 import org.accrete.runtime.state.Checkpointed;
 import org.accrete.runtime.state.FactSource;
@@ -56,6 +57,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private final Map<Long, List<TableFile>> inputs;
   private final List<StoreState> stores = new ArrayList<>();
 
+  private final List<Arrangement> arrangements = new ArrayList<>();
   private final PartitionBacklogs backlogs;
   private final List<List<StoreIndex>> indexes = new ArrayList<>();
   private final List<Optional<HeavyHitterSketch>> sketches = new ArrayList<>();
@@ -99,6 +101,9 @@ public final class Partition implements PartitionContext, AutoCloseable {
       sketches.add(
           HeavyHitterSketch.of(store, fragmentedPlan.fires(stores.size()), scratch.vectorRows()));
       stores.add(state);
+      if (state instanceof Arrangement arrangement) {
+        arrangements.add(arrangement);
+      }
       indexes.add(
           store.lookups().stream()
               .map(columns -> new StoreIndex((Rows) state.facts(), columns, scratch))
@@ -159,6 +164,20 @@ public final class Partition implements PartitionContext, AutoCloseable {
   public void merge(int store, long[][] columns, int count) {
     sketches.get(store).ifPresent(sketch -> sketch.merging(columns, count));
     stores.get(store).merge(columns, count);
+  }
+
+  /** As {@link Arrangement#makeRoom}, for all its stores. */
+  public boolean makeRoom() {
+    boolean hasRoom = true;
+    for (Arrangement arrangement : arrangements) {
+      hasRoom &= arrangement.makeRoom();
+    }
+    return hasRoom;
+  }
+
+  /** What its stores have written as runs. */
+  public long runBytes() {
+    return arrangements.stream().mapToLong(Arrangement::bytesOnDisk).sum();
   }
 
   public PartitionBacklogs backlogs() {

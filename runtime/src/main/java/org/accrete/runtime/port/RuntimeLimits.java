@@ -45,6 +45,11 @@ public record RuntimeLimits(
         heapBytes);
   }
 
+  /** The most that is sorted into one run: 512 MiB, and far less for a simulator's vectors. */
+  public long sortBufferBytes() {
+    return 512L * vectorRows * vectorRows;
+  }
+
   /** So many rows are sealed in no time. */
   public int fewRows() {
     return stepRows / 8;

@@ -19,6 +19,7 @@ import org.accrete.core.table.Part;
  * @param quotaBytes the most that its stores may hold on all nodes together
  * @param suspended whether it must fire nothing for now. Merges, checkpoints and snapshots go on
  * @param afterFault whether its query had met a fault before the stage began
+ * @param lostParts if there are any, the stage has run before, and seals only these again
  */
 public record StageOrder(
     long id,
@@ -30,7 +31,16 @@ public record StageOrder(
     long quotaBytes,
     Optional<Snapshot> snapshot,
     boolean suspended,
-    boolean afterFault) {
+    boolean afterFault,
+    List<Part> lostParts) {
+  /** Whether the partition is to write a part for this store, if it has any rows. */
+  public boolean seals(int store, int partition) {
+    return plan.stores().get(store).seal().isPresent()
+        && (lostParts.isEmpty()
+            || lostParts.stream()
+                .anyMatch(
+                    part -> part.table() == firstTable + store && part.partition() == partition));
+  }
 
   /**
    * A request to write what the {@code Seal.Shown} stores hold now, each merged with its previous

@@ -1,27 +1,52 @@
 package org.accrete.runtime.recovery;
 
+import java.lang.foreign.MemorySegment;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.accrete.core.env.FutureLists;
 import org.accrete.core.storage.CheckpointStorage;
+import org.accrete.core.storage.PartStorage;
+import org.accrete.core.table.Part;
 import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.recovery.IncrementalCheckpoint.Ending;
+import org.accrete.runtime.state.Checkpointed;
+import org.accrete.runtime.state.StoredRun;
+import org.jspecify.annotations.Nullable;
 
-/** Fills an empty partition from whatever this node kept as its backup, which may be nothing. */
+/**
+ * Fills an empty partition from whatever this node kept as its backup, which may be nothing. Runs
+ * are opened where they lie. A missing run ends the stream, just as a torn chunk does.
+ */
 public final class CheckpointRestorer {
-  private final Partition partition;
-  private final Iterator<byte[]> chunks;
+  /** A checkpoint whose runs are being opened. */
+  private record Opening(Ending ending, CompletableFuture<List<Optional<MemorySegment>>> files) {}
 
-  public CheckpointRestorer(Iterator<byte[]> chunks, Partition partition) {
+  private final Partition partition;
+  private final Function<Part, CompletableFuture<Optional<MemorySegment>>> opener;
+  private Iterator<byte[]> chunks;
+  private @Nullable Opening opening;
+
+  /** The {@code opener} is as {@link PartStorage#openLocal}. */
+  public CheckpointRestorer(
+      Iterator<byte[]> chunks,
+      Function<Part, CompletableFuture<Optional<MemorySegment>>> opener,
+      Partition partition) {
     this.chunks = chunks;
+    this.opener = opener;
     this.partition = partition;
   }
 
   public static CheckpointRestorer of(
-      CheckpointStorage checkpoints, long stage, Partition partition) {
+      CheckpointStorage checkpoints, PartStorage parts, long stage, Partition partition) {
     // A stream outlives the start of its successor only until the successor closes a checkpoint.
     List<CheckpointStorage.Stream> streams = checkpoints.streams(stage, partition.number());
     return new CheckpointRestorer(
         streams.isEmpty() ? Collections.emptyIterator() : checkpoints.read(streams.getFirst()),
+        parts::openLocal,
         partition);
   }
 
@@ -30,16 +55,49 @@ public final class CheckpointRestorer {
    * the stream of a partition that changes slowly has a great many small ones.
    */
   public boolean step(int budgetBytes) {
-    for (int bytes = 0; bytes < budgetBytes && chunks.hasNext(); ) {
-      byte[] chunk = chunks.next();
-      IncrementalCheckpoint.apply(chunk, partition);
-      bytes += chunk.length;
+    for (int bytes = 0;
+        !isWaiting() && (opening != null || (bytes < budgetBytes && chunks.hasNext())); ) {
+      if (opening != null) {
+        finish(opening.ending(), opening.files().join());
+        opening = null;
+      } else {
+        byte[] chunk = chunks.next();
+        opening = IncrementalCheckpoint.apply(chunk, partition).map(this::open).orElse(null);
+        bytes += chunk.length;
+      }
     }
     return hasMore();
   }
 
+  /** Whether a step can do nothing until storage has answered. */
+  public boolean isWaiting() {
+    return opening != null && !opening.files().isDone();
+  }
+
   /** A stream that is still being written may have more later. */
   public boolean hasMore() {
-    return chunks.hasNext();
+    return opening != null || chunks.hasNext();
+  }
+
+  private Opening open(Ending ending) {
+    return new Opening(
+        ending,
+        FutureLists.allOf(
+            ending.runs().entries().stream().map(run -> opener.apply(run.part())).toList()));
+  }
+
+  private void finish(Ending ending, List<Optional<MemorySegment>> files) {
+    if (files.stream().anyMatch(Optional::isEmpty)) {
+      chunks = Collections.emptyIterator();
+      return;
+    }
+    List<Checkpointed> states = partition.checkpointed();
+    for (int i = 0; i < files.size(); i++) {
+      CheckpointRuns.Entry run = ending.runs().entries().get(i);
+      files
+          .get(i)
+          .ifPresent(bytes -> states.get(run.state()).restore(new StoredRun(run.part(), bytes)));
+    }
+    partition.restore(ending.metadata());
   }
 }

@@ -42,6 +42,9 @@ public final class CheckpointSender {
   /** A full checkpoint that took no longer than this is recent enough for a handover. */
   private static final long QUICK_FULL_CHECKPOINT_NANOS = 2_000_000_000L;
 
+  /** A checkpoint that cuts a run short comes no sooner after the last. */
+  private static final long FLUSH_GAP_NANOS = 4_000_000_000L;
+
   private static final int MAX_STREAM_TO_STATE = 6;
   private static final int STREAMS_PER_EPOCH_BITS = 24;
 
@@ -63,6 +66,7 @@ public final class CheckpointSender {
   private final int chunkBytes;
   private final ChunkWindow window;
   private final CheckpointGate gate;
+  private final RunCopier copier;
 
   private State state = State.NO_STREAM;
   private long epoch;
@@ -101,7 +105,9 @@ public final class CheckpointSender {
       Partition partition,
       int chunkBytes,
       long nowNanos,
-      BiConsumer<NodeId, CheckpointMessage> post) {
+      BiConsumer<NodeId, CheckpointMessage> post,
+      RunCopier copier) {
+    this.copier = copier;
     this.stage = stage;
     this.partition = partition;
     this.chunkBytes = chunkBytes;
@@ -141,15 +147,17 @@ public final class CheckpointSender {
     switch (message) {
       case CheckpointMessage.Stored stored -> window.receive(from, stored, nowNanos);
       case CheckpointMessage.Missing missing -> window.receive(from, missing, nowNanos);
-      default -> {
-        abandonStream();
-        postpone(nowNanos, RETRY_NANOS);
-        lastRefusedNanos = nowNanos;
-        refusedNanos = OptionalLong.of(refusedNanos.orElse(nowNanos));
-        refusedInEpochNanos = OptionalLong.of(refusedInEpochNanos.orElse(nowNanos));
-      }
+      default -> refused(nowNanos);
     }
     noteConfirmation();
+  }
+
+  private void refused(long nowNanos) {
+    abandonStream();
+    postpone(nowNanos, RETRY_NANOS);
+    lastRefusedNanos = nowNanos;
+    refusedNanos = OptionalLong.of(refusedNanos.orElse(nowNanos));
+    refusedInEpochNanos = OptionalLong.of(refusedInEpochNanos.orElse(nowNanos));
   }
 
   /** Begins no checkpoint for a while. */
@@ -251,10 +259,18 @@ public final class CheckpointSender {
       replacesBackup = false;
       beginCheckpoint(State.WRITING_CHANGES, nowNanos);
     }
-    if (checkpoint == null || window.isFull()) {
+    if (checkpoint != null && checkpoint.runs().hasFailed()) {
+      refused(nowNanos);
+    }
+    if (checkpoint == null || window.isFull() || checkpoint.runs().isCopying()) {
       return false;
     }
-    boolean closed = checkpoint.writeChunk(out, chunkBytes);
+    boolean closed = checkpoint.writeChunk(out, chunkBytes, List.copyOf(window.backups()), copier);
+    if (out.size() == 0 && window.hasBegun()) {
+      // A first chunk goes even if it is empty, so that a backup which drops runs has a stream to
+      // refuse.
+      return false;
+    }
     Chunk.Effect effect = closed ? completeCheckpoint(nowNanos) : Chunk.Effect.NONE;
     streamBytes += out.size();
     window.add(stream, effect, out.take(), nowNanos);
@@ -272,7 +288,10 @@ public final class CheckpointSender {
   }
 
   private boolean changesAreDue(long nowNanos) {
-    return state == State.CONFIRMED && checkpointIsDue(false, nowNanos);
+    return state == State.CONFIRMED
+        && checkpointIsDue(false, nowNanos)
+        && (nowNanos - checkpointStartNanos >= FLUSH_GAP_NANOS
+            || partition.stores().stream().noneMatch(Checkpointed::needsFlushToSave));
   }
 
   private boolean checkpointIsDue(boolean isFull, long nowNanos) {

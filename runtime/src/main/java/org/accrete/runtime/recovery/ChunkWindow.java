@@ -53,6 +53,10 @@ final class ChunkWindow {
     chunksSent = 0;
   }
 
+  boolean hasBegun() {
+    return chunksSent > 0;
+  }
+
   boolean isEmpty() {
     return unconfirmed.isEmpty();
   }

@@ -2,8 +2,10 @@ package org.accrete.runtime.recovery;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.partition.CheckpointMetadata;
 import org.accrete.runtime.partition.Partition;
@@ -15,14 +17,19 @@ import org.accrete.runtime.state.Checkpointed;
  *
  * <p>The metadata is taken when the checkpoint begins and written when it ends, after every change
  * made up to that beginning. So any prefix of a stream is a sound state that covers what its last
- * metadata says. The stores are saved only after all the backlogs have been.
+ * metadata says. The stores are saved only after all the backlogs have been. The runs that it lists
+ * come with the metadata, once the backups have them.
  */
 final class IncrementalCheckpoint {
   /** Each section starts with the number of its state, or with this. */
   private static final int METADATA = -1;
 
+  /** What closes a checkpoint. The metadata holds only for a partition that has the runs. */
+  record Ending(CheckpointRuns.Listing runs, CheckpointMetadata metadata) {}
+
   private final List<Checkpointed> states;
   private final CheckpointMetadata metadata;
+  private final CheckpointRuns runs = new CheckpointRuns();
   private int state;
   private boolean stateBegun;
 
@@ -31,8 +38,12 @@ final class IncrementalCheckpoint {
     metadata = partition.metadata();
   }
 
+  CheckpointRuns runs() {
+    return runs;
+  }
+
   /** Writes about {@code chunkBytes}, and says whether that closed the checkpoint. */
-  boolean writeChunk(ByteSink out, int chunkBytes) {
+  boolean writeChunk(ByteSink out, int chunkBytes, List<NodeId> backups, RunCopier copier) {
     while (state < states.size()) {
       if (out.size() >= chunkBytes) {
         return false;
@@ -43,15 +54,19 @@ final class IncrementalCheckpoint {
       int start = out.size();
       if (!states.get(state).save(out.putInt(state))) {
         out.truncate(start);
+        states.get(state).takeUnsavedRuns().forEach(run -> runs.add(state, run));
         state++;
         stateBegun = false;
       }
     }
-    out.putInt(METADATA).put(Codec.encode(CheckpointMetadata.class, metadata));
-    return true;
+    Optional<CheckpointRuns.Listing> copied = runs.listIfCopied(backups, copier);
+    copied.ifPresent(listing ->
+        out.putInt(METADATA).put(Codec.encode(Ending.class, new Ending(listing, metadata))));
+    return copied.isPresent();
   }
 
-  static void apply(byte[] chunk, Partition partition) {
+  /** Applies a chunk, except for the ending that it may have. */
+  static Optional<Ending> apply(byte[] chunk, Partition partition) {
     ByteBuffer in = ColumnCodec.reader(chunk);
     List<Checkpointed> states = partition.checkpointed();
     while (in.hasRemaining()) {
@@ -59,10 +74,10 @@ final class IncrementalCheckpoint {
       if (state == METADATA) {
         byte[] rest = new byte[in.remaining()];
         in.get(rest);
-        partition.restore(Codec.decode(CheckpointMetadata.class, rest));
-      } else {
-        states.get(state).restore(in);
+        return Optional.of(Codec.decode(Ending.class, rest));
       }
+      states.get(state).restore(in);
     }
+    return Optional.empty();
   }
 }

@@ -1,6 +1,8 @@
 package org.accrete.runtime.state;
 
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.accrete.core.columns.ByteSink;
 
 /** Something of a partition's whose changes go into its checkpoints, a section at a time. */
@@ -16,4 +18,21 @@ public interface Checkpointed {
 
   /** Applies a section. Sections must come in the order in which they were saved. */
   void restore(ByteBuffer section);
+
+  /** Whether saving now would write a run, however few rows it has. */
+  default boolean needsFlushToSave() {
+    return false;
+  }
+
+  /**
+   * The runs that hold the rest of its changes, once {@link #save} has written the last section.
+   */
+  default List<CompletableFuture<StoredRun>> takeUnsavedRuns() {
+    return List.of();
+  }
+
+  /** Takes back one of those runs. */
+  default void restore(StoredRun run) {
+    throw new IllegalStateException("no run was saved here");
+  }
 }

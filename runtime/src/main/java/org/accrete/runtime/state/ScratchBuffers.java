@@ -2,6 +2,7 @@ package org.accrete.runtime.state;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.RunLengthCodec;
 import org.accrete.core.columns.SymbolDictionary;
@@ -15,6 +16,7 @@ import org.accrete.core.memory.Memory;
 public final class ScratchBuffers {
   public final Memory memory;
   final SymbolDictionary symbols;
+  final Optional<RunFlusher> flusher;
   final int vectorRows;
   final long[] hashes;
   final long[] values;
@@ -26,6 +28,7 @@ public final class ScratchBuffers {
   public ScratchBuffers(Memory memory, SymbolDictionary symbols, int vectorRows) {
     this.memory = memory;
     this.symbols = symbols;
+    flusher = Optional.empty();
     this.vectorRows = vectorRows;
     hashes = new long[vectorRows];
     values = new long[vectorRows];
@@ -34,8 +37,9 @@ public final class ScratchBuffers {
     chosen = new int[vectorRows];
   }
 
-  /** The same arrays, for stores that take their memory from elsewhere. */
-  public ScratchBuffers(ScratchBuffers shared, Memory memory) {
+  /** The same arrays, for one partition's stores. */
+  public ScratchBuffers(ScratchBuffers shared, Memory memory, RunFlusher flusher) {
+    this.flusher = Optional.of(flusher);
     this.memory = memory;
     symbols = shared.symbols;
     vectorRows = shared.vectorRows;

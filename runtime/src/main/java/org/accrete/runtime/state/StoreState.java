@@ -11,7 +11,7 @@ import org.accrete.core.plan.Store;
  * arrive twice, late or out of order.
  */
 public sealed interface StoreState extends Checkpointed, AutoCloseable
-    permits SuffixStore, UnionFindStore, KeyedStore, DerivedCounts {
+    permits SuffixStore, Arrangement, UnionFindStore, KeyedStore, DerivedCounts {
   /** An empty store. If it {@code fires}, it tracks which of its facts are pending. */
   static StoreState of(Store.Merge merge, List<Type> types, boolean fires, ScratchBuffers scratch) {
     return switch (merge) {
@@ -35,8 +35,8 @@ public sealed interface StoreState extends Checkpointed, AutoCloseable
           : new BestValueStore(store.types(), store.merge(), fires, index, scratch);
     }
     boolean onlySealed = !fires && store.lookups().isEmpty() && store.seal().isPresent();
-    return store.merge() == Store.Merge.COLLECT && onlySealed
-        ? new AppendOnlyStore(store.types(), store.seal().orElseThrow().key(), scratch)
+    return store.merge() == Store.Merge.COLLECT && onlySealed && scratch.flusher.isPresent()
+        ? new Arrangement(store, scratch, scratch.flusher.get())
         : of(store.merge(), store.types(), fires, scratch);
   }
 

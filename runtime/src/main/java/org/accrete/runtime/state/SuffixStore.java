@@ -7,7 +7,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.memory.RowList;
 
 /** A store that only appends rows, so those that its checkpoint has not seen are a suffix. */
-abstract sealed class SuffixStore implements StoreState permits RowStore, AppendOnlyStore {
+abstract sealed class SuffixStore implements StoreState permits RowStore {
   private final List<Type> types;
   private final ScratchBuffers scratch;
   private int start;
@@ -52,23 +52,7 @@ abstract sealed class SuffixStore implements StoreState permits RowStore, Append
     merge(scratch.unpack(section, types, count), count);
   }
 
-  /** Whether the checkpoint needs any row from this one on. */
-  boolean reaches(int row) {
-    return checkpointEnd > row;
-  }
-
-  /** The rows before this one have been saved in some other way. */
-  void skipTo(int row) {
-    start = Math.max(start, row);
-  }
-
-  /**
-   * The rows in this range have changed places, so a checkpoint that wanted any must now take all.
-   */
-  void reordered(int from, int to) {
-    start = Math.min(start, from);
-    if (checkpointEnd > from) {
-      checkpointEnd = to;
-    }
+  boolean isSaved() {
+    return start == facts().size();
   }
 }

@@ -10,6 +10,7 @@ import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.table.Part;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkCounters;
@@ -87,6 +88,7 @@ final class EpochEvaluation implements AutoCloseable {
   private int draining = Rewind.NOTHING;
   private long drainingSinceNanos;
   private boolean overdue;
+  private boolean awaitsFlush;
   private boolean steppedSinceWave;
   private boolean waiting;
   private long budgetSinceFlush;
@@ -134,6 +136,9 @@ final class EpochEvaluation implements AutoCloseable {
             assignment.symbols,
             sharedCredit,
             this::chargeHeap);
+    if (!assignment.order.lostParts().isEmpty()) {
+      outbox.restrictToRebuilt(assignment.order.lostParts().stream().mapToInt(Part::partition));
+    }
     spillScheduler =
         new SpillScheduler(context, assignment.fragmentedPlan, ownedPartitions, outbox, counters);
     Function<PlanFragment, OperatorChain> chains =
@@ -210,6 +215,7 @@ final class EpochEvaluation implements AutoCloseable {
     countHops();
     outbox.collectCredit(inbox);
     int paging = spillScheduler.step(mayFire);
+    makeRoom();
     int work = merge(budgetRows);
     for (Partition partition : spillScheduler.active()) {
       work += mergeBacklog(partition, budgetRows - work / 2);
@@ -239,9 +245,18 @@ final class EpochEvaluation implements AutoCloseable {
     outbox.setHops(counters.hops);
   }
 
+  private void makeRoom() {
+    awaitsFlush = false;
+    for (Partition partition : partitions) {
+      awaitsFlush |= !partition.makeRoom();
+    }
+    // Waiting for a run to be written must not look like a lost message.
+    counters.effort += awaitsFlush ? 1 : 0;
+  }
+
   private int merge(int budgetRows) {
     int work = 0;
-    boolean full = spillScheduler.isFull();
+    boolean full = awaitsFlush || spillScheduler.isFull();
     for (Batch batch; work < budgetRows && !full && (batch = inbox.poll(Inbox.STORES)) != null; ) {
       Partition partition = destination(batch);
       if (!partition.isFinished()
@@ -260,7 +275,7 @@ final class EpochEvaluation implements AutoCloseable {
   }
 
   private int mergeBacklog(Partition partition, int budgetRows) {
-    int rows = partition.mergeBacklog(budgetRows);
+    int rows = awaitsFlush ? 0 : partition.mergeBacklog(budgetRows);
     counters.merged += rows;
     return rows;
   }
@@ -371,7 +386,8 @@ final class EpochEvaluation implements AutoCloseable {
 
   EvaluationStatus status() {
     boolean holdsBatches =
-        spillScheduler.isFull()
+        awaitsFlush
+            || spillScheduler.isFull()
             || exchangeReaders.stream().anyMatch(reader -> reader.batch != null);
     return new EvaluationStatus(pending(), replay.redoneEpoch(), frontier, holdsBatches);
   }

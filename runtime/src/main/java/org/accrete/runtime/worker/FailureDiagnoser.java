@@ -1,10 +1,12 @@
 package org.accrete.runtime.worker;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.accrete.core.memory.CorruptSpill;
 import org.accrete.core.memory.LimitExceeded;
@@ -29,6 +31,10 @@ final class FailureDiagnoser {
 
   /** Says what went wrong, and tells storage if the cause lies there. */
   StageFailure diagnose(Throwable error, StageAssignment assignment) {
+    if ((error instanceof CompletionException || error instanceof UncheckedIOException)
+        && error.getCause() != null) {
+      return diagnose(error.getCause(), assignment);
+    }
     StageFailure.Kind kind = StageFailure.Kind.FATAL;
     if (error instanceof CorruptBlock corrupt) {
       context.parts().suspect(corrupt.part());

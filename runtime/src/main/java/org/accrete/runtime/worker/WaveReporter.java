@@ -91,7 +91,8 @@ final class WaveReporter {
                 .orElse(Generation.EVERYTHING),
             status.redoneEpoch(),
             status.pending(),
-            memoryBytes.getAsLong(),
+            memoryBytes.getAsLong()
+                + partitions.stream().mapToLong(owned -> owned.partition.runBytes()).sum(),
             OwnedPartition.rowsByStore(partitions, assignment.order.plan()),
             status.frontier(),
             status.holdsBatches(),

@@ -90,7 +90,8 @@ final class FakeCoordinators implements StageDecisions {
             quotaBytes,
             Optional.empty(),
             false,
-            false);
+            false,
+            List.of());
     rewinds.clear();
     rewinds.add(Rewind.start(epoch));
     commit();
@@ -237,7 +238,8 @@ final class FakeCoordinators implements StageDecisions {
                     stage.quotaBytes(),
                     snapshot,
                     suspended,
-                    false))
+                    false,
+                    List.of()))
             .toList();
     broadcast.accept(
         new ClusterOrders(epoch, members.first(), List.copyOf(members), placement, stages));

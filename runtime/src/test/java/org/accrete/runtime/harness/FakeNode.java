@@ -157,13 +157,15 @@ final class FakeNode implements Scheduler, Network, PartStorage {
 
       @Override
       public CompletableFuture<DurablePart> publish(Part part, List<Part> mergedFrom) {
-        return FakeNode.this.publish(part, whole());
+        MemorySegment bytes = whole();
+        disk.runs.put(part, bytes);
+        return FakeNode.this.publish(part, bytes);
       }
 
       @Override
-      public CompletableFuture<MemorySegment> keepLocally(Part part) {
+      public CompletableFuture<DurablePart> keepLocally(Part part) {
         disk.runs.put(part, whole());
-        return CompletableFuture.completedFuture(disk.runs.get(part));
+        return CompletableFuture.completedFuture(new DurablePart(part, List.of(id)));
       }
 
       private MemorySegment whole() {

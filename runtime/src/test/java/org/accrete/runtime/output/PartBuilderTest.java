@@ -16,6 +16,7 @@ import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.query.Cancellation;
+import org.accrete.core.table.RunContext;
 import org.accrete.runtime.memory.MemoryAccount;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +36,7 @@ class PartBuilderTest {
             new Route.Hashed(List.of(0)),
             List.of(),
             Optional.of(seal));
-    PartBuilder builder = new PartBuilder(memory, new SymbolDictionary());
+    PartBuilder builder = new PartBuilder(new RunContext(memory, new SymbolDictionary()));
     AtomicInteger checks = new AtomicInteger();
     Runnable givesUp =
         () -> {
@@ -48,7 +49,7 @@ class PartBuilderTest {
       facts.append(new long[][] {LongStream.range(0, ROWS).toArray()}, ROWS);
       assertThrows(
           CancellationException.class,
-          () -> Cancellation.run(givesUp, () -> builder.seal(store, facts, 0)));
+          () -> Cancellation.run(givesUp, () -> builder.seal(store, facts, 0, _ -> {})));
     }
 
     assertEquals(0, memory.bytes());

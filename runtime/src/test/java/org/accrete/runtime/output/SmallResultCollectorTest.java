@@ -47,7 +47,8 @@ class SmallResultCollectorTest {
   void allPartitionsRowsBecomeOnePartOnceThatIsDurable() {
     StagePlan plan = new StagePlan("stage", List.of(), List.of(ANSWER), List.of());
     StageOrder order =
-        new StageOrder(7, "ada", plan, Map.of(), 7, List.of(), 0, Optional.empty(), false, false);
+        new StageOrder(
+            7, "ada", plan, Map.of(), 7, List.of(), 0, Optional.empty(), false, false, List.of());
     StageOutput picked = pick(plan, 1, 2, 1).plus(pick(plan)).plus(pick(plan, 3));
 
     CompletableFuture<StageOutput> published = collector.publish(order, 3, picked);
@@ -86,7 +87,7 @@ class SmallResultCollectorTest {
     return new Store("store", TYPES, Store.Merge.COLLECT, route, List.of(), Optional.of(seal));
   }
 
-  private final class SlowParts implements PartStorage {
+  private final class SlowParts implements PartStorage, PartDraft {
     @Override
     public CompletableFuture<DurablePart> publish(Part part, MemorySegment bytes) {
       return synced.thenApply(_ -> new DurablePart(part, List.of()));
@@ -99,8 +100,24 @@ class SmallResultCollectorTest {
 
     @Override
     public PartDraft newDraft() {
+      return this;
+    }
+
+    @Override
+    public void append(MemorySegment bytes) {}
+
+    @Override
+    public CompletableFuture<DurablePart> publish(Part part, List<Part> mergedFrom) {
+      return publish(part, MemorySegment.NULL);
+    }
+
+    @Override
+    public CompletableFuture<DurablePart> keepLocally(Part part) {
       throw new UnsupportedOperationException();
     }
+
+    @Override
+    public void close() {}
 
     @Override
     public CompletableFuture<DurablePart> copyTo(

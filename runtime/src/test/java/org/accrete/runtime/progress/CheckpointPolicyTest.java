@@ -32,7 +32,8 @@ class CheckpointPolicyTest {
 
     CheckpointPolicy policy = new CheckpointPolicy(orders, plan, RuntimeLimits.standard(), 0);
     policy.observe(
-        new StageOrder(1, "", plan, Map.of(), 1, rewinds, 0, Optional.empty(), false, false),
+        new StageOrder(
+            1, "", plan, Map.of(), 1, rewinds, 0, Optional.empty(), false, false, List.of()),
         bytes,
         seconds * SECOND);
     return policy.checkpoints();

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
@@ -58,7 +59,13 @@ class CheckpointSenderTest {
             symbols);
     partition.drained(1);
     checkpointSender =
-        new CheckpointSender(1, partition, 1024, nowNanos, (_, message) -> sent.add(message));
+        new CheckpointSender(
+            1,
+            partition,
+            1024,
+            nowNanos,
+            (_, message) -> sent.add(message),
+            (_, _, _) -> new CompletableFuture<>());
     checkpointSender.setBackups(1, List.of(BACKUP), false);
     pass(30);
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.accrete.core.columns.ByteSink;
@@ -99,7 +100,8 @@ final class IncrementalCheckpointTest {
     int bytes = stream.stream().mapToInt(chunk -> chunk.length).sum();
 
     try (Partition restored = empty()) {
-      CheckpointRestorer restorer = new CheckpointRestorer(stream.iterator(), restored);
+      CheckpointRestorer restorer =
+          new CheckpointRestorer(stream.iterator(), _ -> new CompletableFuture<>(), restored);
       assertTrue(restorer.step(bytes / 2));
       assertFalse(restorer.step(bytes / 2));
     }
@@ -121,20 +123,23 @@ final class IncrementalCheckpointTest {
 
   private boolean writeChunk(IncrementalCheckpoint checkpoint) {
     ByteSink chunk = new ByteSink();
-    boolean closed = checkpoint.writeChunk(chunk, 64);
+    boolean closed =
+        checkpoint.writeChunk(chunk, 64, List.of(), (_, _, _) -> new CompletableFuture<>());
     stream.add(chunk.take());
     return closed;
   }
 
   private static byte[] chunkOfOneVector(IncrementalCheckpoint checkpoint) {
     ByteSink chunk = new ByteSink();
-    assertFalse(checkpoint.writeChunk(chunk, 1));
+    assertFalse(checkpoint.writeChunk(chunk, 1, List.of(), (_, _, _) -> new CompletableFuture<>()));
     return chunk.take();
   }
 
   private Partition restored() {
     Partition restored = empty();
-    stream.forEach(chunk -> IncrementalCheckpoint.apply(chunk, restored));
+    stream.forEach(chunk ->
+        IncrementalCheckpoint.apply(chunk, restored)
+            .ifPresent(ending -> restored.restore(ending.metadata())));
     return restored;
   }
 

@@ -6,15 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongUnaryOperator;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.SymbolDictionary;
@@ -218,40 +215,6 @@ class StoreStateTest {
     sections(store).forEach(backup::restore);
     backup.pending().rewind(99, 99);
     assertEquals(Map.of(7L, 10L), fire(backup, 1, 100));
-  }
-
-  @Test
-  void anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne() {
-    saveWhileReordering(Type.NUMBER, key -> key);
-    saveWhileReordering(Type.SYMBOL, key -> scratch.symbols.intern(Long.toString(key)));
-  }
-
-  private void saveWhileReordering(Type keyType, LongUnaryOperator keys) {
-    List<Type> types = List.of(keyType, Type.NUMBER);
-    StoreState store = new AppendOnlyStore(types, List.of(0), scratch);
-    StoreState backup = new AppendOnlyStore(types, List.of(0), scratch);
-    Random random = new Random(1);
-    long merged = 0;
-    for (int checkpoint = 0; checkpoint < 60; checkpoint++) {
-      long due = merged;
-      store.beginCheckpoint();
-      for (ByteSink out = new ByteSink(); merged == due || store.save(out); ) {
-        if (out.size() > 0) {
-          backup.restore(ColumnCodec.reader(out.take()));
-        }
-        for (int rows = 1 + random.nextInt(3 * VECTOR / 2); rows > 0; rows--) {
-          merge(store, keys.applyAsLong(random.nextInt(500)), merged++);
-        }
-      }
-
-      BitSet saved = new BitSet();
-      backup
-          .facts()
-          .forEachBlock(
-              0,
-              (rows, count) -> Arrays.stream(rows[1], 0, count).forEach(v -> saved.set((int) v)));
-      assertTrue(saved.nextClearBit(0) >= due, "checkpoint " + checkpoint);
-    }
   }
 
   private StoreState store(Merge merge) {

@@ -7,9 +7,12 @@ import java.lang.foreign.MemorySegment;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
 import org.accrete.storage.download.Download.Priority;
 import org.accrete.storage.files.LocalParts;
@@ -40,14 +43,20 @@ public final class PartFetcher {
   private final PartFiles files;
   private final LocalParts local;
   private final DownloadScheduler downloads;
+  private final PartMerger merger;
   private final Map<Part, FetchRequest> requests = new LinkedHashMap<>();
+
+  /** The runs that merges are waiting for. */
+  private final Set<Part> wantedRuns = new LinkedHashSet<>();
 
   public PartFetcher(
       StorageIo io,
       ManifestView view,
       PartFiles files,
       LocalParts local,
-      DownloadScheduler downloads) {
+      DownloadScheduler downloads,
+      PartMerger merger) {
+    this.merger = merger;
     this.io = io;
     this.view = view;
     this.files = files;
@@ -64,11 +73,15 @@ public final class PartFetcher {
     renew(part, Priority.REPAIR);
   }
 
-  public void offered(NodeId from, Part part, MemorySegment payload) {
+  public void offered(NodeId from, Part part, List<Part> mergedFrom, MemorySegment payload) {
     if (local.isVerified(part)) {
       io.send(from, new StorageMessage.Stored(part));
     } else if (requests.size() < MAX_REQUESTS_FOR_OFFERS || requests.containsKey(part)) {
+      boolean isNews = !requests.containsKey(part);
       FetchRequest request = renew(part, Priority.OFFERED);
+      if (isNews && payload.byteSize() == 0 && mergedFrom.stream().anyMatch(local::isVerified)) {
+        request.runs = mergedFrom;
+      }
       request.offerers.add(from);
       request.failure = null;
       request.startOrContinue();
@@ -84,7 +97,8 @@ public final class PartFetcher {
   /** Makes available a file that the caller claimed, wrote and fsynced. */
   public void install(Part part) {
     local.install(part);
-    if (view.owns(view.partitionOf(part)) && part.bytes() <= EAGER_MAPPING_BYTES) {
+    if (TemporaryRuns.contains(part)
+        || (view.owns(view.partitionOf(part)) && part.bytes() <= EAGER_MAPPING_BYTES)) {
       local.map(part);
     }
   }
@@ -94,6 +108,15 @@ public final class PartFetcher {
     FetchRequest request = requests.get(part);
     return request != null
         && (request.failure != null || (request.download != null && request.download.isStuck()));
+  }
+
+  /** Frees the part's draft for another writer. */
+  public void stopDownload(Part part) {
+    FetchRequest request = requests.get(part);
+    if (request != null && request.download != null) {
+      request.expired = true;
+      request.download.cancel("the part has been made here");
+    }
   }
 
   public Set<Part> unavailable() {
@@ -108,6 +131,8 @@ public final class PartFetcher {
 
   public void advance() {
     requests.values().removeIf(FetchRequest::advance);
+    List.copyOf(wantedRuns).forEach(run -> renew(run, Priority.DEMANDED).startOrContinue());
+    wantedRuns.clear();
   }
 
   private FetchRequest renew(Part part, Priority priority) {
@@ -128,6 +153,9 @@ public final class PartFetcher {
 
     final Set<NodeId> offerers = new LinkedHashSet<>();
     Priority priority = Priority.REPAIR;
+
+    /** While there are any, the part is to be merged from these and not downloaded. */
+    List<Part> runs = List.of();
 
     @Nullable Download download;
     @Nullable String failure;
@@ -170,7 +198,9 @@ public final class PartFetcher {
       if (download != null) {
         download.raisePriority(priority);
       }
-      if (local.mayClaim(part)) {
+      if (local.mayClaim(part) && !runs.isEmpty()) {
+        mergeOnceRunsAreHere();
+      } else if (local.mayClaim(part)) {
         if (failure == null || io.nanos() - failedNanos > RETRY_PAUSE_NANOS) {
           local.claim(part);
           expired = false;
@@ -180,6 +210,28 @@ public final class PartFetcher {
         local.map(part);
       } else if (local.has(part) && !local.isVerified(part)) {
         local.verify(part);
+      }
+    }
+
+    private void mergeOnceRunsAreHere() {
+      Map<Part, MemorySegment> mapped = new LinkedHashMap<>();
+      runs.forEach(run ->
+          local
+              .mapping(run)
+              .ifPresentOrElse(bytes -> mapped.put(run, bytes), () -> wantedRuns.add(run)));
+      if (mapped.keySet().containsAll(runs)) {
+        runs = List.of();
+        local.claim(part);
+        Consumer<IOException> downloadInstead = _ -> local.abandon(part);
+        io.callComputing(
+            () -> {
+              merger.merge(part, mapped);
+              return true;
+            },
+            _ -> io.runBlocking(this::seal, () -> install(part), downloadInstead),
+            downloadInstead);
+      } else if (runs.stream().anyMatch(PartFetcher.this::isStuck)) {
+        runs = List.of();
       }
     }
 

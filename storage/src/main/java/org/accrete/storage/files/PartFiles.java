@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.accrete.core.env.Disk;
+import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.BlockMender;
 import org.accrete.core.table.Part;
 import org.accrete.storage.manifest.Protection;
@@ -63,11 +64,7 @@ public final class PartFiles {
 
   /** What the folder claims to hold. Files that are not ours are left alone. */
   List<Part> list() throws IOException {
-    return disk.list(FOLDER).stream()
-        .map(NAME::matcher)
-        .filter(Matcher::matches)
-        .flatMap(name -> parse(name).stream())
-        .toList();
+    return disk.list(FOLDER).stream().flatMap(name -> partNamed(name).stream()).toList();
   }
 
   /** Deletes the drafts that an earlier process left, and the parity of files that are gone. */
@@ -97,14 +94,20 @@ public final class PartFiles {
     return unnamedPrefix + unnamedDrafts.getAndIncrement() + DRAFT;
   }
 
-  public void writeUnnamed(String name, long position, MemorySegment bytes) throws IOException {
-    monitor.writePart(name, position, bytes);
+  public boolean tryWriteUnnamed(String name, long position, MemorySegment bytes) {
+    try {
+      monitor.writePart(name, position, bytes);
+      return true;
+    } catch (IOException refused) {
+      return false;
+    }
   }
 
-  public MemorySegment mapUnnamed(String name, Part part) throws IOException {
+  /** Maps the first so many bytes. A write that was refused may have left more. */
+  public MemorySegment mapUnnamed(String name, long length) throws IOException {
     MemorySegment bytes = disk.map(name);
-    expect(bytes.byteSize() == part.bytes());
-    return bytes;
+    expect(bytes.byteSize() >= length);
+    return bytes.asSlice(0, length);
   }
 
   /** Makes an unnamed draft the part's draft. */
@@ -118,7 +121,12 @@ public final class PartFiles {
     if (position == 0) {
       deleteDraft(part);
     }
-    monitor.writePart(draft(part), position, bytes);
+    if (TemporaryRuns.contains(part)) {
+      // It is only a checkpoint, so others should not give way to it.
+      monitor.write(draft(part), position, bytes);
+    } else {
+      monitor.writePart(draft(part), position, bytes);
+    }
   }
 
   /**
@@ -287,7 +295,9 @@ public final class PartFiles {
 
   /** Reads nothing: each reader verifies the blocks that it uses. */
   MemorySegment map(Part part) throws IOException {
-    return mapUnnamed(name(part), part);
+    MemorySegment bytes = disk.map(name(part));
+    expect(bytes.byteSize() == part.bytes());
+    return bytes;
   }
 
   private boolean matches(Part part, String name, Access reader) throws IOException {
@@ -332,6 +342,10 @@ public final class PartFiles {
         + part.bytes()
         + "-"
         + HexFormat.of().toHexDigits(part.checksum());
+  }
+
+  public static Optional<Part> partNamed(String file) {
+    return Optional.of(NAME.matcher(file)).filter(Matcher::matches).flatMap(PartFiles::parse);
   }
 
   private static Optional<Part> parse(Matcher name) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
 import org.accrete.storage.manifest.ManifestView;
 import org.accrete.storage.message.StorageIo;
@@ -55,6 +56,13 @@ public final class ReplicaGc {
         askAboutSpares();
       }
     }
+  }
+
+  /** Deletes the runs of other nodes' checkpoints, to make room for a part. */
+  public void dropCheckpointedRuns() {
+    local.olderThan(0).stream()
+        .filter(part -> TemporaryRuns.contains(part) && !view.owns(view.partitionOf(part)))
+        .forEach(local::remove);
   }
 
   /** Promises that were made under another placement no longer count. */

@@ -21,7 +21,8 @@ import org.accrete.core.table.Part;
  * @param copies on how many hosts a new part must be: 2, or 1 if the cluster only ever had one
  * @param committed every part to keep and repair, by {@link Part#table}; an open load lists some
  * @param open tables that are being written: by a load, a stage or a snapshot
- * @param staged tables that a client can make again, and that only a partition's owner keeps
+ * @param staged tables that a client or a stage can make again, and that only a partition's owner
+ *     keeps
  * @param irreplaceable tables that a partition's cold replicas keep too
  * @param nextTable the lowest id that has not been issued
  */

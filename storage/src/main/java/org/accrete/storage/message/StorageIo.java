@@ -1,6 +1,7 @@
 package org.accrete.storage.message;
 
 import java.io.IOException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.Mailbox;
@@ -72,7 +73,18 @@ public final class StorageIo {
   /** Runs the disk call off the agent's thread, and then one of the two outcomes on it. */
   public <T> void callBlocking(
       DiskCall<T> call, Consumer<T> succeeded, Consumer<IOException> failed) {
-    scheduler.blocking(() -> {
+    callOn(scheduler::blocking, call, succeeded, failed);
+  }
+
+  /** The same for a call that mostly computes. */
+  public <T> void callComputing(
+      DiskCall<T> call, Consumer<T> succeeded, Consumer<IOException> failed) {
+    callOn(scheduler::compute, call, succeeded, failed);
+  }
+
+  private <T> void callOn(
+      Executor threads, DiskCall<T> call, Consumer<T> succeeded, Consumer<IOException> failed) {
+    threads.execute(() -> {
       try {
         T result = call.run();
         post(() -> succeeded.accept(result));

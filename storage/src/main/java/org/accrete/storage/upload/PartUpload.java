@@ -176,7 +176,7 @@ public final class PartUpload {
   }
 
   private Optional<String> failure() {
-    if (view.isDead(part) || outcome.isCancelled()) {
+    if (view.isDead(part)) {
       return Optional.of("table " + part.table() + " is no longer wanted");
     }
     return refusals.entrySet().stream()
@@ -194,7 +194,10 @@ public final class PartUpload {
   private void offer(NodeId replica) {
     if (isDue(replica)) {
       Long last = offeredNanos.put(replica, io.nanos());
-      boolean inline = last == null && part.bytes() <= io.chunking().chunkBytes() / INLINE_DIVISOR;
+      boolean inline =
+          last == null
+              && request.mergedFrom().isEmpty()
+              && part.bytes() <= io.chunking().chunkBytes() / INLINE_DIVISOR;
       StorageFrame frame =
           StorageFrame.of(
               new StorageMessage.Offer(part, request.mergedFrom()),

@@ -80,7 +80,7 @@ public final class PartUploads {
       upload.acquire().ifPresent(bytes -> write(upload, bytes));
     } else if (fetcher.isStuck(part)) {
       // It was lost and has been made again, and the download that looks for it holds its file.
-      fetcher.offered(io.self(), part, MemorySegment.NULL);
+      fetcher.stopDownload(part);
     } else if (local.has(part)) {
       local.verify(part);
     }

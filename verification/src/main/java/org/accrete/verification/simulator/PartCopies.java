@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.core.env.NodeId;
@@ -50,6 +51,15 @@ public final class PartCopies {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Deletes the files of the chosen parts from every disk, and tells no node. */
+  public void delete(Predicate<Part> chosen) {
+    for (SimulatedMachine machine : cluster.alive()) {
+      List.copyOf(machine.disk.names()).stream()
+          .filter(name -> PartFiles.partNamed(name).filter(chosen).isPresent())
+          .forEach(machine.disk::delete);
     }
   }
 

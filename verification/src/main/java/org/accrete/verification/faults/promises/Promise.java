@@ -25,6 +25,7 @@ public interface Promise {
         new AcknowledgedLoadsSurvive(),
         new CrashesCostUnderAMinute(),
         new QueriesNeverRestart(),
+        new OnlyLostPartsAreRebuilt(),
         new SnapshotsAreLabelled(),
         new SnapshotsNeverRegress(),
         new SnapshotsAreKept(),

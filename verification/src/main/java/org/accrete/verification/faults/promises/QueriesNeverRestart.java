@@ -15,8 +15,8 @@ import org.accrete.verification.faults.history.TimedReply;
  * again.
  *
  * <p>A status lists every attempt, so a restart shows as a title that is sealed more often than in
- * a fault-free run, or as a recovery that owns up to it. A sealed table has two copies, and only a
- * fault that can take both at once excuses its loss.
+ * a fault-free run, or as a recovery that owns up to it. A sealed table has two copies, or can have
+ * its lost parts rebuilt. Only a fault that can take two hosts at once excuses its loss.
  */
 final class QueriesNeverRestart implements Promise {
   @Override
@@ -31,7 +31,7 @@ final class QueriesNeverRestart implements Promise {
     return restarts(history, query -> isExcused(history, query));
   }
 
-  private static boolean isExcused(History history, QueryHistory query) {
+  static boolean isExcused(History history, QueryHistory query) {
     return history.faultsOf(query).stream()
         .anyMatch(fault ->
             fault.kind() == Fault.Kind.OUTAGE

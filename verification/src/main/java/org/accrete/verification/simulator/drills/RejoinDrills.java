@@ -204,7 +204,7 @@ final class RejoinDrills {
     cluster.finish(query);
   }
 
-  private static Example indexBuild(DrillCluster cluster, int rows) {
+  static Example indexBuild(DrillCluster cluster, int rows) {
     String text =
         DrillPrograms.EDGES
             + ".decl up(id: number) .output up  up(0).  up(x) :- up(y), edge(x, y, _).";

@@ -23,7 +23,8 @@ import org.accrete.verification.simulator.promises.FaultLog.Fault;
  *
  * <p>A status lists every attempt, so a restart shows as a title that is sealed again after a
  * recovery. Rounds and slices share their titles, so the count is compared with a fault-free run's.
- * A sealed table has two copies, and only faults that can take both at once excuse its loss.
+ * A sealed table has two copies, or can have its lost parts rebuilt. Only faults that can take two
+ * hosts at once excuse its loss.
  *
  * <p>All the cuts of a relation's rules share a title too, but how many there are depends on the
  * samples, which the twin does not share. So those count only if the log has one table sealed

@@ -96,7 +96,8 @@ final class RecordShorthand {
     status.put("warnings", List.of());
     status.put("notes", List.of());
     QueryStatus.Stage stage =
-        new QueryStatus.Stage("", 0, 0, true, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+        new QueryStatus.Stage(
+            fields.getOrDefault("title", ""), 0, 0, true, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
     status.put("stages", Collections.nCopies(number(fields, "stages"), stage));
     int lost = number(fields, "lost");
     status.put(

@@ -43,7 +43,7 @@ final class ExchangeFlaws {
           new Flaw(
               "REPLAY_GOES_TO_EVERY_PARTITION",
               transcript("crash-narrows-what-is-sent-again"),
-              edit("Outbox", "onlyForRestored && channels.get(channel).isLastHop()", "false")),
+              edit("Outbox", "onlyForRestored && isLastHop", "false")),
           new Flaw(
               "LAST_EXCHANGE_GOES_TO_EVERY_PARTITION",
               transcript("crash-narrows-the-last-exchange"),

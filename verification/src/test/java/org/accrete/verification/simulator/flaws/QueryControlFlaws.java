@@ -24,6 +24,23 @@ final class QueryControlFlaws {
                       + " published.tables().values().forEach(lost::remove));",
                   "")),
           new Flaw(
+              "INPUTS_OF_UNCOPIED_TABLES_ARE_DELETED",
+              drill("FAULT_DURING_A_CHAIN_OF_REBUILDS"),
+              edit("CatalogueGc", "keepInputsOfUncopied(wanted);", "")),
+          new Flaw(
+              "COSTLY_TABLES_GO_UNCOPIED",
+              drill("COSTLY_INDEX_IS_COPIED"),
+              edit(
+                  "CopyPolicy", "MOST_EXPOSED_MILLIS = 20_000", "MOST_EXPOSED_MILLIS = 2_000_000")),
+          new Flaw(
+              "A_REBUILD_SENDS_EVERY_ROW",
+              drill("HOST_OF_AN_UNCOPIED_INDEX_DESTROYED"),
+              edit("EpochEvaluation", "!assignment.order.lostParts().isEmpty()", "false")),
+          new Flaw(
+              "REBUILT_ROWS_KEEP_THEIR_ORDER_OF_ARRIVAL",
+              drill("FAULT_DURING_A_CHAIN_OF_REBUILDS"),
+              edit("PartBuilder", "&& seal.role() instanceof Seal.Visible", "")),
+          new Flaw(
               "A_NEW_LEADER_REVIEWS_AT_ONCE",
               test("EstimateReviewTest", "aNewLeaderAsksOnlyWhenTheLastOneWouldHave"),
               edit("EstimateReview", "inherited = true;", "")),

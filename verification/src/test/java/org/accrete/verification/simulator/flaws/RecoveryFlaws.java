@@ -42,6 +42,25 @@ final class RecoveryFlaws {
               drill("ONE_CRASH"),
               edit("CheckpointSender", "return partition.covers() > saved &&", "return false &&")),
           new Flaw(
+              "MISSING_RUNS_ARE_IGNORED",
+              drill("RUNS_MISSING_FROM_A_CHECKPOINT"),
+              edit("CheckpointRestorer", "files.stream().anyMatch(Optional::isEmpty)", "false")),
+          new Flaw(
+              "BUFFERED_ROWS_ARE_NOT_SAVED",
+              drill("FAULT_WHILE_RUNS_ARE_WRITTEN"),
+              edit("Arrangement", "if (overflowed) { flush(); }", "")),
+          new Flaw(
+              "A_NEW_STREAM_LACKS_THE_BUFFER",
+              test("ArrangementTest", "aRestoredArrangementHoldsEveryCheckpointedRowAndNoOther"),
+              edit("Arrangement", "overflowed = buffer != null;", "")),
+          new Flaw(
+              "RUNS_ARE_NOT_COPIED",
+              drill("BLACKOUT_WHILE_RUNS_ARE_WRITTEN"),
+              edit(
+                  "CheckpointSender",
+                  "List.copyOf(window.backups()), copier",
+                  "List.of(), copier")),
+          new Flaw(
               "MARKS_OUTLIVE_A_REWIND",
               drill("RESUMED_FIRINGS"),
               edit("Partition", "firingMarks.rewind(point)", "0")),

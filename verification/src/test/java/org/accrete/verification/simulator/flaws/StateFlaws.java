@@ -40,18 +40,6 @@ final class StateFlaws {
                   "for (TableFile file : previous)",
                   "for (TableFile file : List.<TableFile>of())")),
           new Flaw(
-              "MOVED_ROWS_ARE_NOT_CHECKPOINTED",
-              test(
-                  "StoreStateTest",
-                  "anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne"),
-              edit("SuffixStore", "start = Math.min(start, from);", "")),
-          new Flaw(
-              "CHECKPOINT_ENDS_AMONG_MOVED_ROWS",
-              test(
-                  "StoreStateTest",
-                  "anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne"),
-              edit("SuffixStore", "checkpointEnd = to;", "")),
-          new Flaw(
               "A_RESUMED_SUM_STARTS_FROM_NOTHING",
               drill("RESUMED_FIRINGS"),
               edit("AggregateOperator", "sum.addLimb(limb, in.next());", "in.next();")),

@@ -1,0 +1,101 @@
+package org.accrete.control.leader;
+
+import static org.accrete.control.leader.LeaderFixture.ADA;
+import static org.accrete.control.leader.LeaderFixture.BOB;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.Epoch;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.UncopiedStage;
+import org.accrete.core.query.QueryState;
+import org.accrete.runtime.port.StageFailure;
+import org.junit.jupiter.api.Test;
+
+/** A query's recursion is reading an index that was quick to build. */
+class UncopiedTablesTest extends QueryScenario {
+  private final long query = submit(ADA, request(REACH));
+  private final long index = stage(query).id();
+  private final RunningStage reader = outputStage(query);
+
+  @Test
+  void theReaderWaitsWhileLostPartsAreRebuilt() {
+    assertEquals(List.of(index), cluster.state().uncopiedTables());
+    long rebuild = loseIndex().getFirst().id();
+    long epoch = cluster.state().epoch().number();
+    cluster.unavailable.clear();
+    cluster.decide(engine -> engine.sealed(rebuild, epoch, Map.of(), Set.of()));
+
+    assertEquals(List.of(), rebuilds());
+    assertEquals(reader.id(), stage(query).id());
+    assertEquals(
+        "1 of 4 partitions, lost from index of edge", finish(query).stages().get(1).title());
+  }
+
+  @Test
+  void anIndexThatCannotBeRebuiltIsPlannedAgain() {
+    long rebuild = loseIndex().getFirst().id();
+    Epoch epoch = cluster.state().epoch();
+    StageFailure failure = new StageFailure(StageFailure.Kind.FATAL, epoch.leader(), "other bytes");
+    cluster.decide(engine -> engine.failed(rebuild, epoch.number(), failure));
+    cluster.pass(100);
+
+    assertFalse(cluster.state().hasTable(index));
+    assertEquals(QueryState.COMPLETE, finish(query).state());
+  }
+
+  @Test
+  void queriesShareARebuildWhichEndsWithTheLastOfThem() {
+    long other = submit(BOB, request(REACH));
+    List<RunningStage> shared = loseIndex();
+    assertEquals(1, shared.size());
+    cluster.ask(new LeaderRequest.Cancel(ADA, query), LeaderReply.Queries.class);
+    assertEquals(shared, rebuilds());
+    cluster.ask(new LeaderRequest.Cancel(BOB, other), LeaderReply.Queries.class);
+    cluster.pass(1_000);
+
+    assertEquals(0, cluster.state().count(UncopiedStage.class));
+    assertFalse(cluster.state().hasTable(index));
+  }
+
+  @Test
+  void aLongReaderHasItsIndexCopiedAndThePlanStaysUntilItIs() {
+    cluster.lacking.add(index);
+    cluster.pass(121_000);
+    assertEquals(List.of(), cluster.state().uncopiedTables());
+    assertTrue(cluster.state().get(UncopiedStage.class, index).copying());
+
+    cluster.lacking.clear();
+    cluster.pass(100);
+    assertEquals(0, cluster.state().count(UncopiedStage.class));
+  }
+
+  @Test
+  void anUncopiedIndexKeepsNoDroppedDataSet() {
+    finish(query);
+    cluster.ask(new LeaderRequest.Drop(ADA, "d", "sky", Optional.empty()), LeaderReply.Done.class);
+    cluster.pass(1_000);
+
+    assertFalse(cluster.state().hasTable(edges));
+    assertEquals(0, cluster.state().count(UncopiedStage.class));
+  }
+
+  private List<RunningStage> loseIndex() {
+    cluster.unavailable.add(index);
+    cluster.pass(100);
+    return rebuilds();
+  }
+
+  private List<RunningStage> rebuilds() {
+    return cluster.state().all(UncopiedStage.class).stream()
+        .flatMap(stage -> stage.rebuild().stream())
+        .toList();
+  }
+}

@@ -1,0 +1,53 @@
+package org.accrete.runtime.output;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.core.table.HashRange;
+import org.accrete.core.table.RowCursor;
+import org.accrete.core.table.RowMerge;
+import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunMerger;
+import org.accrete.core.table.RunSchema;
+import org.accrete.core.table.RunSorter;
+import org.accrete.core.table.TableImage;
+
+/**
+ * Sorts any number of rows. Those that do not fit in a share of the memory become packed runs,
+ * which may spill, since they are only written and read in order.
+ */
+final class ExternalSort implements AutoCloseable {
+  private static final int MEMORY_DIVISOR = 8;
+
+  private final RunSchema schema;
+  private final RunContext context;
+  private final List<TableImage> runs = new ArrayList<>();
+  private RunSorter sorter;
+
+  ExternalSort(RunSchema schema, RunContext context) {
+    this.schema = schema;
+    this.context = context;
+    sorter = new RunSorter(schema, context);
+  }
+
+  /** The rows in order, for as long as this is open. */
+  RowCursor of(RowCursor rows, RowMerge merge) {
+    long shareBytes = context.memory().pager().capacityBytes() / MEMORY_DIVISOR;
+    long runRows =
+        Math.max(
+            context.limits().batchRows(), shareBytes / Long.BYTES / Math.max(1, schema.width()));
+    for (rows.drainTo(sorter, runRows); sorter.size() == runRows; rows.drainTo(sorter, runRows)) {
+      runs.add(TableImage.ordered(sorter.sorted(merge), schema, context));
+      sorter.close();
+      sorter = new RunSorter(schema, context);
+    }
+    List<RowCursor> cursors = new ArrayList<>(List.of(sorter.sorted(RowMerge.ALL)));
+    runs.forEach(run -> cursors.add(run.open(context.symbols()).cursor(HashRange.ALL)));
+    return RunMerger.merge(cursors, schema, merge, context);
+  }
+
+  @Override
+  public void close() {
+    sorter.close();
+    runs.forEach(TableImage::close);
+  }
+}

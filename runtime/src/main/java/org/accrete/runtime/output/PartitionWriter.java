@@ -1,0 +1,198 @@
+package org.accrete.runtime.output;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.core.memory.RowList;
+import org.accrete.core.memory.Rows;
+import org.accrete.core.plan.Store;
+import org.accrete.core.table.HashRange;
+import org.accrete.core.table.RowCursor;
+import org.accrete.core.table.RowMerge;
+import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunMerger;
+import org.accrete.core.table.RunSchema;
+import org.accrete.core.table.RunSorter;
+import org.accrete.core.table.RunWriter;
+import org.accrete.core.table.TableFile;
+import org.accrete.runtime.memory.SortMemory;
+import org.accrete.runtime.port.RuntimeLimits;
+import org.accrete.runtime.port.StageDecisions.WrittenTable;
+import org.accrete.runtime.port.StageOrder;
+import org.accrete.runtime.state.Arrangement;
+import org.accrete.runtime.state.RunFlusher;
+import org.accrete.runtime.state.StoredRun;
+
+/**
+ * Writes one partition's stores as files: runs while they grow, snapshots, and parts in the end.
+ */
+public final class PartitionWriter implements RunFlusher {
+  private static final int FEW_VECTORS = 16;
+
+  private final StageOrder order;
+  private final int partition;
+  private final RuntimeLimits limits;
+  private final SortMemory sortMemory;
+  private final RunContext context;
+  private final PartBuilder builder;
+  private final PartPublisher publisher;
+
+  public PartitionWriter(
+      StageOrder order,
+      int partition,
+      RuntimeLimits limits,
+      SortMemory sortMemory,
+      RunContext context,
+      PartBuilder builder,
+      PartPublisher publisher) {
+    this.order = order;
+    this.partition = partition;
+    this.limits = limits;
+    this.sortMemory = sortMemory;
+    this.context = context;
+    this.builder = builder;
+    this.publisher = publisher;
+  }
+
+  public PartPublisher publisher() {
+    return publisher;
+  }
+
+  @Override
+  public int fewRows() {
+    return Math.max(limits.fewRows(), FEW_VECTORS * limits.vectorRows());
+  }
+
+  @Override
+  public RunSorter newBuffer(Store store) {
+    sortMemory.addBuffers(1);
+    return new RunSorter(schemaOf(store), context);
+  }
+
+  @Override
+  public long mostBufferBytes() {
+    return sortMemory.bytesPerBuffer();
+  }
+
+  @Override
+  public CompletableFuture<StoredRun> flush(Store store, RunSorter buffer, int runNumber) {
+    sortMemory.addBuffers(-1);
+    // A rebuild's table is committed, and takes no new parts. So runs go under the stage's own ids.
+    return publisher
+        .keepRun(
+            order.id() + order.plan().stores().indexOf(store),
+            partition,
+            runNumber,
+            output -> {
+              try (buffer) {
+                return PartBuilder.write(
+                    buffer.sorted(RowMerge.SET),
+                    new RunWriter(schemaOf(store), context, output).withoutStatistics());
+              }
+            })
+        .whenComplete((_, _) -> buffer.close());
+  }
+
+  @Override
+  public void release(RunSorter buffer) {
+    sortMemory.addBuffers(-1);
+    buffer.close();
+  }
+
+  /** The facts must not change until the result is complete. */
+  CompletableFuture<WrittenTable> seal(Store store, RowList facts) {
+    if (facts.size() == 0) {
+      return PartPublisher.NOTHING;
+    } else if (facts instanceof Arrangement arrangement && !arrangement.isSmall()) {
+      return sealRuns(store, arrangement);
+    }
+    return publisher.publish(
+        tableOf(store),
+        partition,
+        facts.size(),
+        facts.bytes(),
+        output -> builder.seal(store, facts, partition, output));
+  }
+
+  /** Takes the facts as they are now, so that the partition can work on. */
+  CompletableFuture<WrittenTable> snapshot(
+      Store store, RowList facts, List<TableFile> previous, long table) {
+    if (facts instanceof Arrangement arrangement && !arrangement.isSmall()) {
+      long bytes = (long) facts.size() * facts.width() * Long.BYTES;
+      return arrangement
+          .flushAll()
+          .thenCompose(runs ->
+              publisher.publish(
+                  table,
+                  partition,
+                  Integer.MAX_VALUE,
+                  bytes,
+                  output ->
+                      builder.snapshot(
+                          store, merge(store, runs, Optional.empty()), previous, output)));
+    }
+    int rows = facts.size() + previous.stream().mapToInt(TableFile::rows).sum();
+    Rows copy = facts.copy(builder.context().memory());
+    return publisher
+        .publish(
+            table,
+            partition,
+            rows,
+            2 * copy.bytes(),
+            output -> builder.snapshot(store, RowCursor.of(copy), previous, output))
+        .whenComplete((_, _) -> copy.close());
+  }
+
+  /**
+   * Merges the rows into the partition's part. If the backups have the runs, they merge their own.
+   * Otherwise the buffer goes straight into the part, which then holds the arrangement's rows.
+   */
+  private CompletableFuture<WrittenTable> sealRuns(Store store, Arrangement rows) {
+    boolean reduces = store.seal().orElseThrow().reduction().isPresent();
+    if (reduces || rows.isCheckpointed()) {
+      return rows.flushAll()
+          .thenCompose(runs -> publish(store, runs, Optional.empty(), reduces ? List.of() : runs))
+          .thenCompose(PartPublisher.Upload::table);
+    }
+    CompletableFuture<WrittenTable> table = new CompletableFuture<>();
+    rows.compact((buffer, earlier) -> {
+      sortMemory.addBuffers(-1);
+      CompletableFuture<PartPublisher.Upload> upload =
+          earlier
+              .thenCompose(runs -> publish(store, runs, Optional.of(buffer), List.of()))
+              .whenComplete((_, _) -> buffer.close());
+      var _ =
+          upload
+              .thenCompose(PartPublisher.Upload::table)
+              .thenApply(table::complete)
+              .exceptionally(table::completeExceptionally);
+      return upload.thenCompose(publisher::localCopyOf);
+    });
+    return table;
+  }
+
+  private CompletableFuture<PartPublisher.Upload> publish(
+      Store store, List<StoredRun> runs, Optional<RunSorter> buffer, List<StoredRun> mergedFrom) {
+    return publisher.beginUpload(
+        tableOf(store),
+        partition,
+        mergedFrom.stream().map(StoredRun::part).toList(),
+        output -> builder.sealOrdered(store, merge(store, runs, buffer), partition, output));
+  }
+
+  private RowCursor merge(Store store, List<StoredRun> runs, Optional<RunSorter> buffer) {
+    List<RowCursor> cursors = new ArrayList<>();
+    runs.forEach(run -> cursors.add(run.open(context.symbols()).cursor(HashRange.ALL)));
+    buffer.ifPresent(rows -> cursors.add(rows.sorted(RowMerge.ALL)));
+    return RunMerger.merge(cursors, schemaOf(store), RowMerge.SET, context);
+  }
+
+  private long tableOf(Store store) {
+    return order.firstTable() + order.plan().stores().indexOf(store);
+  }
+
+  private static RunSchema schemaOf(Store store) {
+    return new RunSchema(store.types(), store.seal().orElseThrow().key());
+  }
+}

@@ -1,0 +1,259 @@
+package org.accrete.runtime.state;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.accrete.core.columns.ByteSink;
+import org.accrete.core.env.FutureLists;
+import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.core.memory.RowList;
+import org.accrete.core.memory.Rows;
+import org.accrete.core.plan.Store;
+import org.accrete.core.table.RunSorter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows that nothing reads until they are sealed, which is also when their repeats go: a list of
+ * sorted runs on disk, and a bounded buffer in front of it.
+ *
+ * <p>A checkpoint lists the runs. Rows that trickle in are saved one by one, so that they do not
+ * make a run each time. If more have come, the checkpoint flushes the buffer.
+ *
+ * <p>Invariant: each row is in a run or in the buffer, or there is no buffer and it is among the
+ * recent rows. Each row that is in no run has been saved or is among the recent rows, unless those
+ * have overflowed.
+ */
+public final class Arrangement implements StoreState, RowList {
+  /** Turns a buffer and some runs into one run, and releases the buffer. */
+  public interface Compactor {
+    CompletableFuture<StoredRun> compact(RunSorter buffer, CompletableFuture<List<StoredRun>> runs);
+  }
+
+  private final Store store;
+  private final ScratchBuffers scratch;
+  private final RunFlusher flusher;
+  private final List<CompletableFuture<StoredRun>> runs = new ArrayList<>();
+  private @Nullable RunSorter buffer;
+  private RowStore recent;
+  private boolean overflowed;
+  private int size;
+
+  /** How many of the first runs are known to be written, and their size. */
+  private int writtenRuns;
+
+  private long writtenBytes;
+  private int savedRuns;
+  private boolean checkpointed;
+
+  Arrangement(Store store, ScratchBuffers scratch, RunFlusher flusher) {
+    this.store = store;
+    this.scratch = scratch;
+    this.flusher = flusher;
+    recent = new RowStore(store.types(), Store.Merge.COLLECT, scratch);
+  }
+
+  @Override
+  public void merge(long[][] columns, int count) {
+    grow(count);
+    if (buffer != null && recent.facts().size() > 0 && recent.isSaved()) {
+      forgetRecent();
+    }
+    if (recent.facts().size() + count > flusher.fewRows()) {
+      openBuffer();
+    }
+    if (recent.facts().size() + count > 2 * flusher.fewRows()) {
+      forgetRecent();
+      overflowed = true;
+    }
+    if (buffer != null) {
+      buffer.add(columns, count);
+    }
+    if (!overflowed) {
+      recent.merge(columns, count);
+    }
+  }
+
+  /**
+   * Flushes a full buffer, and says whether more rows may come. They should wait while it is full
+   * and the last one is still being written. Throws whatever made a flush fail, since its rows are
+   * then gone.
+   */
+  public boolean makeRoom() {
+    for (; writtenRuns < runs.size() && runs.get(writtenRuns).isDone(); writtenRuns++) {
+      writtenBytes += resultOf(runs.get(writtenRuns)).part().bytes();
+    }
+    if (buffer == null || buffer.bytes() < flusher.mostBufferBytes()) {
+      return true;
+    } else if (writtenRuns == runs.size()) {
+      flush();
+    }
+    return buffer == null;
+  }
+
+  /** Whether it has had only a few rows, so that they can be {@linkplain #read read} as a list. */
+  public boolean isSmall() {
+    return buffer == null && runs.isEmpty();
+  }
+
+  /** Whether the backups have been sent its runs. */
+  public boolean isCheckpointed() {
+    return checkpointed;
+  }
+
+  public long bytesOnDisk() {
+    return writtenBytes;
+  }
+
+  /** All the rows so far, as runs. */
+  public CompletableFuture<List<StoredRun>> flushAll() {
+    flush();
+    return allRuns();
+  }
+
+  /**
+   * Replaces all the rows so far by one run. Only if it has never been {@linkplain #isCheckpointed
+   * checkpointed}.
+   */
+  public void compact(Compactor compactor) {
+    CompletableFuture<StoredRun> merged = compactor.compact(takeBuffer(), allRuns());
+    runs.clear();
+    runs.add(merged);
+    writtenRuns = 0;
+    writtenBytes = 0;
+  }
+
+  private CompletableFuture<List<StoredRun>> allRuns() {
+    return FutureLists.allOf(runs);
+  }
+
+  private void flush() {
+    if (buffer != null || recent.facts().size() > 0) {
+      runs.add(flusher.flush(store, takeBuffer(), runs.size()));
+    }
+  }
+
+  private RunSorter openBuffer() {
+    if (buffer == null) {
+      buffer = flusher.newBuffer(store);
+      recent.facts().forEachBlock(0, buffer);
+    }
+    return buffer;
+  }
+
+  private RunSorter takeBuffer() {
+    RunSorter taken = openBuffer();
+    buffer = null;
+    overflowed = false;
+    forgetRecent();
+    return taken;
+  }
+
+  private void forgetRecent() {
+    recent.close();
+    recent = new RowStore(store.types(), Store.Merge.COLLECT, scratch);
+  }
+
+  private void grow(long rows) {
+    if (rows > Rows.MAX_ROWS - size) {
+      throw MemoryExhausted.ofRows();
+    }
+    size += (int) rows;
+  }
+
+  private static StoredRun resultOf(CompletableFuture<StoredRun> run) {
+    if (run.state() == Future.State.FAILED && run.exceptionNow() instanceof Error error) {
+      throw error;
+    }
+    return run.join();
+  }
+
+  @Override
+  public void beginCheckpoint() {
+    recent.beginCheckpoint();
+  }
+
+  @Override
+  public boolean save(ByteSink out) {
+    if (overflowed) {
+      flush();
+    }
+    return recent.save(out);
+  }
+
+  @Override
+  public boolean needsFlushToSave() {
+    return overflowed;
+  }
+
+  @Override
+  public List<CompletableFuture<StoredRun>> takeUnsavedRuns() {
+    List<CompletableFuture<StoredRun>> unsaved = List.copyOf(runs.subList(savedRuns, runs.size()));
+    savedRuns = runs.size();
+    checkpointed |= !unsaved.isEmpty();
+    return unsaved;
+  }
+
+  @Override
+  public void markAllDirty() {
+    savedRuns = 0;
+    recent.markAllDirty();
+    overflowed = buffer != null;
+  }
+
+  @Override
+  public void restore(ByteBuffer section) {
+    int count = section.getInt();
+    merge(scratch.unpack(section, store.types(), count), count);
+    makeRoom();
+  }
+
+  @Override
+  public void restore(StoredRun run) {
+    grow(run.part().rows());
+    runs.add(CompletableFuture.completedFuture(run));
+  }
+
+  @Override
+  public RowList facts() {
+    return this;
+  }
+
+  /** Counts some repeats. */
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public int width() {
+    return store.types().size();
+  }
+
+  @Override
+  public long bytes() {
+    return writtenBytes + (buffer == null ? recent.facts().bytes() : buffer.bytes());
+  }
+
+  @Override
+  public void read(int column, int firstRow, int count, long[] out) {
+    if (!isSmall()) {
+      throw new IllegalStateException("so many rows can be read only as runs");
+    }
+    recent.facts().read(column, firstRow, count, out);
+  }
+
+  @Override
+  public PendingFacts pending() {
+    throw new IllegalStateException("the rows of an arrangement do not fire");
+  }
+
+  @Override
+  public void close() {
+    recent.close();
+    Optional.ofNullable(buffer).ifPresent(flusher::release);
+    buffer = null;
+  }
+}
