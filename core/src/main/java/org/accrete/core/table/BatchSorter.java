@@ -49,6 +49,15 @@ final class BatchSorter {
     }
   }
 
+  /** The same for rows that are in sorted pieces, which end at these places. */
+  void merge(int[] ends) {
+    accept(ends.length == 0 ? 0 : ends[ends.length - 1]);
+    inPlace = ends.length < 2;
+    if (!inPlace && !StretchMerger.merge(order, rows, ends, entries)) {
+      sort(size, 0);
+    }
+  }
+
   /** Takes the first rows to be in order already. */
   void accept(int count) {
     size = count;

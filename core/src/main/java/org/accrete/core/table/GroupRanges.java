@@ -12,16 +12,18 @@ final class GroupRanges {
     ends = new long[capacity];
   }
 
-  /** The run must have a group. */
   void read(TableFile run, int[] groups, int count) {
-    int any = 0;
+    int some = 0;
     for (int i = 0; i < count; i++) {
-      present[i] = Math.max(0, groups[i]);
-      any |= groups[i];
+      present[some] = groups[i];
+      some += ~groups[i] >>> 31;
     }
-    run.ranges(present, count, starts, ends);
-    for (int i = 0; any < 0 && i < count; i++) {
-      ends[i] &= ~groups[i] >> 31;
+    run.ranges(present, some, starts, ends);
+    for (int i = count - 1; i >= some; i--) {
+      int isPresent = ~groups[i] >> 31;
+      some += isPresent;
+      starts[i] = starts[some] & isPresent;
+      ends[i] = ends[some] & isPresent;
     }
   }
 

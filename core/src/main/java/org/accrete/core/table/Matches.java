@@ -3,7 +3,6 @@ package org.accrete.core.table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.accrete.core.columns.SelectionVectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +31,10 @@ public final class Matches {
   private RowBatch keys = new RowBatch(0, 0);
 
   private @Nullable ValueSearch search;
+
+  /** The rows that were last produced, if they have been sorted by run. */
+  private final List<RowsOfRun> byRun = new ArrayList<>();
+
   private int runCount;
   private int keyCount;
   private int rowCount;
@@ -40,9 +43,8 @@ public final class Matches {
   private int produced;
 
   /** Some of the rows that were last produced: their places among those, and their numbers. */
-  private interface RowsOfRun {
-    void accept(int run, int[] places, int[] rows);
-  }
+  @SuppressWarnings("ArrayRecordComponent")
+  private record RowsOfRun(int run, int[] places, int[] numbers) {}
 
   public Matches(int inputCapacity, int outputCapacity) {
     this.inputCapacity = inputCapacity;
@@ -96,11 +98,8 @@ public final class Matches {
       for (int i = 0; i < keyCount; i++) {
         groups[i] = ordinals[i] | ((last - ordinals[i]) >> 31);
       }
-      return;
-    }
-    file.find(keys.columns, keys.hashes, keyCount, groups);
-    for (int i = 0; i < keyCount; i++) {
-      groups[i] |= ordinals[i] >> 31;
+    } else {
+      list.findIn(inRun, keys, ordinals, keyCount, groups);
     }
   }
 
@@ -166,7 +165,8 @@ public final class Matches {
         input++;
       }
     }
-    if (runCount > 1 && IntStream.range(1, runCount).anyMatch(list.repeats()::mayRepeat)) {
+    byRun.clear();
+    if (runCount > 1 && rowsByRun().stream().anyMatch(some -> list.repeats().mayRepeat(some.run))) {
       dropRepeats();
     }
   }
@@ -198,23 +198,37 @@ public final class Matches {
 
   private void dropRepeats() {
     long[] isNew = new long[rowCount];
-    forEachRun((inRun, places, numbers) -> {
-      RowBatch ofRows = new RowBatch(keys.columns.length, places.length);
-      for (int i = 0; i < places.length; i++) {
-        chosen[i] = keyOfRow[places[i]];
-      }
-      SelectionVectors.gather(keys.columns, chosen, places.length, ofRows.columns);
-      int kept = list.repeats().keepNew(inRun, ofRows, numbers, numbers.length, chosen);
-      for (int i = 0; i < kept; i++) {
-        isNew[places[chosen[i]]] = 1;
-      }
-    });
+    Arrays.fill(isNew, 1);
+    boolean anyRepeat = false;
+    for (RowsOfRun some : byRun) {
+      anyRepeat |= list.repeats().mayRepeat(some.run) && clearRepeats(some, isNew);
+    }
+    if (!anyRepeat) {
+      return;
+    }
+    byRun.clear();
     rowCount = SelectionVectors.nonZero(isNew, rowCount, chosen);
     for (int i = 0; i < rowCount; i++) {
       rows[i] = rows[chosen[i]];
       keyOfRow[i] = keyOfRow[chosen[i]];
       runOfRow[i] = runOfRow[chosen[i]];
     }
+  }
+
+  /** Says whether there were any. */
+  private boolean clearRepeats(RowsOfRun some, long[] isNew) {
+    int count = some.places.length;
+    RowBatch ofRows = new RowBatch(keys.columns.length, count);
+    for (int i = 0; i < count; i++) {
+      chosen[i] = keyOfRow[some.places[i]];
+      isNew[some.places[i]] = 0;
+    }
+    SelectionVectors.gather(keys.columns, chosen, count, ofRows.columns);
+    int kept = list.repeats().keepNew(some.run, ofRows, some.numbers, count, chosen);
+    for (int i = 0; i < kept; i++) {
+      isNew[some.places[chosen[i]]] = 1;
+    }
+    return kept < count;
   }
 
   /** Reads a column of the rows that were last produced. */
@@ -233,29 +247,37 @@ public final class Matches {
           keys.columns[first.schema().key().indexOf(column)], keyOfRow, rowCount, out);
     } else {
       long[] values = new long[rowCount];
-      forEachRun((inRun, places, numbers) -> {
-        list.runs().get(inRun).gather(column, numbers, numbers.length, values);
-        for (int i = 0; i < places.length; i++) {
-          out[places[i]] = values[i];
+      for (RowsOfRun some : rowsByRun()) {
+        list.runs().get(some.run).gather(column, some.numbers, some.numbers.length, values);
+        for (int i = 0; i < some.places.length; i++) {
+          out[some.places[i]] = values[i];
         }
-      });
+      }
     }
   }
 
-  private void forEachRun(RowsOfRun action) {
-    int[] byRun = new int[rowCount];
-    int[] ends = new int[runCount];
-    SelectionVectors.sort(runOfRow, rowCount, byRun, ends);
-    for (int each = 0, start = 0; each < runCount; start = ends[each++]) {
-      if (ends[each] > start) {
-        int[] places = Arrays.copyOfRange(byRun, start, ends[each]);
-        int[] numbers = new int[places.length];
-        for (int i = 0; i < places.length; i++) {
-          numbers[i] = rows[places[i]];
-        }
-        action.accept(each, places, numbers);
+  private List<RowsOfRun> rowsByRun() {
+    for (int each = 0, left = byRun.isEmpty() ? rowCount : 0; left > 0; each++) {
+      int[] places = Arrays.copyOf(chosen, listRowsOf(each));
+      int[] numbers = new int[places.length];
+      for (int i = 0; i < places.length; i++) {
+        numbers[i] = rows[places[i]];
       }
+      if (places.length > 0) {
+        byRun.add(new RowsOfRun(each, places, numbers));
+      }
+      left -= places.length;
     }
+    return byRun;
+  }
+
+  private int listRowsOf(int inRun) {
+    int count = 0;
+    for (int i = 0; i < rowCount; i++) {
+      chosen[count] = i;
+      count += ((runOfRow[i] ^ inRun) - 1) >>> 31;
+    }
+    return count;
   }
 
   /** With {@link #input} and {@link #produced}, how far it has come. */

@@ -96,9 +96,7 @@ public final class RunList {
     int[] chosen = IntStream.range(0, count).toArray();
     int[] found = new int[count];
     for (int run = 0, left = count; run < runs.size() && left > 0; run++) {
-      SelectionVectors.gather(keys, chosen, left, missing.columns);
-      SelectionVectors.gather(hashes, chosen, left, missing.hashes);
-      runs.get(run).find(missing.columns, missing.hashes, left, found);
+      findChosen(run, keys, hashes, chosen, left, missing, found);
       left = noteFound(run, found, chosen, left, groups);
     }
   }
@@ -112,6 +110,32 @@ public final class RunList {
       left -= absent;
     }
     return left;
+  }
+
+  /** Finds keys' groups in one run. Only those that an earlier run has too need looking up. */
+  void findIn(int run, RowBatch keys, int[] ordinals, int count, int[] groups) {
+    int[] chosen = new int[count];
+    int sought = 0;
+    long first = hasOrdinals() ? firstOrdinals[run] : Long.MAX_VALUE;
+    for (int i = 0; i < count; i++) {
+      long group = ordinals[i] - first;
+      groups[i] = (int) (group | (group | (firstOrdinals[run + 1] - 1 - ordinals[i])) >> 63);
+      chosen[sought] = i;
+      sought += (int) ((group & ~ordinals[i]) >>> 63);
+    }
+    RowBatch some = new RowBatch(keys.columns.length, sought);
+    int[] found = new int[sought];
+    findChosen(run, keys.columns, keys.hashes, chosen, sought, some, found);
+    for (int i = 0; i < sought; i++) {
+      groups[chosen[i]] = found[i];
+    }
+  }
+
+  private void findChosen(
+      int run, long[][] keys, long[] hashes, int[] chosen, int count, RowBatch room, int[] found) {
+    SelectionVectors.gather(keys, chosen, count, room.columns);
+    SelectionVectors.gather(hashes, chosen, count, room.hashes);
+    runs.get(run).find(room.columns, room.hashes, count, found);
   }
 
   /** Lists those of some consecutive ordinals that are used, and says how many they are. */

@@ -1,6 +1,7 @@
 package org.accrete.core.table;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.accrete.core.memory.RowList;
 
@@ -102,18 +103,20 @@ public final class RunMerger implements RowCursor {
       }
     }
     inputs.removeIf(input -> input.size == 0);
-    int rows = 0;
-    for (Input input : inputs) {
-      if (input != frontier) {
-        rows += take(input, frontier == null ? input.size : rowsUpTo(input, frontier), rows);
+    int[] counts = new int[inputs.size()];
+    for (int i = 0; i < counts.length; i++) {
+      counts[i] = frontier == null ? inputs.get(i).size : rowsUpTo(inputs.get(i), frontier);
+    }
+    int[] ends = new int[counts.length];
+    int pieces = 0;
+    for (int i = 0, rows = 0; i < counts.length; i++) {
+      if (counts[i] > 0) {
+        take(inputs.get(i), counts[i], rows);
+        rows += counts[i];
+        ends[pieces++] = rows;
       }
     }
-    int ofFrontier = frontier == null ? 0 : take(frontier, frontier.size, rows);
-    if (rows == 0) {
-      batch.accept(ofFrontier);
-    } else {
-      batch.sort(rows + ofFrontier, 0);
-    }
+    batch.merge(Arrays.copyOf(ends, pieces));
   }
 
   private void readAhead(Input input) {
@@ -134,12 +137,9 @@ public final class RunMerger implements RowCursor {
     return BinarySearch.first(0, input.size, row -> compare(input, row, frontier) > 0);
   }
 
-  private int take(Input input, int count, int at) {
-    if (count > 0) {
-      input.ahead.copyTo(0, batch.rows, at, count);
-      input.size -= count;
-      input.ahead.copyTo(count, input.ahead, 0, input.size);
-    }
-    return count;
+  private void take(Input input, int count, int at) {
+    input.ahead.copyTo(0, batch.rows, at, count);
+    input.size -= count;
+    input.ahead.copyTo(count, input.ahead, 0, input.size);
   }
 }
