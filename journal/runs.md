@@ -116,3 +116,13 @@ Row numbers across runs would need a merge before the first probe. Instead a row
 The largest run comes first, and runs whose bounds lie apart are not compared, so a new snapshot costs nothing.
 
 The first `Matches` went through all keys in one run before the next. An aggregate within a rule needs each key's rows together, and would have been silently wrong. That was found by reading, and `RunListTest` now checks it.
+
+| ns a row, for runs that hold these shares | 100% | 99 and 1% | 70, 20, 7 and 3% |
+| --- | --- | --- | --- |
+| forest, join | 157 to 170 | 322, then 268 | 598, then 507 |
+| forest, ordered cursor | 7.8 | 21, then 14 | 59, then 54 |
+| member, join | 14 | 73, then 32 | 144, then 120; 59 if appended by snapshot |
+| member, ordered cursor | 5.3 | 40, then 14 | 131, then 100; 18 if appended by snapshot |
+
+The joins' second figures come from looking no key up twice in one run, and checking only the rows that can repeat. The cursors' come from galloping where runs take turns in long stretches.
+A join still probes every run, so only compaction brings it back to the first column. A Bloom filter for each later run is the next thing to try.

@@ -22,16 +22,6 @@ public record HashRange(long first, long last) {
     return Math.ceilDiv(partition << Integer.SIZE, partitions) << Integer.SIZE;
   }
 
-  /** One of so many nearly equal pieces. */
-  public HashRange slice(int slice, int slices) {
-    long step = Long.divideUnsigned(last - first, slices);
-    long start = first + Objects.checkIndex(slice, slices) * step;
-    if (step == 0 && slices > 1) {
-      throw new IllegalArgumentException("a range of hashes is too short for so many slices");
-    }
-    return new HashRange(start, slice == slices - 1 ? last : start + step - 1);
-  }
-
   boolean overlaps(HashRange other) {
     return Long.compareUnsigned(first, other.last) <= 0
         && Long.compareUnsigned(other.first, last) <= 0;

@@ -21,16 +21,6 @@ public final class KeyColumns {
     return new KeyColumns(types, IntStream.range(0, count).boxed().toList());
   }
 
-  /** What spreads rows over buckets: their key, or all their columns if it is empty. */
-  static KeyColumns orWholeRow(List<Type> types, List<Integer> key) {
-    return key.isEmpty() ? leading(types, types.size()) : new KeyColumns(types, key);
-  }
-
-  /** The columns that are not in a key. */
-  static List<Integer> others(int arity, List<Integer> key) {
-    return IntStream.range(0, arity).filter(column -> !key.contains(column)).boxed().toList();
-  }
-
   /** The columns' positions. Not to be changed. */
   public int[] columns() {
     return columns;
@@ -47,14 +37,6 @@ public final class KeyColumns {
   /** One of {@code 2^bits} buckets. More bits refine the buckets and keep their order. */
   public static int bucket(long hash, int bits) {
     return (int) ((hash & 0xFFFFFFFFL) >>> (Integer.SIZE - bits));
-  }
-
-  /** The last {@code keptBits} of each hash's {@link #bucket}. */
-  static void bucketAll(long[] hashes, int count, int bits, int keptBits, long[] buckets) {
-    long mask = (1L << keptBits) - 1;
-    for (int i = 0; i < count; i++) {
-      buckets[i] = (hashes[i] >>> (Integer.SIZE - bits)) & mask;
-    }
   }
 
   /** The fewest bits that give at least this many buckets. */

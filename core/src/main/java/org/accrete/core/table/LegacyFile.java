@@ -160,17 +160,7 @@ final class LegacyFile implements TableFile {
   }
 
   @Override
-  public void starts(int[] groups, int count, long[] out) {
-    throw onlyScanned();
-  }
-
-  @Override
   public void ranges(int[] groups, int count, long[] firstRows, long[] endRows) {
-    throw onlyScanned();
-  }
-
-  @Override
-  public void readStarts(int fromGroup, int count, long[] out) {
     throw onlyScanned();
   }
 

@@ -162,16 +162,6 @@ final class Run implements TableFile {
   }
 
   @Override
-  public void starts(int[] groups, int count, long[] out) {
-    if (rowsPerGroup == 0) {
-      forProbes(RunHeader.Extra.STARTS, count).gather(groups, count, out);
-    }
-    for (int i = 0; rowsPerGroup > 0 && i < count; i++) {
-      out[i] = (long) groups[i] * rowsPerGroup;
-    }
-  }
-
-  @Override
   public void ranges(int[] groups, int count, long[] firstRows, long[] endRows) {
     if (rowsPerGroup == 0) {
       forProbes(RunHeader.Extra.STARTS, count).gatherPairs(groups, count, firstRows, endRows);
@@ -179,16 +169,6 @@ final class Run implements TableFile {
     for (int i = 0; rowsPerGroup > 0 && i < count; i++) {
       firstRows[i] = (long) groups[i] * rowsPerGroup;
       endRows[i] = firstRows[i] + rowsPerGroup;
-    }
-  }
-
-  @Override
-  public void readStarts(int fromGroup, int count, long[] out) {
-    if (rowsPerGroup == 0) {
-      forProbes(RunHeader.Extra.STARTS, 0).read(fromGroup, count, out, 0);
-    }
-    for (int i = 0; rowsPerGroup > 0 && i < count; i++) {
-      out[i] = (long) (fromGroup + i) * rowsPerGroup;
     }
   }
 

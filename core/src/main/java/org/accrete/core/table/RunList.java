@@ -138,26 +138,6 @@ public final class RunList {
     runs.get(run).find(room.columns, room.hashes, count, found);
   }
 
-  /** Lists those of some consecutive ordinals that are used, and says how many they are. */
-  public int usedGroups(int from, int count, int[] groups) {
-    Objects.checkFromIndexSize(from, count, groups());
-    for (int i = 0; i < count; i++) {
-      groups[i] = from + i;
-    }
-    if (count == 0 || from + count <= firstOrdinals[1]) {
-      return count;
-    }
-    RowBatch keys = keysOf(groups, count);
-    int[] found = new int[count];
-    find(keys.columns, keys.hashes, count, found);
-    int used = 0;
-    for (int i = 0; i < count; i++) {
-      groups[used] = from + i;
-      used += found[i] == from + i ? 1 : 0;
-    }
-    return used;
-  }
-
   /** Reads a key column by ordinal. */
   public void gatherKey(int column, int[] groups, int count, long[] out) {
     if (runs.size() == 1) {

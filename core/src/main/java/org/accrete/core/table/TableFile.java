@@ -83,14 +83,8 @@ public sealed interface TableFile permits Run, LegacyFile {
   /** A group's first row. The group after the last starts at {@link #rows}. */
   int start(int group);
 
-  /** The first rows of several groups. */
-  void starts(int[] groups, int count, long[] out);
-
   /** Where several groups start and end. */
   void ranges(int[] groups, int count, long[] firstRows, long[] endRows);
-
-  /** The first rows of consecutive groups. */
-  void readStarts(int fromGroup, int count, long[] out);
 
   /** Every column of consecutive rows. */
   default RowBlock read(int fromRow, int count) {

@@ -112,15 +112,15 @@ class RunListTest {
   }
 
   @Test
-  void theUsedOrdinalsAreThoseOfTheDistinctKeys() {
+  void eachKeyHasOneOrdinalFromWhichItCanBeRead() {
     for (int seed = 0; seed < 200; seed++) {
       Sample sample = new Sample(seed);
       int[] ordinals = sample.any.find(sample.runs, sample.rows);
-      int[] used = new int[sample.runs.groups()];
-      int count = sample.runs.usedGroups(0, used.length, used);
-      assertEquals(sample.rows.stream().map(sample.any::keyOf).distinct().count(), count);
-      assertArrayEquals(
-          Arrays.stream(ordinals).distinct().sorted().toArray(), Arrays.copyOf(used, count));
+      assertEquals(
+          sample.rows.stream().map(sample.any::keyOf).distinct().count(),
+          Arrays.stream(ordinals).distinct().count());
+      assertTrue(
+          Arrays.stream(ordinals).allMatch(each -> each >= 0 && each < sample.runs.groups()));
       for (int column : sample.any.schema.key()) {
         long[] keys = new long[ordinals.length];
         sample.runs.gatherKey(column, ordinals, ordinals.length, keys);
@@ -142,7 +142,7 @@ class RunListTest {
           sample.rows.stream().map(row -> columns.stream().map(row::get).toList()).toList(),
           Stream.of(0, 1)
               .flatMap(half ->
-                  any.read(sample.runs.cursor(columns, HashRange.ALL.slice(half, 2))).stream())
+                  any.read(sample.runs.cursor(columns, HashRange.ofPartition(half, 2))).stream())
               .toList(),
           "seed " + seed);
     }

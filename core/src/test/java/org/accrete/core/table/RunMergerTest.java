@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.SymbolDictionary;
 import org.junit.jupiter.api.Test;
@@ -55,11 +54,6 @@ class RunMergerTest {
                 .filter(row -> Hashing.partition(any.hashOf(row), partitions) == partition)
                 .toList();
         assertEquals(expected, any.read(run.cursor(range)), "seed " + seed);
-        assertEquals(
-            expected,
-            Stream.of(0, 1, 2)
-                .flatMap(slice -> any.read(run.cursor(range.slice(slice, 3))).stream())
-                .toList());
       }
     }
   }

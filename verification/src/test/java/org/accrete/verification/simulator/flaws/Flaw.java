@@ -22,6 +22,7 @@ record Flaw(String name, Catcher catcher, List<SourceEdit> edits) {
             ProgressFlaws.ALL,
             QueryControlFlaws.ALL,
             RecoveryFlaws.ALL,
+            RunFlaws.ALL,
             StateFlaws.ALL,
             StorageFlaws.ALL,
             WorkerFlaws.ALL)
