@@ -3,6 +3,7 @@
 import contextlib
 import uuid
 import warnings
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from .connection import change, path
@@ -55,28 +56,40 @@ class Loader:
         for name in source["left_out"]:
             warnings.warn(f"Leaving out {name}: the nodes have no file for it")
         if relations:
-            return self._run(relations, source["tasks"], store)
+            return self._run(relations, source["tasks"], store, repeatable=True)
         # Perhaps only the planning node lacks the new snapshots.
         checks = path("sources", "checks")
         list(in_parallel(lambda turn, task: self._post(checks, task, turn), source["tasks"]))
         return None
 
-    def _run(self, relations, pieces, store):
+    def _run(self, relations, pieces, store, repeatable=False):
         begin = {"dataset": self._dataset, "append": self._append, "relations": relations}
+        begin["repeatable"] = repeatable
         load = self._post("loads", {"request_id": str(uuid.uuid4()), **begin})["id"]
         blocks = rows = 0
+        by_split = {}
         try:
             receipts = in_parallel(lambda turn, piece: store(load, turn, piece), pieces)
             for done, receipt in enumerate(receipts, 1):
                 blocks += receipt["blocks"]
                 rows += receipt["rows"]
                 self._bar.show(done / len(pieces), f"{self._dataset}: {rows:,} rows stored")
+                for split in [receipt.get("split"), *receipt.get("further_splits", [])]:
+                    by_split[split] = pieces[done - 1]
+            for lost in self._lost_while_clustering(load, blocks):
+                list(in_parallel(lambda turn, split: store(load, turn, by_split[split]), lost))
         except BaseException:
             # A courtesy: the cluster would also let the load expire.
             with contextlib.suppress(AccreteError):
                 self._connection.call("DELETE", change("loads", load))
             raise
         return self._post(change("loads", load, "commit"), {"blocks": blocks})
+
+    def _lost_while_clustering(self, load: str, blocks: int) -> Iterator[list[str]]:
+        """Yields the splits that a lost node took with it, until the rows are clustered."""
+        close = path("loads", load, "close")
+        while not (status := self._post(close, {"blocks": blocks}))["ended"]:
+            yield status["lost_splits"]
 
     def _post(self, target, body, turn=0):
         return self._connection.json("POST", target, body, turn=turn, costly=True)

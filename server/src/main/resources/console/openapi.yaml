@@ -188,8 +188,6 @@ paths:
       - *load
       - &relation {name: relation, in: path, required: true, schema: *string}
       - {name: block, in: path, required: true, description: Unique within the relation, schema: *integer}
-      - {name: splits, in: query, description: Into how many pieces the input was cut, schema: *integer}
-      - {name: split, in: query, description: "Which piece the block is from, counting from 0. Neighbours are stored together", schema: *integer}
     post:
       summary: Store a block of rows on two hosts
       requestBody: {description: A row block of at most 64 MiB, content: {application/octet-stream: {}}}
@@ -531,6 +529,7 @@ components:
       properties:
         name: *string
         columns: &columns {type: array, items: {type: object, properties: {name: *string, type: {enum: [number, unsigned, float, symbol]}}}}
+        cluster_by: {type: string, description: "The column that a load is to cluster it by, or that a backup was clustered by"}
         simulation:
           type: object
           description: Where the rows of a load or a backup come from. Only the first of its relations has this
@@ -575,6 +574,8 @@ components:
               saved: {type: boolean, description: Whether it has a recipe}
               stale: {type: boolean, description: Whether something that it was made from has changed since}
               stale_reason: {type: [string, "null"]}
+              clustered_by: {type: array, items: {type: string}, description: The columns by which it is its own index. It is empty while the relation waits to be clustered}
+              segments: {type: integer, description: How many tables hold it. An append adds one and compaction merges them}
         indexes: *integer
         index_bytes: *integer
         simulation: *simulation

@@ -165,9 +165,8 @@ final class BenchmarkOptions {
       description = "Also time duckdb, spark or direct (one thread), and compare their answers.")
   List<PeerSystem> peers = List.of();
 
-  // Moves the index build into the load: on 1.2 billion rows, first runs of 82 and 87 s took 24 and
-  // 38. Off by default, as it is for users. Turn it on to time the clustered figures. See
-  // journal/clustering.md.
+  // It gains nothing on this build, where that is the default. Turn it on to compare with an older
+  // build's clustered loads. See journal/clustering.md.
   @Option(
       names = "--clustered",
       description = "Load the main relation with --cluster-by its first column.")

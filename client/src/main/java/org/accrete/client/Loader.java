@@ -73,12 +73,8 @@ public final class Loader {
         begin(
             Schema.of(sources.stream().map(RowSource::schema).distinct().toList(), simulation),
             false);
-    LoadInterleaving interleaving = interleaving(splits.size());
     return finish(
-        load,
-        interleaving,
-        ParallelJobs.threads(),
-        job -> send(load, splits.get(job), interleaving.partitionOf(job)));
+        load, splits.size(), ParallelJobs.threads(), job -> send(load, splits.get(job), job));
   }
 
   /** Has the nodes make synthetic rows. */
@@ -145,20 +141,11 @@ public final class Loader {
             .sum();
 
     String load = begin(source.relations(), true);
-    LoadInterleaving interleaving = interleaving(source.tasks().size());
     return finish(
         load,
-        interleaving,
+        source.tasks().size(),
         ParallelJobs.remoteTasks(workers),
-        job ->
-            store(
-                ApiRequest.post(load + "/tasks", source.tasks().get(job)),
-                interleaving.partitionOf(job)));
-  }
-
-  /** Only for a load that has begun: until its first one, a cluster has no partitions. */
-  private LoadInterleaving interleaving(int jobs) {
-    return new LoadInterleaving(jobs, connection.discoverNodes().partitions());
+        job -> store(ApiRequest.post(load + "/tasks", source.tasks().get(job)), job));
   }
 
   /** Returns the load's path. */
@@ -169,20 +156,17 @@ public final class Loader {
     return "loads/" + escape(connection.call(ApiRequest.post("loads", begin), LoadApi.class).id());
   }
 
-  private DatasetInfo finish(
-      String load, LoadInterleaving interleaving, int threads, IntConsumer job) {
+  private DatasetInfo finish(String load, int jobs, int threads, IntConsumer job) {
     AtomicInteger done = new AtomicInteger();
     try {
       ParallelJobs.forEach(
-          interleaving.roundRobinOrder(),
+          jobs,
           threads,
           number -> {
             runJob(load, job, number);
-            progress.update(rows.get(), (double) done.incrementAndGet() / interleaving.jobs());
+            progress.update(rows.get(), (double) done.incrementAndGet() / jobs);
           });
-      if (!clusterBy.isEmpty()) {
-        awaitClustering(load, threads);
-      }
+      awaitClustering(load, threads);
     } catch (RuntimeException failure) {
       if (abortedFor.get() == null) {
         abandon(load, failure);
@@ -226,13 +210,11 @@ public final class Loader {
 
   private void send(String load, SourceSplit split, int turn) {
     String path = load + "/relations/" + escape(split.relation()) + "/blocks/";
-    String provenance = "?split=" + split.number() + "&splits=" + split.source().splits();
     AtomicInteger blocksSent = new AtomicInteger();
     split.read(block -> {
       int number = nextBlock.getAndIncrement();
       store(
-          ApiRequest.postBytes(path + number + provenance, block.encode()),
-          turn + blocksSent.getAndIncrement());
+          ApiRequest.postBytes(path + number, block.encode()), turn + blocksSent.getAndIncrement());
     });
   }
 
@@ -242,6 +224,9 @@ public final class Loader {
     rows.addAndGet(receipt.rows());
     if (receipt.split() != null) {
       tasksBySplit.put(receipt.split(), request.asCostly());
+    }
+    if (receipt.furtherSplits() != null) {
+      receipt.furtherSplits().forEach(split -> tasksBySplit.put(split, request.asCostly()));
     }
   }
 

@@ -137,6 +137,8 @@ class LoaderTest {
                 return HttpReply.json(
                     new DatasetInfo(
                         "sky", "ada", "1", List.of(), 0, 0, null, null, null, null, null));
+              } else if (request.target().endsWith("/close")) {
+                return HttpReply.json(new LoadApi.Clustering(true, List.of()));
               } else if (!request.target().endsWith("/tasks")) {
                 return HttpReply.json(new LoadApi("1"));
               } else if (body.contains("doubtful")) {

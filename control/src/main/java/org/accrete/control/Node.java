@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.gateway.BlockUploader;
+import org.accrete.control.gateway.Compactor;
 import org.accrete.control.gateway.DistinctRowCounter;
 import org.accrete.control.gateway.Gateway;
 import org.accrete.control.gateway.LeaderClient;
@@ -151,9 +152,7 @@ public final class Node implements Network.Receiver {
             sender,
             peerMonitor,
             report -> ifLeading(leader -> leader.report(report)));
-    dispatcher =
-        new StateDispatcher(
-            self, treeNode, engine, storage, router, new UsageReporter(meter, scheduler, timings));
+
     leaderClient =
         new LeaderClient(
             self.incarnation(),
@@ -162,6 +161,26 @@ public final class Node implements Network.Receiver {
             scheduler,
             treeRouter,
             mailbox);
+    Compactor compactor =
+        new Compactor(
+            self.id(),
+            leaderClient,
+            mailbox,
+            new Compactor.Resources(
+                scheduler,
+                memory,
+                heap,
+                RunLimits.forVectorsOf(settings.tuning().limits().vectorRows()),
+                storage));
+    dispatcher =
+        new StateDispatcher(
+            self,
+            treeNode,
+            engine,
+            storage,
+            router,
+            new UsageReporter(meter, scheduler, timings),
+            compactor);
     service =
         new Gateway(
             leaderClient,

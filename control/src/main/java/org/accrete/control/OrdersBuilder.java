@@ -14,6 +14,7 @@ import org.accrete.control.state.Epoch;
 import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
+import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableParts;
 import org.accrete.control.state.UncopiedStage;
@@ -77,6 +78,11 @@ final class OrdersBuilder {
     state.all(LoadEntry.class).stream()
         .filter(load -> load.phase() == LoadEntry.Phase.OPEN)
         .forEach(load -> open.addAll(load.tables()));
+
+    state.all(Rewrite.class).stream()
+        .map(Rewrite::id)
+        .filter(table -> !state.hasTable(table))
+        .forEach(open::add);
     Set<Long> staged = new TreeSet<>(state.uncopiedTables());
     state.all(LoadEntry.class).forEach(load -> staged.addAll(load.stagedTables()));
     return new Manifest(

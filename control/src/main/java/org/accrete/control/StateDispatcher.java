@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.accrete.control.api.ClusterPolicy;
+import org.accrete.control.gateway.Compactor;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
@@ -43,6 +44,7 @@ final class StateDispatcher {
   private final Storage storage;
   private final Router router;
   private final UsageReporter usage;
+  private final Compactor compactor;
   private OrdersBuilder ordersBuilder = new OrdersBuilder(new Catalogue().view());
   private ClusterView view = ordersBuilder.view();
   private volatile Manifest manifest = Manifest.UNKNOWN;
@@ -62,7 +64,9 @@ final class StateDispatcher {
       Engine engine,
       Storage storage,
       Router router,
-      UsageReporter usage) {
+      UsageReporter usage,
+      Compactor compactor) {
+    this.compactor = compactor;
     this.self = self;
     this.treeNode = treeNode;
     this.engine = engine;
@@ -113,6 +117,7 @@ final class StateDispatcher {
       dispatchedVersion = sharedState.version();
       dispatch(sharedState.state());
     }
+    compactor.step();
     ReplicaReport holdings = storage.report();
     if (admitted && holdings.version() >= reportFromVersion) {
       report(holdings);
@@ -148,6 +153,7 @@ final class StateDispatcher {
     manifest = ordersBuilder.manifest(state, dispatchedVersion);
     usage.follow(state);
     storage.update(manifest);
+    compactor.follow(state);
     storage.identifyStages(
         state.stagesAndRebuilds().stream()
             .collect(Collectors.toMap(RunningStage::id, RunningStage::term)));

@@ -40,6 +40,8 @@ public record DatasetInfo(
    * @param version the data set's version at which its rows last changed
    * @param saved whether a query made it, and its {@link RecipeInfo} is known
    * @param stale whether something that it was made from has changed since
+   * @param clusteredBy the columns by which it is its own index; none until it has been converted
+   * @param segments how many tables hold it. An append adds one, and compaction merges them.
    */
   public record Stored(
       String name,
@@ -52,7 +54,9 @@ public record DatasetInfo(
       String version,
       boolean saved,
       boolean stale,
-      @Nullable String staleReason) {}
+      @Nullable String staleReason,
+      List<String> clusteredBy,
+      int segments) {}
 
   /**
    * {@code GET /api/v1/datasets/NAME/relations/RELATION}: some rows, and the relation as it was

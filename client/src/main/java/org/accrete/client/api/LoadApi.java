@@ -1,5 +1,6 @@
 package org.accrete.client.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +27,7 @@ public record LoadApi(String id) {
    * @param requestId chosen by the client; repeating it gives the same load
    * @param clusterBy names of columns; each relation is clustered by the first of them that it has
    * @param repeatable promises to run again the tasks that {@link Clustering} says were lost. The
-   *     blocks of a relation that is to be clustered are then kept on one host only.
+   *     blocks are then kept on one host only, until they have been clustered.
    */
   public record Begin(
       String requestId,
@@ -44,8 +45,17 @@ public record LoadApi(String id) {
    * Says that some blocks are on disk on two hosts, or on one if they are repeatable.
    *
    * @param split for a task, the name by which {@link Clustering} may ask for it again
+   * @param furtherSplits its other names, if it read a backup's file of thousands of blocks
    */
-  public record Receipt(long blocks, long rows, @Nullable String split) {}
+  public record Receipt(
+      long blocks,
+      long rows,
+      @Nullable String split,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> furtherSplits) {
+    public Receipt(long blocks, long rows, @Nullable String split) {
+      this(blocks, rows, split, null);
+    }
+  }
 
   /**
    * The answer to {@code POST /api/v1/loads/ID/close}, which takes a {@link Commit}. A client

@@ -3,7 +3,9 @@ package org.accrete.client.api;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
@@ -16,14 +18,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param simulation where the rows of a load or a backup come from. The first of its relations says
  *     that for all, so a client that passes the relations on cannot lose it.
+ * @param clusterBy the column that a load is to cluster it by, or that a backup was clustered by
  */
 public record Schema(
     String name,
     List<Column> columns,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SimulationLoad simulation) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SimulationLoad simulation,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterBy) {
 
   public Schema(String name, List<Column> columns) {
-    this(name, columns, null);
+    this(name, columns, null, null);
   }
 
   /** One column. */
@@ -42,13 +46,28 @@ public record Schema(
     List<Schema> schemas = new ArrayList<>();
     for (RelationSchema relation : relations) {
       SimulationLoad carried = schemas.isEmpty() ? origin.orElse(null) : null;
-      schemas.add(new Schema(relation.relation(), of(relation).columns, carried));
+      schemas.add(new Schema(relation.relation(), of(relation).columns, carried, null));
     }
     return schemas;
   }
 
   public static Optional<SimulationLoad> originOf(List<Schema> relations) {
     return relations.stream().flatMap(each -> Stream.ofNullable(each.simulation)).findFirst();
+  }
+
+  public Schema clusteredBy(@Nullable String column) {
+    return new Schema(name, columns, simulation, column);
+  }
+
+  /** The columns that these relations name as their keys. */
+  public static Map<String, String> keysOf(List<Schema> relations) {
+    Map<String, String> keys = new TreeMap<>();
+    for (Schema relation : relations) {
+      if (relation.clusterBy != null) {
+        keys.put(relation.name, relation.clusterBy);
+      }
+    }
+    return keys;
   }
 
   public List<Type> types() {

@@ -5,45 +5,119 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.planner.statistics.Index;
-import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.plan.Table;
 
 /**
- * Plans the last step of a clustered load. Each relation becomes an index of all its columns, which
- * is then stored in the place of its blocks.
+ * Plans the stages that give rows the layout of a stored relation: those of a load's blocks, of
+ * segments that lie otherwise, or of an answer that is saved. Each is an ordinary index build.
  */
 public final class ClusteringPlanner {
+  /** In the place of a column, leaves the choice to {@link Layouts}. */
+  public static final int DEFAULT_KEY = -1;
+
+  /** Each store of a stage has buffers for every partition. */
+  private static final int COLUMNS_PER_STAGE = 64;
+
   private ClusteringPlanner() {}
+
+  /** The name under which a query is given those segments of a relation that it leaves alone. */
+  public static String restOf(String relation) {
+    return "\0" + relation;
+  }
 
   /** {@code keys} gives the position of each stored relation's key. */
   public static NextAction next(Map<String, Integer> keys, PlanningContext context) {
-    Map<String, Table> clustered = new TreeMap<>();
-    for (Map.Entry<String, Integer> key : new TreeMap<>(keys).entrySet()) {
-      Index index = indexOf(key.getKey(), List.of(key.getValue()), context);
-      Table built = context.sealed().get(index.name());
-      if (built == null) {
-        // One at a time, since an index is built in memory.
-        StageBuilder stage = new StageBuilder();
-        stage.build(index);
-        return new NextAction.Run(stage.plan(), stage.state(), List.of(), List.of());
-      }
-      clustered.put(key.getKey(), built);
-    }
-    return new NextAction.Done(clustered);
+    Map<String, Index> indexes = new TreeMap<>();
+    keys.forEach((relation, key) ->
+        indexes.put(
+            relation,
+            indexOf(
+                relation,
+                Objects.requireNonNull(context.stored().get(relation)),
+                context.stored().getOrDefault(restOf(relation), List.of()),
+                key,
+                context)));
+    return build(indexes, Map.of(), context);
   }
 
-  private static Index indexOf(String relation, List<Integer> key, PlanningContext context) {
-    Table blocks = Objects.requireNonNull(context.stored().get(relation)).getFirst();
-    RelationSource rows = RelationSource.OfTable.whole(blocks, Optional.empty());
-    RelationStats stats = new RelationStats(relation, blocks.types(), List.of(rows), context);
-    List<Integer> columns = Lists.upTo(blocks.types().size());
-    return IndexCatalogue.sliced(stats, columns, key)
-        .orElseGet(() -> IndexCatalogue.hashed(stats, columns, key, key));
+  /**
+   * Follows the last stage of a query that saves its answers. A small answer is left as it is,
+   * since queries copy it to every partition anyway.
+   */
+  public static NextAction beforeSaving(NextAction next, PlanningContext context) {
+    if (!(next instanceof NextAction.Done(Map<String, Table> answers))) {
+      return next;
+    }
+    Map<String, Index> indexes = new TreeMap<>();
+    answers.forEach((relation, answer) -> {
+      if (answer.statistics().rows() * context.partitions()
+          > context.thresholds().broadcastRows()) {
+        Index index = indexOf(relation, List.of(answer), List.of(), DEFAULT_KEY, context);
+        if (!index.table().hasLayoutOf(answer)) {
+          indexes.put(relation, index);
+        }
+      }
+    });
+    return build(indexes, answers, context);
+  }
+
+  private static NextAction build(
+      Map<String, Index> indexes, Map<String, Table> others, PlanningContext context) {
+    Map<String, Table> answers = new TreeMap<>(others);
+    StageBuilder stage = new StageBuilder();
+    double memoryBytes = (double) context.thresholds().partitionBytes() * context.partitions();
+    int columns = 0;
+    for (Map.Entry<String, Index> each : indexes.entrySet()) {
+      Index index = each.getValue();
+      Table built = context.sealed().get(index.name());
+      if (built != null) {
+        answers.put(each.getKey(), built);
+      } else if (columns < COLUMNS_PER_STAGE && stage.hasRoomFor(index, memoryBytes)) {
+        stage.build(index);
+        columns += 1 + index.columns().size();
+      }
+    }
+    return columns == 0
+        ? new NextAction.Done(answers)
+        : new NextAction.Run(stage.plan(), stage.state(), List.of(), List.of());
+  }
+
+  private static Index indexOf(
+      String relation, List<Table> tables, List<Table> rest, int key, PlanningContext context) {
+    RelationStats all =
+        statsOf(relation, Stream.concat(rest.stream(), tables.stream()).toList(), context);
+    Layouts layouts =
+        new Layouts(all, Optional.of(key).filter(column -> column != DEFAULT_KEY), context);
+    // Only new rows may change a layout, or two segments could be rewritten in turn for ever.
+    boolean areNew = tables.getFirst().span().isEmpty();
+    Layouts.Layout layout =
+        rest.reversed().stream()
+            .filter(Table::isClustered)
+            .findFirst()
+            .map(Layouts.Layout::of)
+            .map(current -> areNew ? layouts.forAppendTo(current) : current)
+            .orElseGet(layouts::forNewRelation);
+    return Index.unbuilt(
+        statsOf(relation, tables, context),
+        Lists.upTo(all.types().size()),
+        layout.key(),
+        _ -> layout.route());
+  }
+
+  private static RelationStats statsOf(
+      String relation, List<Table> tables, PlanningContext context) {
+    Table rows = Table.union(tables).asLoaded();
+    return new RelationStats(
+        relation,
+        rows.types(),
+        List.of(RelationSource.OfTable.whole(rows, Optional.empty())),
+        context);
   }
 }

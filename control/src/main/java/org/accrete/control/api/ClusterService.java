@@ -2,6 +2,7 @@ package org.accrete.control.api;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -54,7 +55,7 @@ public interface ClusterService {
    * @param block not negative, and the block's own within its relation; gaps are allowed
    */
   CompletableFuture<Void> putBlock(
-      Caller caller, long load, String relation, int block, BlockOrigin origin, RowBlock rows);
+      Caller caller, long load, String relation, int block, RowBlock rows);
 
   /**
    * Makes the whole load visible. Success is the acknowledgement.
@@ -108,7 +109,17 @@ public interface ClusterService {
   /**
    * A stored relation's parts as they are now. They can be read until it is dropped or replaced.
    */
-  CompletableFuture<QueryResult.Relation> storedRelation(String dataset, String relation);
+  CompletableFuture<QueryResult.Relation> storedRelation(
+      String dataset, String relation, Optional<String> numbering);
+
+  /**
+   * Keeps a data set's present parts readable until {@link #endBackup}, unless they are dropped.
+   * Gives the column by which each relation is clustered, where its owner chose one.
+   */
+  CompletableFuture<Map<String, String>> beginBackup(
+      Caller caller, String requestId, String dataset);
+
+  CompletableFuture<Void> endBackup(Caller caller, String requestId);
 
   CompletableFuture<QueryReport> submit(Caller caller, QueryRequest request);
 

@@ -46,11 +46,20 @@ public record DatasetStatus(
       long loadedRows,
       long bytes,
       List<Part> uncounted,
-      Provenance provenance) {
+      Provenance provenance,
+      Layout layout) {
     public Relation counted(long distinctRows) {
-      return new Relation(schema, distinctRows, true, loadedRows, bytes, List.of(), provenance);
+      return new Relation(
+          schema, distinctRows, true, loadedRows, bytes, List.of(), provenance, layout);
     }
   }
+
+  /**
+   * How a relation is stored.
+   *
+   * @param key the columns by which it is its own index; none while it waits to be clustered
+   */
+  public record Layout(List<String> key, int segments) {}
 
   /**
    * Where a relation's rows came from.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.wire.Tag;
@@ -18,6 +19,7 @@ import org.accrete.core.wire.Tag;
  * @param clusterBy names of columns; each relation is clustered by the first of them that it has
  * @param repeatable whether the client can have any block stored again until the load is committed
  * @param simulation where the rows come from, if they are a simulation's snapshots
+ * @param clusterByRelation columns for single relations, as a backup records them
  */
 public record LoadRequest(
     @Tag(1) String requestId,
@@ -26,19 +28,21 @@ public record LoadRequest(
     @Tag(4) boolean append,
     @Tag(5) List<String> clusterBy,
     @Tag(6) boolean repeatable,
-    @Tag(7) Optional<SimulationLoad> simulation) {
+    @Tag(7) Optional<SimulationLoad> simulation,
+    @Tag(8) Map<String, String> clusterByRelation) {
 
-  /** A load whose rows stay in the order in which they come. */
+  /** A load with the default layouts, whose blocks cannot be sent again. */
   public LoadRequest(
       String requestId, String dataset, List<RelationSchema> relations, boolean append) {
-    this(requestId, dataset, relations, append, List.of(), false, Optional.empty());
+    this(requestId, dataset, relations, append, List.of(), false, Optional.empty(), Map.of());
   }
 
-  /** For each relation that is to be clustered, the position of its key. */
+  /** For each relation whose key is named, the position of that column. */
   public Map<String, Integer> clusterKeys() {
     Map<String, Integer> keys = new TreeMap<>();
     for (RelationSchema relation : relations) {
-      clusterBy.stream()
+      Stream.concat(
+              clusterBy.stream(), Stream.ofNullable(clusterByRelation.get(relation.relation())))
           .filter(relation.columns()::contains)
           .findFirst()
           .ifPresent(name -> keys.put(relation.relation(), relation.columns().indexOf(name)));

@@ -19,8 +19,8 @@ import org.accrete.core.wire.Tag;
  * @param timeLimitMillis from submission; 0 for the cluster's ceiling
  * @param quotaBytes the most that a stage may hold on all nodes together; 0 for the usual limit
  * @param replace whether the outputs take the place of saved relations of the same names
- * @param clusterKeys if there are any, the query is a load's: it has no rules, and its answers are
- *     these relations, each clustered by the column at this position
+ * @param clusterKeys if there are any, the query is the leader's own: it has no rules, and its
+ *     answers are these relations, each clustered by the column at this position
  */
 public record QueryRequest(
     @Tag(1) String requestId,
@@ -65,11 +65,11 @@ public record QueryRequest(
         Invocation.NONE);
   }
 
-  /** The query with which a load clusters its relations. */
-  public static QueryRequest clustering(LoadRequest load) {
+  /** The query with which the leader clusters some relations. */
+  public static QueryRequest clustering(String title, Map<String, Integer> keys) {
     return new QueryRequest(
-        load.requestId(),
-        "load of " + load.dataset(),
+        "",
+        title,
         "",
         Optional.empty(),
         Map.of(),
@@ -77,7 +77,7 @@ public record QueryRequest(
         0,
         0,
         false,
-        load.clusterKeys(),
+        keys,
         Invocation.NONE);
   }
 

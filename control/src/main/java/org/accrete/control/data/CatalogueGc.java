@@ -24,11 +24,13 @@ import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.RequestReceipt;
+import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
+import org.accrete.control.state.TablePin;
 import org.accrete.control.state.TimelineEntry;
 import org.accrete.control.state.UncopiedStage;
 import org.accrete.core.query.FairShare;
@@ -80,6 +82,7 @@ public final class CatalogueGc {
             now - receipt.atMillis() > RequestReceipt.KEPT_MILLIS
                 && !receipt.isKeptForGood()
                 && !isOfKeptQuery(receipt));
+    removeIf(TablePin.class, pin -> now > pin.untilMillis());
     Set<Long> recipes = new HashSet<>();
     state.all(DatasetEntry.class).forEach(dataset -> recipes.addAll(dataset.recipes()));
     removeIf(RecipeEntry.class, entry -> !recipes.contains(entry.recipe().version()));
@@ -97,6 +100,7 @@ public final class CatalogueGc {
         .map(TableParts::table)
         .filter(table -> !wanted.contains(table))
         .forEach(workingState::removeTable);
+    state.all(RunningStage.class).forEach(stage -> stage.openTables().forEach(wanted::add));
     removeIf(IrreplaceableTable.class, mark -> !wanted.contains(mark.table()));
   }
 
@@ -179,6 +183,12 @@ public final class CatalogueGc {
   private Set<Long> referencedTables() {
     Set<Long> tables = new HashSet<>();
     state.all(DatasetEntry.class).forEach(dataset -> tables.addAll(dataset.tables()));
+    Set<Long> relations = tables.stream().map(state::sourceOf).collect(Collectors.toSet());
+    state.all(TablePin.class).stream()
+        .flatMap(pin -> pin.tables().stream())
+        .filter(pinned -> relations.contains(state.sourceOf(pinned)))
+        .forEach(tables::add);
+    state.all(Rewrite.class).forEach(rewrite -> tables.addAll(rewrite.tables()));
     state.all(LoadEntry.class).stream()
         .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED)
         .forEach(load -> tables.addAll(load.tables()));

@@ -1,12 +1,22 @@
 package org.accrete.control.data;
 
-import org.accrete.control.state.LoadEntry;
+import java.util.List;
+import java.util.Optional;
+import org.accrete.control.api.Caller;
 
-/** Runs a load's clustering as a query, so that it is scheduled and recovered like any other. */
+/** Clusters rows by a query, so that the work is scheduled and recovered like any other. */
 public interface ClusteringQueries {
-  /** Returns the query's id. Its answers will have the names of the load's relations. */
-  long startClustering(LoadEntry load);
+  /**
+   * Some tables that are to become one segment of a relation.
+   *
+   * @param rest the relation's other segments
+   * @param key the column that its owner chose
+   */
+  record Job(String relation, List<Long> tables, List<Long> rest, Optional<Integer> key) {}
 
-  /** Cancels the load's query, if it is running. */
-  void stopClustering(LoadEntry load);
+  /** Returns the query's id. Its answers will have the names of the relations. */
+  long startClustering(Caller owner, String title, List<Job> jobs);
+
+  /** Cancels the query, if it is running. */
+  void stopClustering(long query);
 }

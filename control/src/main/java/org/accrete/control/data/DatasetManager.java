@@ -1,8 +1,6 @@
 package org.accrete.control.data;
 
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -10,35 +8,28 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.IfMatch;
 import org.accrete.control.api.LoadRequest;
-import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Versioned;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.LeaderReply;
-import org.accrete.control.message.Page;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.TableDescription;
-import org.accrete.core.columns.Type;
-import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
-import org.accrete.core.table.Part;
-import org.accrete.core.table.Statistics;
 import org.accrete.core.wire.Footprint;
 import org.jspecify.annotations.Nullable;
 
@@ -50,11 +41,16 @@ public final class DatasetManager {
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
 
-  /** A larger relation takes more than a second or so to count, which is for a query to do. */
-  private static final long MOST_COUNTED_VALUES = 16 << 20;
-
   /** An entry must fit in one message, with room to spare. */
   private static final long MOST_ENTRY_BYTES = 32 << 20;
+
+  /**
+   * A relation's new segment.
+   *
+   * @param loadedRows with the repeats that the table no longer has
+   */
+  private record Addition(
+      RelationSchema schema, Table table, long loadedRows, Optional<Integer> key) {}
 
   private final WorkingState workingState;
   private final Catalogue state;
@@ -67,38 +63,8 @@ public final class DatasetManager {
     diskShares = new DiskShares(workingState, replicaTracker);
     this.workingState = workingState;
     this.state = workingState.state();
-    for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
-      dataset.relations().forEach(this::restoreIfEmpty);
-      dataset.relations().forEach(this::recordSpans);
-    }
+    OlderFormats.upgrade(workingState);
     budget = new DatasetBudget(workingState);
-  }
-
-  /**
-   * Release 0.1.0 took the table of a clustered relation that had no rows for a cached index, and
-   * deleted it when the cluster repartitioned. Only a relation's first table can be clustered.
-   */
-  private void restoreIfEmpty(DatasetEntry.StoredRelation relation) {
-    List<Type> types = relation.schema().types();
-    for (long id : relation.tables().stream().limit(1).toList()) {
-      if (!state.hasTable(id)) {
-        workingState.putTable(
-            new Table(id, types, new Route.Anywhere(), List.of(), Statistics.EMPTY), List.of());
-        workingState.logAfterCommit(
-            "the empty table of " + relation.schema().relation() + " was put back");
-      }
-    }
-  }
-
-  /** Formats up to 4 did not record which version brought which table. */
-  private void recordSpans(DatasetEntry.StoredRelation relation) {
-    for (long id : relation.tables()) {
-      if (state.table(id).span().isEmpty()) {
-        var span =
-            new Table.Span(relation.tables().getFirst(), relation.created(), relation.version());
-        workingState.put(new TableDescription(state.table(id).spanning(span)));
-      }
-    }
   }
 
   public DiskShares diskShares() {
@@ -167,8 +133,13 @@ public final class DatasetManager {
   /** Makes each table all of its relation, whatever that was. Returns the new version. */
   long replace(Caller caller, String name, List<RelationSchema> outputs, List<Long> tables) {
     var dataset = state.find(DatasetEntry.class, name);
-    return put(
-        caller, name, outputs, tables, true, SimulationRecords.afterWriting(dataset, outputs));
+    List<Addition> additions = new ArrayList<>();
+    for (int i = 0; i < tables.size(); i++) {
+      Table answer = state.table(tables.get(i));
+      additions.add(
+          new Addition(outputs.get(i), answer, answer.statistics().rows(), Optional.empty()));
+    }
+    return put(caller, name, additions, true, SimulationRecords.afterWriting(dataset, outputs));
   }
 
   /** Refuses unless a relation that is declared this way can be read from the stored one. */
@@ -225,15 +196,26 @@ public final class DatasetManager {
   }
 
   /** Adds one table to each of a load's relations, or refuses and changes nothing. */
-  void add(Caller caller, LoadRequest load, List<Long> tables) {
-    put(caller, load.dataset(), load.relations(), tables, false, checkLoad(caller, load));
+  void add(LoadEntry load, List<Long> tables) {
+    LoadRequest request = load.request();
+    Map<String, Integer> keys = request.clusterKeys();
+    List<Addition> additions = new ArrayList<>();
+    for (int i = 0; i < tables.size(); i++) {
+      RelationSchema schema = request.relations().get(i);
+      additions.add(
+          new Addition(
+              schema,
+              state.table(tables.get(i)),
+              state.table(load.id() + i).statistics().rows(),
+              Optional.ofNullable(keys.get(schema.relation()))));
+    }
+    put(load.caller(), request.dataset(), additions, false, checkLoad(load.caller(), request));
   }
 
   private long put(
       Caller caller,
       String name,
-      List<RelationSchema> relations,
-      List<Long> tables,
+      List<Addition> additions,
       boolean replace,
       Optional<SimulationRecord> simulation) {
     long version = workingState.issueVersion();
@@ -243,16 +225,15 @@ public final class DatasetManager {
             .orElse(DatasetEntry.empty(name, caller.analyst(), version));
     Map<String, DatasetEntry.StoredRelation> byName = new TreeMap<>();
     dataset.relations().forEach(stored -> byName.put(stored.name(), stored));
-    for (int i = 0; i < relations.size(); i++) {
-      RelationSchema schema = relations.get(i);
+    for (Addition addition : additions) {
+      RelationSchema schema = addition.schema();
       var fresh = new DatasetEntry.StoredRelation(schema, List.of(), version, version);
       DatasetEntry.StoredRelation old = byName.getOrDefault(schema.relation(), fresh);
-      keptFrom(old.tables()).stream()
+      state.cachedFrom(old.tables()).stream()
           .filter(kept -> replace || !kept.survivesAppends())
           .forEach(workingState::remove);
-      byName.put(
-          schema.relation(),
-          extend(dataset.owner(), replace ? fresh : old, tables.get(i), version));
+      var extended = extend(dataset.owner(), replace ? fresh : old, addition, version);
+      byName.put(schema.relation(), addition.key().map(extended::clusteredBy).orElse(extended));
     }
     workingState.logAfterCommit(caller.analyst() + " added to data set " + name);
     long grown = Footprint.of(simulation) - Footprint.of(dataset.simulation());
@@ -263,16 +244,21 @@ public final class DatasetManager {
 
   /** A table with no rows changes no version, so it makes nothing stale. */
   private DatasetEntry.StoredRelation extend(
-      String owner, DatasetEntry.StoredRelation old, long table, long version) {
-    if (!old.tables().isEmpty() && state.table(table).statistics().rows() == 0) {
+      String owner, DatasetEntry.StoredRelation old, Addition addition, long version) {
+    Table table = addition.table();
+    if (!old.tables().isEmpty() && addition.loadedRows() == 0) {
       return old;
     }
-    List<Long> more = Stream.concat(old.tables().stream(), Stream.of(table)).toList();
+    List<Long> more =
+        Stream.concat(
+                old.tables().stream().filter(_ -> old.loadedRows() > 0), Stream.of(table.id()))
+            .toList();
     var span = new Table.Span(state.sourceOf(more.getFirst()), version, version);
-    workingState.put(new TableDescription(state.table(table).spanning(span)));
-    chargeFor(owner, table, more);
+    workingState.put(
+        new TableDescription((table.inRuns() ? table : table.asLoaded()).spanning(span)));
+    chargeFor(owner, table.id(), more);
     budget.charge(owner, old.tables().isEmpty() ? Footprint.of(old.schema()) : 0);
-    return new DatasetEntry.StoredRelation(old.schema(), more, old.created(), version);
+    return old.in(more).grownBy(addition.loadedRows(), version);
   }
 
   /** Drops one relation, or else all. A data set goes with its last one. */
@@ -295,7 +281,7 @@ public final class DatasetManager {
         .forEach(recipe -> workingState.put(new RecipeEntry(recipe)));
     long version = workingState.issueVersion();
     if (relation.isPresent() && dataset.relations().size() > 1) {
-      keptFrom(stored(dataset, relation.get()).tables()).forEach(workingState::remove);
+      state.cachedFrom(stored(dataset, relation.get()).tables()).forEach(workingState::remove);
       workingState.put(dataset.without(relation.get(), version));
     } else {
       workingState.remove(dataset);
@@ -308,7 +294,7 @@ public final class DatasetManager {
     DatasetEntry dataset = named(name);
     caller.mustOwn(dataset.owner(), "data set " + name);
     List<CachedIndex> chosen =
-        keptFrom(dataset.tables()).stream()
+        state.cachedFrom(dataset.tables()).stream()
             .filter(cached -> id.isEmpty() || id.get() == cached.table())
             .toList();
     if (id.isPresent() && chosen.isEmpty()) {
@@ -324,105 +310,19 @@ public final class DatasetManager {
     chosen.forEach(workingState::remove);
   }
 
-  /** Where a relation's rows are. It has no digest, since loaded rows may repeat. */
-  public QueryResult.Relation locate(String name, String relation) {
-    DatasetEntry.StoredRelation stored = stored(named(name), relation);
-    List<Part> parts =
-        stored.tables().stream().flatMap(table -> state.parts(table).stream()).toList();
-    return new QueryResult.Relation(
-        stored.schema(), parts.stream().mapToLong(Part::rows).sum(), 0, parts);
+  public LeaderReply list(String after, long mostBytes) {
+    return new DatasetListing(state, staleness()).list(after, mostBytes);
   }
 
-  public LeaderReply list(String after, long mostBytes) {
-    Page<DatasetStatus> page =
-        Page.of(
-            state.all(DatasetEntry.class).stream()
-                .filter(dataset -> dataset.name().compareTo(after) > 0)
-                .map(this::status),
-            mostBytes);
-    return new LeaderReply.Datasets(page.items(), page.nextBytes());
+  DatasetStatus status(DatasetEntry dataset) {
+    return new DatasetListing(state, staleness()).status(dataset);
   }
 
   public List<RelationSchema> schemas(String name) {
     return named(name).relations().stream().map(DatasetEntry.StoredRelation::schema).toList();
   }
 
-  DatasetStatus status(DatasetEntry dataset) {
-    List<DatasetStatus.View> views =
-        keptFrom(dataset.tables()).stream()
-            .map(cached -> status(cached, dataset))
-            .sorted(Comparator.comparingLong(DatasetStatus.View::id))
-            .toList();
-    List<DatasetStatus.Relation> relations =
-        dataset.relations().stream().map(stored -> status(dataset.name(), stored)).toList();
-    return new DatasetStatus(
-        dataset.name(),
-        dataset.owner(),
-        dataset.version(),
-        relations,
-        views,
-        dataset.simulation(),
-        Optional.empty());
-  }
-
-  private DatasetStatus.View status(CachedIndex cached, DatasetEntry dataset) {
-    List<String> relations =
-        dataset.relations().stream()
-            .filter(stored -> cached.sources().contains(state.sourceOf(stored.tables().getFirst())))
-            .map(stored -> stored.schema().relation())
-            .toList();
-    Table table = state.table(cached.table());
-    boolean isCopied = table.route() instanceof Route.Everywhere;
-    return new DatasetStatus.View(
-        cached.table(),
-        StageBuilder.describeCached(table) + (isCopied ? ", in every partition" : ""),
-        relations,
-        table.statistics().rows(),
-        total(List.of(table.id()), Part::bytes));
-  }
-
-  private DatasetStatus.Relation status(String dataset, DatasetEntry.StoredRelation stored) {
-    List<Table> tables = stored.tables().stream().map(state::table).toList();
-    // Tables with the same size and digest are the same rows, appended again.
-    Map<List<Long>, Long> different = new LinkedHashMap<>();
-    tables.forEach(table ->
-        different.putIfAbsent(
-            List.of(table.statistics().rows(), table.statistics().digest()), table.id()));
-    List<Long> counted = List.copyOf(different.values());
-    long rows = total(counted, Part::rows);
-    boolean exact =
-        rows <= 1 || (tables.size() == 1 && tables.getFirst().route() instanceof Route.Hashed);
-    boolean isSmall =
-        rows * stored.schema().arity() <= MOST_COUNTED_VALUES
-            && total(counted, Part::bytes) <= MOST_COUNTED_VALUES * Long.BYTES;
-    return new DatasetStatus.Relation(
-        stored.schema(),
-        rows,
-        exact,
-        total(stored.tables(), Part::rows),
-        total(stored.tables(), Part::bytes),
-        exact || !isSmall
-            ? List.of()
-            : counted.stream().flatMap(table -> state.parts(table).stream()).toList(),
-        new DatasetStatus.Provenance(
-            stored.created(),
-            stored.version(),
-            state.recipe(stored.created()).isPresent(),
-            staleness().reason(dataset, stored.name())));
-  }
-
-  private List<CachedIndex> keptFrom(List<Long> tables) {
-    Set<Long> sources = tables.stream().map(state::sourceOf).collect(Collectors.toSet());
-    return state.all(CachedIndex.class).stream()
-        .filter(cachedIndex -> !Collections.disjoint(cachedIndex.sources(), sources))
-        .toList();
-  }
-
-  private long total(List<Long> tables, ToLongFunction<Part> measure) {
-    return tables.stream().flatMap(table -> state.parts(table).stream()).mapToLong(measure).sum();
-  }
-
-  private void chargeFor(String analyst, long added, List<Long> relation) {
+  void chargeFor(String analyst, long added, List<Long> relation) {
     Table table = state.table(added);
     long rows = relation.stream().mapToLong(each -> state.table(each).statistics().rows()).sum();
     Table thinned =
@@ -433,7 +333,7 @@ public final class DatasetManager {
     budget.charge(analyst, state.tableBytes(added));
   }
 
-  private static DatasetEntry.StoredRelation stored(DatasetEntry dataset, String relation) {
+  static DatasetEntry.StoredRelation stored(DatasetEntry dataset, String relation) {
     List<String> known =
         dataset.relations().stream().map(stored -> stored.schema().relation()).toList();
     return dataset

@@ -55,7 +55,7 @@ public final class DiskShares {
   }
 
   void chargeBlock(String analyst, Part part) {
-    datasetBytes.merge(analyst, part.bytes() * state.copiesOf(part.table()), Long::sum);
+    datasetBytes.merge(analyst, part.bytes() * state.view().irreplaceableCopies(), Long::sum);
   }
 
   /** Counts again before it refuses, since something may just have been dropped. */

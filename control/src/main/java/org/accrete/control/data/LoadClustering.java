@@ -1,64 +1,87 @@
 package org.accrete.control.data;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
-import org.accrete.control.state.QueryOutcome;
-import org.accrete.control.state.SealedWork;
-import org.accrete.core.query.QueryState;
 import org.accrete.core.table.Part;
 
 /**
- * The last step of a load that asks for it.
+ * The last step of a load: a query gives its blocks the layout of their relations, and its answers
+ * take their place.
  *
- * <p>A relation that is to be clustered is given to a {@link ClusteringQueries query}, whose answer
- * takes the place of its blocks. If the client can repeat those, they are only staged: each stays
- * on the node that made it. One that is lost is made again, under the same name and checksum, and
- * the query waits for it as it would for any part.
+ * <p>If the client can repeat the blocks, they are only staged: each stays on the node that made
+ * it. One that is lost is made again, under the same name and checksum, and the query waits for it
+ * as it would for any part.
  */
 record LoadClustering(
-    Catalogue state,
-    ReplicaTracker replicaTracker,
-    ClusteringQueries queries,
-    CatalogueGc catalogueGc) {
-  /** Starts the query, if the load needs one. Its tables must be final. */
-  LoadEntry begin(LoadEntry load) {
-    return load.request().clusterBy().isEmpty()
-        ? load
-        : load.clusteredBy(queries.startClustering(load));
-  }
-
-  /** Deletes the query, and with it any answer that no data set has taken. */
-  void end(LoadEntry load) {
-    queries.stopClustering(load);
-    state.find(QueryOutcome.class, load.query()).ifPresent(catalogueGc::forget);
-  }
-
+    WorkingState workingState, ReplicaTracker replicaTracker, Clusterings clusterings) {
   static void check(LoadRequest request) {
     for (String column : request.clusterBy()) {
       if (request.relations().stream().noneMatch(each -> each.columns().contains(column))) {
-        throw Refusal.badRequest(
-            "there is no column `%s` to cluster by in %s"
-                .formatted(
-                    column,
-                    request.relations().stream().map(DatasetManager::declaration).toList()));
+        throw noSuchColumn(column, request);
       }
     }
-    if (request.append() && !request.clusterBy().isEmpty()) {
-      throw Refusal.badRequest("only a relation's first load can be clustered; append without it");
+    Map<String, Integer> keys = request.clusterKeys();
+    request
+        .clusterByRelation()
+        .forEach((relation, column) -> {
+          if (!keys.containsKey(relation)) {
+            throw noSuchColumn(column, request);
+          }
+        });
+  }
+
+  private static Refusal noSuchColumn(String column, LoadRequest request) {
+    return Refusal.badRequest(
+        "there is no column `%s` to cluster by in %s"
+            .formatted(
+                column, request.relations().stream().map(DatasetManager::declaration).toList()));
+  }
+
+  /** Starts the query, unless the load has no rows. Its tables must be final. */
+  LoadEntry begin(LoadEntry load) {
+    Catalogue state = workingState.state();
+    LoadRequest request = load.request();
+    Map<String, Integer> keys = request.clusterKeys();
+    Map<String, DatasetEntry.StoredRelation> existing = new TreeMap<>();
+    state
+        .find(DatasetEntry.class, request.dataset())
+        .ifPresent(dataset -> dataset.relations().forEach(each -> existing.put(each.name(), each)));
+    List<ClusteringQueries.Job> jobs = new ArrayList<>();
+    for (long blocks : load.tables()) {
+      String relation = load.relationOf(blocks);
+      Optional<DatasetEntry.StoredRelation> stored = Optional.ofNullable(existing.get(relation));
+      if (state.table(blocks).statistics().rows() > 0) {
+        jobs.add(
+            new ClusteringQueries.Job(
+                relation,
+                List.of(blocks),
+                stored.map(DatasetEntry.StoredRelation::tables).orElse(List.of()),
+                Optional.ofNullable(keys.get(relation))
+                    .or(() -> stored.flatMap(DatasetEntry.StoredRelation::clusterBy))));
+      }
     }
+    return load.clusteredBy(clusterings.start(load.caller(), "load of " + request.dataset(), jobs));
+  }
+
+  void end(LoadEntry load) {
+    clusterings.end(load.query());
   }
 
   boolean isRunning(LoadEntry load) {
-    return state.find(SealedWork.class, load.query()).isPresent();
+    return clusterings.isRunning(load.query());
   }
 
   LeaderReply status(LoadEntry load) {
@@ -74,30 +97,35 @@ record LoadClustering(
             lost));
   }
 
-  /** Only for a load that is not clustering any more. */
-  Optional<String> failure(LoadEntry load) {
-    Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, load.query());
-    return load.query() == 0
-            || outcome.filter(end -> end.state() == QueryState.COMPLETE).isPresent()
-        ? Optional.empty()
-        : Optional.of(
-            "query %d, which was to cluster the rows, did not: %s"
-                .formatted(
-                    load.query(), outcome.map(QueryOutcome::reason).orElse("it was deleted")));
+  /**
+   * Clustering needs more room than the rows themselves. If it has failed, the blocks are stored as
+   * they are, like a table of an older format, and {@link RewriteManager} tries again later. Says
+   * whether that has just been decided.
+   */
+  boolean fallsBack(LoadEntry load) {
+    Optional<String> failure = clusterings.failure(load.query());
+    if (failure.isPresent()) {
+      workingState.logAfterCommit(
+          "load " + load.id() + " could not be clustered: " + failure.get());
+      end(load);
+      workingState.put(load.keepingBlocks());
+      // Backups that have reported that they lack nothing now lack the blocks.
+      workingState.put(workingState.state().epoch().nextReportVersion());
+    }
+    return failure.isPresent();
   }
 
   /** For each relation, its clustered table if that is finished, and otherwise its blocks. */
   List<Long> finalTables(LoadEntry load) {
-    Map<String, Long> clustered =
-        state.find(QueryOutcome.class, load.query()).map(QueryOutcome::answers).orElse(Map.of());
+    Map<String, Long> clustered = clusterings.answers(load.query());
     return load.tables().stream()
         .map(table -> clustered.getOrDefault(load.relationOf(table), table))
         .toList();
   }
 
   boolean hasLostBothCopies(LoadEntry load) {
-    return finalTables(load).stream()
-        .anyMatch(table ->
-            !load.stagedTables().contains(table) && replicaTracker.unavailable().contains(table));
+    Set<Long> lost = replicaTracker.unavailable();
+    load.stagedTables().forEach(lost::remove);
+    return finalTables(load).stream().anyMatch(lost::contains);
   }
 }

@@ -1,7 +1,6 @@
 package org.accrete.control.data;
 
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +8,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.ClusterView;
@@ -21,13 +19,13 @@ import org.accrete.core.table.Statistics;
 
 /** One table of an open load. A new leader rebuilds it from the committed blocks. */
 final class LoadingTable {
-  private static final double SLACK = 1.05;
+  private static final double MOST_SHARES = 1.5;
 
   private final long table;
   private final long[] rowsByPartition;
   private final int[] blocksByPartition;
   private final Map<Integer, Integer> partitionByBlock = new HashMap<>();
-  private final Map<Long, Integer> partitionByRange = new HashMap<>();
+
   private final Map<Integer, Part> parts = new TreeMap<>();
   private Statistics statistics = Statistics.EMPTY;
   private long highestTicket = Long.MAX_VALUE;
@@ -71,19 +69,11 @@ final class LoadingTable {
             : new Statistics(own.rows(), own.digest(), List.of(), own.sample(), own.bounds()));
   }
 
-  /**
-   * A block that is {@code staged} stays on the node that has it in hand, if that owns anything.
-   */
   LeaderReply.BlockPlacement slot(
-      LeaderRequest.PlaceBlock block, NodeId gateway, boolean staged, ClusterView view) {
+      LeaderRequest.PlaceBlock block, NodeId gateway, ClusterView view) {
     Integer partition = partitionByBlock.get(block.block());
     if (partition == null) {
-      int chosen =
-          view.placement().stream()
-              .filter(replicaSet -> staged && replicaSet.owner().equals(gateway))
-              .map(ReplicaSet::partition)
-              .min(Comparator.comparingLong(each -> rowsByPartition[each]))
-              .orElseGet(() -> partitionNearNeighbours(block, gateway, view.placement()));
+      int chosen = choose(block.rows(), gateway, view.placement());
       partition = chosen + blocksByPartition[chosen] * blocksByPartition.length;
       assign(block.block(), partition, block.rows());
     }
@@ -92,48 +82,18 @@ final class LoadingTable {
   }
 
   /**
-   * The input is cut into a range of splits for each partition, and a block joins the others of its
-   * range. A range that outgrows a fair share of the rows goes on in the emptiest partition.
-   * Clients send the stretches abreast, so the first blocks foretell that share.
+   * A block stays on the node that has it in hand, which saves sending it, unless that node has far
+   * more than its share. Then it goes to the emptiest partition.
    */
-  private int partitionNearNeighbours(
-      LeaderRequest.PlaceBlock block, NodeId gateway, List<ReplicaSet> placement) {
-    int partitions = rowsByPartition.length;
-    BlockOrigin origin = block.origin();
-    if (origin.splits() <= partitions) {
-      return choose(gateway, placement);
-    }
-    long range = (long) origin.split() * partitions / origin.splits();
-    double growth = Math.max(1, (double) origin.splits() / (partitionByBlock.size() + 1));
-    double share = growth * (LongStream.of(rowsByPartition).sum() + block.rows()) / partitions;
-    Integer partition = partitionByRange.get(range);
-    if (partition == null && Arrays.stream(blocksByPartition).anyMatch(blocks -> blocks == 0)) {
-      partition = choose(gateway, placement);
-    } else if (partition == null || rowsByPartition[partition] + block.rows() / 2 > share * SLACK) {
-      partition =
-          IntStream.range(0, partitions)
-              .boxed()
-              .min(Comparator.comparingLong(each -> rowsByPartition[each]))
-              .orElseThrow();
-    }
-    partitionByRange.put(range, partition);
-    return partition;
-  }
-
-  /**
-   * One of the partitions with the fewest blocks, on a node with the fewest. The node that has the
-   * block in hand may be a block ahead, since writing its own copy saves sending one.
-   */
-  private int choose(NodeId gateway, List<ReplicaSet> placement) {
-    Map<NodeId, Integer> blocksByNode = new HashMap<>(Map.of(gateway, -2));
-    placement.forEach(replicaSet ->
-        blocksByNode.merge(
-            replicaSet.owner(), blocksByPartition[replicaSet.partition()], Integer::sum));
-    Comparator<ReplicaSet> emptiest =
-        Comparator.comparingInt(
-                (ReplicaSet replicaSet) -> blocksByPartition[replicaSet.partition()])
-            .thenComparingInt(replicaSet -> blocksByNode.getOrDefault(replicaSet.owner(), 0));
-    return Collections.min(placement, emptiest).partition();
+  private int choose(long rows, NodeId gateway, List<ReplicaSet> placement) {
+    Comparator<Integer> emptiest = Comparator.comparingLong(each -> rowsByPartition[each]);
+    double most = MOST_SHARES * (LongStream.of(rowsByPartition).sum() + rows) / placement.size();
+    return placement.stream()
+        .filter(replicaSet -> replicaSet.owner().equals(gateway))
+        .map(ReplicaSet::partition)
+        .min(emptiest)
+        .filter(own -> rowsByPartition[own] < most)
+        .orElseGet(() -> IntStream.range(0, placement.size()).boxed().min(emptiest).orElseThrow());
   }
 
   /** The partition is numbered as in a {@link Part}. */

@@ -14,6 +14,9 @@ import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.ReplicaSet;
+import org.accrete.control.state.Rewrite;
+import org.accrete.control.state.RunningStage;
+import org.accrete.core.env.NodeId;
 
 /**
  * Decides which tables need more than two copies: those that a data set names, and those that a
@@ -34,9 +37,20 @@ public final class ReplicationPolicy {
   /** Must be called after whatever may change a data set, and before that is committed. */
   public void step() {
     for (LoadEntry load : state.all(LoadEntry.class)) {
-      if (load.phase() != LoadEntry.Phase.COMMITTED) {
-        mark(unclusteredTables(load));
+      if (load.phase() == LoadEntry.Phase.CLOSING) {
+        state
+            .find(RunningStage.class, load.query())
+            .filter(stage -> !state.isIrreplaceable(stage.id()) && hasRoomAtOnce(stage))
+            .ifPresent(stage -> mark(stage.openTables().boxed().toList()));
       }
+    }
+    for (Rewrite rewrite : state.all(Rewrite.class)) {
+      if (state.hasTable(rewrite.id())) {
+        mark(List.of(rewrite.id()));
+      }
+      state
+          .find(QueryOutcome.class, rewrite.query())
+          .ifPresent(done -> mark(List.copyOf(done.answers().values())));
     }
     if (markedVersion != state.counters().lastVersion()) {
       markedVersion = state.counters().lastVersion();
@@ -98,13 +112,21 @@ public final class ReplicationPolicy {
                 .formatted(String.join(", ", queries)));
   }
 
-  /** The blocks of a relation that is to be clustered are deleted before the load ends. */
-  private static List<Long> unclusteredTables(LoadEntry load) {
-    return load.request().clusterBy().isEmpty()
-        ? load.tables()
-        : load.tables().stream()
-            .filter(table -> !load.request().clusterKeys().containsKey(load.relationOf(table)))
-            .toList();
+  /**
+   * Whether the disks can hold all the copies of a load's tables beside its blocks and temporary
+   * runs. If not, the last copy waits for the commit, which deletes those.
+   */
+  private boolean hasRoomAtOnce(RunningStage stage) {
+    List<NodeId> nodes = state.view().liveIds();
+    double rawBytes =
+        stage.plan().inputs().stream()
+            .mapToDouble(
+                each -> (double) each.statistics().rows() * each.types().size() * Long.BYTES)
+            .sum();
+    double neededBytes = rawBytes * (state.view().irreplaceableCopies() + 1) / nodes.size();
+    return nodes.stream()
+        .flatMap(node -> replicaTracker.disk(node).stream())
+        .allMatch(disk -> disk.freeBytes() > neededBytes);
   }
 
   private void mark(List<Long> tables) {

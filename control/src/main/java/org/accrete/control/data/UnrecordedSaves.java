@@ -20,8 +20,6 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.SubmissionEntry;
-import org.accrete.core.plan.Route;
-import org.accrete.core.plan.Table;
 import org.accrete.core.rows.RelationSchema;
 
 /**
@@ -50,12 +48,13 @@ final class UnrecordedSaves {
       return;
     }
     Set<Long> answers = savedAnswers(state);
-    Predicate<Table> isAnswer = table -> wasComputed(table) || answers.contains(table.id());
+
     Predicate<DatasetEntry.StoredRelation> isSaved =
         stored ->
             stored.version() == 0
                 && !loaded.contains(stored.name())
-                && isAnswer.test(state.table(stored.tables().getFirst()));
+                && (stored.wasComputed()
+                    || answers.contains(state.sourceOf(stored.tables().getFirst())));
     List<String> saved =
         dataset.relations().stream()
             .filter(isSaved)
@@ -100,20 +99,15 @@ final class UnrecordedSaves {
     return confirmed;
   }
 
-  /** A small answer is gathered in one part, so it has no route, but it keeps its key. */
-  private static boolean wasComputed(Table table) {
-    return !table.key().isEmpty() || !(table.route() instanceof Route.Anywhere);
-  }
-
   /** The recipe of a query that was accepted before the upgrade. Its tables say what it read. */
   static Recipe recipeOf(Catalogue state, SubmissionEntry submission, long version) {
     Map<Long, Recipe.Input> byTable = new HashMap<>();
     Set<Long> read = new HashSet<>(submission.storedTables());
     for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
       for (DatasetEntry.StoredRelation stored : dataset.relations()) {
-        if (stored.created() == 0 && read.contains(stored.tables().getFirst())) {
-          byTable.put(
-              stored.tables().getFirst(), new Recipe.Input(dataset.name(), stored.name(), 0));
+        long first = state.sourceOf(stored.tables().getFirst());
+        if (stored.created() == 0 && read.contains(first)) {
+          byTable.put(first, new Recipe.Input(dataset.name(), stored.name(), 0));
         }
       }
     }

@@ -2,6 +2,7 @@ package org.accrete.control.gateway;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +11,6 @@ import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
@@ -149,11 +149,10 @@ public final class Gateway implements ClusterService {
 
   @Override
   public CompletableFuture<Void> putBlock(
-      Caller caller, long load, String relation, int block, BlockOrigin origin, RowBlock rows) {
+      Caller caller, long load, String relation, int block, RowBlock rows) {
     return uploader
         .put(
-            new LeaderRequest.PlaceBlock(
-                caller, load, relation, block, origin, rows.types(), rows.rows()),
+            new LeaderRequest.PlaceBlock(caller, load, relation, block, rows.types(), rows.rows()),
             rows.normalizeZeros())
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Refusal.of(failure)))
         .thenAccept(_ -> {});
@@ -242,11 +241,26 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<QueryResult.Relation> storedRelation(String dataset, String relation) {
+  public CompletableFuture<QueryResult.Relation> storedRelation(
+      String dataset, String relation, Optional<String> numbering) {
     return ask(
-        new LeaderRequest.LocateRelation(dataset, relation),
+        new LeaderRequest.LocateRelation(dataset, relation, numbering),
         LeaderReply.StoredRelation.class,
         LeaderReply.StoredRelation::relation);
+  }
+
+  @Override
+  public CompletableFuture<Map<String, String>> beginBackup(
+      Caller caller, String requestId, String dataset) {
+    return ask(
+        new LeaderRequest.BeginBackup(caller, requestId, dataset),
+        LeaderReply.ChosenKeys.class,
+        LeaderReply.ChosenKeys::columns);
+  }
+
+  @Override
+  public CompletableFuture<Void> endBackup(Caller caller, String requestId) {
+    return order(new LeaderRequest.EndBackup(caller, requestId));
   }
 
   @Override

@@ -19,7 +19,9 @@ import org.accrete.control.api.Versioned;
 import org.accrete.control.data.CatalogueGc;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.data.LoadManager;
+import org.accrete.control.data.RelationReads;
 import org.accrete.control.data.ReplicationPolicy;
+import org.accrete.control.data.RewriteManager;
 import org.accrete.control.data.SavedRelations;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.LeaderContext;
@@ -56,6 +58,8 @@ public final class Leader {
   private final DatasetManager datasets;
   private final SavedRelations saves;
   private final LoadManager loads;
+  private final RewriteManager rewrites;
+  private final RelationReads reads;
   private final QueryManager queries;
   private final CatalogueGc catalogueGc;
   private final ReplicationPolicy replication;
@@ -89,6 +93,10 @@ public final class Leader {
     catalogueGc = new CatalogueGc(workingState);
     loads =
         new LoadManager(workingState, replicaTracker, rebalancer, datasets, queries, catalogueGc);
+    rewrites =
+        new RewriteManager(
+            workingState, replicaTracker, datasets, queries, catalogueGc, context.thresholds());
+    reads = new RelationReads(workingState, datasets);
     membership =
         new MembershipManager(
             context,
@@ -144,6 +152,7 @@ public final class Leader {
     requests.step();
     queries.step();
     requests.step();
+    rewrites.step();
     loads.step();
     replication.step();
     catalogueGc.step();
@@ -224,6 +233,8 @@ public final class Leader {
       }
       case LeaderRequest.PlaceBlock r -> DeferredReply.of(loads.place(from, r));
       case LeaderRequest.RecordBlock r -> loads.record(r);
+      case LeaderRequest.RecordMerge r -> rewrites.record(r);
+      case LeaderRequest.FailMerge r -> done(() -> rewrites.fail(r));
       case LeaderRequest.FindLoad r ->
           DeferredReply.of(new LeaderReply.Load(loads.status(r.caller(), r.load())));
       case LeaderRequest.CloseLoad r -> loads.awaitClustering(r.caller(), r.load(), r.blocks());
@@ -246,7 +257,13 @@ public final class Leader {
           done(() -> datasets.dropViews(r.caller(), r.dataset(), r.id(), ifMatch));
       case LeaderRequest.LocateRelation r ->
           DeferredReply.of(
-              new LeaderReply.StoredRelation(datasets.locate(r.dataset(), r.relation())));
+              new LeaderReply.StoredRelation(
+                  reads.locate(r.dataset(), r.relation(), r.numbering())));
+      case LeaderRequest.BeginBackup r ->
+          DeferredReply.of(
+              new LeaderReply.ChosenKeys(
+                  reads.beginBackup(r.caller(), r.requestId(), r.dataset())));
+      case LeaderRequest.EndBackup r -> done(() -> reads.endBackup(r.caller(), r.requestId()));
       case LeaderRequest.Submit r -> queries.submit(r.caller(), r.query(), ifMatch);
       case LeaderRequest.RefuseSubmission r -> throw r.reason().toRefusal();
       case LeaderRequest.Explain r -> queries.explain(r.caller(), r.query());

@@ -7,6 +7,7 @@ import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
+import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableDescription;
@@ -16,9 +17,10 @@ import org.accrete.core.plan.Table;
 /**
  * Changes the number of partitions when the cluster has grown or shrunk a great deal.
  *
- * <p>No file is rewritten. Kept indexes are dropped, and every other table ceases to claim that its
- * rows lie by any key, so its parts may be in any partitions: see {@code Part.partitionAmong}.
- * Repair then copies each part to its new holders, and the old copies stay until it has.
+ * <p>Kept indexes are dropped, and every other table ceases to claim that its rows lie by any key,
+ * so its parts may be in any partitions: see {@code Part.partitionAmong}. Repair then copies each
+ * part to its new holders, and the old copies stay until it has. After that, {@code RewriteManager}
+ * gives the data sets their layouts back.
  */
 final class Repartitioning {
   /** With fewer for each worker, one partition more than the next worker costs too much. */
@@ -53,6 +55,9 @@ final class Repartitioning {
   static void forgetRoutes(WorkingState workingState) {
     // Their tables are left to CatalogueGc, which knows whether anything else names them.
     workingState.state().all(CachedIndex.class).forEach(workingState::remove);
+    workingState.state().all(Rewrite.class).stream()
+        .filter(Rewrite::isMerge)
+        .forEach(workingState::remove);
     for (TableDescription description : workingState.state().all(TableDescription.class)) {
       Table table = description.table();
       if (!(table.route() instanceof Route.Anywhere && table.key().isEmpty())) {

@@ -2,7 +2,6 @@ package org.accrete.control.message;
 
 import java.util.List;
 import java.util.Optional;
-import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.LoadRequest;
@@ -14,6 +13,8 @@ import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Statistics;
 
 /**
  * What only the leader can answer. Each may be repeated; see {@link ClusterService} for meanings.
@@ -29,18 +30,18 @@ public sealed interface LeaderRequest {
 
   /** Asks in which partition a block is to be stored. */
   record PlaceBlock(
-      Caller caller,
-      long load,
-      String relation,
-      int block,
-      BlockOrigin origin,
-      List<Type> types,
-      long rows)
+      Caller caller, long load, String relation, int block, List<Type> types, long rows)
       implements LeaderRequest {}
 
   /** Says that the block is on disk. */
   record RecordBlock(long load, LoadedBlock block, List<NodeId> holders, long holdersVersion)
       implements LeaderRequest {}
+
+  /** Says that one partition of a merge's table is on disk. */
+  record RecordMerge(long table, List<Part> parts, Statistics statistics)
+      implements LeaderRequest {}
+
+  record FailMerge(long table, String reason) implements LeaderRequest {}
 
   record FindLoad(Caller caller, long load) implements LeaderRequest {}
 
@@ -70,7 +71,12 @@ public sealed interface LeaderRequest {
   record DropViews(Caller caller, String requestId, String dataset, Optional<Long> id)
       implements LeaderRequest {}
 
-  record LocateRelation(String dataset, String relation) implements LeaderRequest {}
+  record LocateRelation(String dataset, String relation, Optional<String> numbering)
+      implements LeaderRequest {}
+
+  record BeginBackup(Caller caller, String requestId, String dataset) implements LeaderRequest {}
+
+  record EndBackup(Caller caller, String requestId) implements LeaderRequest {}
 
   /** Drops one relation, or else the whole data set. */
   record Drop(Caller caller, String requestId, String dataset, Optional<String> relation)

@@ -89,6 +89,13 @@ final class ActiveQuery {
     return submission.query();
   }
 
+  /** What others who wait for it are told. */
+  String title() {
+    return submission.isClustering()
+        ? "the " + submission.request().programName()
+        : "query " + id();
+  }
+
   String analyst() {
     return submission.caller().analyst();
   }

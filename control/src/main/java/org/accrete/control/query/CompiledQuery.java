@@ -8,6 +8,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.accrete.compiler.Compiler;
+import org.accrete.compiler.planner.ClusteringPlanner;
+import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.Planner;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.program.Relation;
@@ -67,6 +71,15 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
           supplied.put(name, blocks.stream().map(b -> decode(relation, b, symbols)).toList());
         });
     return new CompiledQuery(program, supplied);
+  }
+
+  /** Asks the planner, which can take a while. */
+  NextAction next(QueryRequest request, PlanningContext context) {
+    if (!request.clusterKeys().isEmpty()) {
+      return ClusteringPlanner.next(request.clusterKeys(), context);
+    }
+    NextAction next = Planner.next(program, context);
+    return request.saveAs().isPresent() ? ClusteringPlanner.beforeSaving(next, context) : next;
   }
 
   /** About what this takes on the leader's heap. */

@@ -11,6 +11,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.UncopiedStage;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.StagePlan;
@@ -65,12 +66,23 @@ final class CopyPolicy {
     if (!tables.isEmpty()
         && plan.hasUniqueFixpoint()
         && !plan.recursive()
-        && run.submission.request().clusterKeys().isEmpty()
+        && !makesStoredRelations(run, stage)
         && ServiceClass.scannedRows(plan) > context.thresholds().largeRows()
         && state.bytesOf(stage) < 4 * WorkingState.SMALL_BYTES
         && !hasManyRecoveries(stage)) {
       workingState.put(UncopiedStage.of(stage, tables));
     }
+  }
+
+  /** A query that saves its outputs ends by clustering them. */
+  private boolean makesStoredRelations(ActiveQuery run, RunningStage stage) {
+    return run.submission.isClustering()
+        || (run.submission.request().saveAs().isPresent()
+            && state
+                .get(SnapshotWatermark.class, run.id())
+                .tables()
+                .values()
+                .containsAll(stage.inputs()));
   }
 
   void sealed(RunningStage stage) {

@@ -18,8 +18,10 @@ import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.TablePin;
 import org.accrete.control.state.UncopiedStage;
 
 /**
@@ -73,6 +75,8 @@ final class LostTableHandler {
     }
     state.all(DatasetEntry.class).forEach(dataset -> dataset.tables().forEach(lost::remove));
     state.all(LoadEntry.class).forEach(load -> load.tables().forEach(lost::remove));
+    state.all(TablePin.class).forEach(pin -> pin.tables().forEach(lost::remove));
+    state.all(Rewrite.class).forEach(rewrite -> rewrite.tables().forEach(lost::remove));
     state
         .all(QueryOutcome.class)
         .forEach(outcome -> outcome.answers().values().forEach(lost::remove));

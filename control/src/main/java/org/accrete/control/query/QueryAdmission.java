@@ -29,6 +29,7 @@ final class QueryAdmission {
   /** Beyond those, so many analysts may each have one heavy query running. */
   private static final int MOST_HEAVY_ANALYSTS = 12;
 
+  private static final int MOST_HEAVY_CLUSTERINGS = 3;
   private static final int MOST_LIGHT = 12;
   private static final int MOST_RUNNING = 32;
 
@@ -55,6 +56,9 @@ final class QueryAdmission {
   static boolean admit(
       ActiveQuery run, StagePlan stage, Collection<ActiveQuery> runs, long nowMillis) {
     boolean heavyStage = run.requeued || ServiceClass.isHeavy(stage);
+    if (run.submission.isClustering()) {
+      return admitClustering(run, heavyStage, runs);
+    }
     if (run.admitted
         && (!heavyStage
             || run.heavy
@@ -62,7 +66,9 @@ final class QueryAdmission {
       return true;
     }
     List<ActiveQuery> others =
-        runs.stream().filter(other -> other.admitted && other != run).toList();
+        runs.stream()
+            .filter(other -> other.admitted && other != run && !other.submission.isClustering())
+            .toList();
     List<ActiveQuery> heavy =
         others.stream().filter(other -> ServiceClass.isHeavy(other, nowMillis)).toList();
     long own = others.stream().filter(other -> other.analyst().equals(run.analyst())).count();
@@ -80,9 +86,28 @@ final class QueryAdmission {
     return run.admitted;
   }
 
+  /** Loads have places of their own, since a query may hold its place for hours. */
+  private static boolean admitClustering(
+      ActiveQuery run, boolean heavy, Collection<ActiveQuery> runs) {
+    List<ActiveQuery> alike =
+        runs.stream()
+            .filter(other -> other != run && other.submission.isClustering())
+            .filter(other -> other.admitted && other.heavy == heavy)
+            .toList();
+    run.admitted = alike.size() < (heavy ? MOST_HEAVY_CLUSTERINGS : MOST_LIGHT);
+    run.heavy = run.admitted && heavy;
+    return run.admitted;
+  }
+
   /** Gives a query that was let in as a small one a place for heavy ones, if there is one. */
   static boolean takeHeavyPlace(ActiveQuery run, Collection<ActiveQuery> runs) {
-    run.heavy = hasHeavyPlace(run, runs.stream().filter(other -> other.heavy).toList());
+    run.heavy =
+        run.submission.isClustering()
+            || hasHeavyPlace(
+                run,
+                runs.stream()
+                    .filter(other -> other.heavy && !other.submission.isClustering())
+                    .toList());
     return run.heavy;
   }
 

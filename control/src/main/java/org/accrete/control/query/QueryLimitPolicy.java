@@ -36,7 +36,9 @@ final class QueryLimitPolicy {
 
   static long timeLimitMillis(SubmissionEntry submission, ClusterPolicy policy) {
     long asked = submission.request().timeLimitMillis();
-    if (asked <= 0) {
+    if (submission.isClustering()) {
+      return Long.MAX_VALUE;
+    } else if (asked <= 0) {
       return policy.maxTimeMillis();
     }
     return submission.caller().operator() ? asked : Math.min(asked, policy.maxTimeMillis());
@@ -46,7 +48,9 @@ final class QueryLimitPolicy {
     long asked = submission.request().quotaBytes();
     long wanted = asked > 0 ? asked : StageQuota.defaultBytes(plan.inputs(), state.members());
     long ceiling = state.policy().maxQuotaBytes();
-    return ceiling == 0 || (asked > 0 && submission.caller().operator())
+    return ceiling == 0
+            || submission.isClustering()
+            || (asked > 0 && submission.caller().operator())
         ? wanted
         : Math.min(wanted, ceiling);
   }

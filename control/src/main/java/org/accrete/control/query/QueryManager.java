@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.IfMatch;
 import org.accrete.control.api.QueryReport;
@@ -24,7 +25,6 @@ import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.Page;
 import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RequestReceipt;
@@ -155,13 +155,17 @@ public final class QueryManager implements ClusteringQueries {
   }
 
   @Override
-  public long startClustering(LoadEntry load) {
-    QueryRequest request = QueryRequest.clustering(load.request());
+  public long startClustering(Caller owner, String title, List<Job> jobs) {
     Map<String, List<Long>> stored = new TreeMap<>();
-    load.tables().forEach(table -> stored.put(load.relationOf(table), List.of(table)));
-    stored.keySet().retainAll(request.clusterKeys().keySet());
+    Map<String, Integer> keys = new TreeMap<>();
+    for (Job job : jobs) {
+      stored.put(job.relation(), job.tables());
+      stored.put(ClusteringPlanner.restOf(job.relation()), job.rest());
+      keys.put(job.relation(), job.key().orElse(ClusteringPlanner.DEFAULT_KEY));
+    }
+    QueryRequest request = QueryRequest.clustering(title, keys);
     return add(
-        load.caller(),
+        owner,
         request,
         CompiledQuery.of(request),
         stored,
@@ -171,10 +175,10 @@ public final class QueryManager implements ClusteringQueries {
   }
 
   @Override
-  public void stopClustering(LoadEntry load) {
+  public void stopClustering(long query) {
     queryScheduler
-        .find(load.query())
-        .ifPresent(run -> queryScheduler.stop(run, QueryState.CANCELLED, "its load was given up"));
+        .find(query)
+        .ifPresent(run -> queryScheduler.stop(run, QueryState.CANCELLED, "it was given up"));
   }
 
   public DeferredReply explain(Caller caller, QueryRequest request) {
@@ -284,7 +288,8 @@ public final class QueryManager implements ClusteringQueries {
       SaveTarget target,
       List<String> notes,
       long atMillis) {
-    long query = workingState.issueQuery();
+    long query =
+        request.clusterKeys().isEmpty() ? workingState.issueQuery() : -workingState.issueTables(1);
     queryScheduler.add(
         new SubmissionEntry(
             query,

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlanningContext;
@@ -282,7 +281,7 @@ final class QueryScheduler {
       CompiledQuery compiled = run.compiled.resultNow();
       PlanningContext planningContext =
           planningContext(compiled, run.submission.stored(), state.get(SealedWork.class, run.id()));
-      Map<String, Integer> keys = run.submission.request().clusterKeys();
+
       run.pendingPlan =
           new ActiveQuery.PendingPlan(
               planningContext,
@@ -290,10 +289,7 @@ final class QueryScheduler {
                   .planningPool()
                   .submit(
                       run.analyst(),
-                      () ->
-                          keys.isEmpty()
-                              ? Planner.next(compiled.program(), planningContext)
-                              : ClusteringPlanner.next(keys, planningContext)),
+                      () -> compiled.next(run.submission.request(), planningContext)),
               workingState.millis());
     } else if (awaited.isDone() && pendingPlan != null) {
       switch (pendingPlan.next().resultNow()) {

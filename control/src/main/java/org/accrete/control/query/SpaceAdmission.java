@@ -84,7 +84,14 @@ final class SpaceAdmission {
             .filter(
                 other -> other.space.running || (other.id() < run.id() && hasPriority.test(other)))
             .toList();
-    List<ActiveQuery> rivals = ahead.stream().filter(hasPriority).toList();
+    // Clustering streams its rows to the disk, so it competes for no memory.
+    List<ActiveQuery> rivals =
+        ahead.stream()
+            .filter(hasPriority)
+            .filter(other ->
+                own.yieldedTo.contains(other.id())
+                    || !(run.submission.isClustering() || other.submission.isClustering()))
+            .toList();
     long disk = own.diskClaim + ahead.stream().mapToLong(other -> other.space.diskClaim).sum();
     long memory = own.memoryClaim + rivals.stream().mapToLong(each -> each.space.memoryClaim).sum();
     boolean fits =
@@ -94,12 +101,12 @@ final class SpaceAdmission {
     return fits || ahead.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            ("it needs about %s of disk and %s of memory on each node, and waits for query %d to"
+            ("it needs about %s of disk and %s of memory on each node, and waits for %s to"
                     + " make room")
                 .formatted(
                     space.perNode(own.diskClaim),
                     space.perNode(own.memoryClaim),
-                    ahead.getLast().id()));
+                    ahead.getLast().title()));
   }
 
   private static boolean isSmall(QuerySpace query, ClusterSpace space) {

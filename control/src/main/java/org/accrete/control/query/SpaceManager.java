@@ -281,7 +281,10 @@ final class SpaceManager {
    * spill if that is all that makes the memory short.
    */
   private List<ActiveQuery> rivalsForMemory(ClusterSpace space) {
-    Predicate<ActiveQuery> counts = SpaceAdmission.ofOverdueAnalyst(runs, space).negate();
+    Predicate<ActiveQuery> counts =
+        SpaceAdmission.ofOverdueAnalyst(runs, space)
+            .or(run -> run.submission.isClustering())
+            .negate();
     long all = runs.stream().filter(counts).mapToLong(run -> run.space.stateBytes).sum();
     return all > space.fullMemoryBytes()
         ? oldestFirst(counts.and(run -> run.space.stateBytes > space.memoryBytes() / LARGE_DIVISOR))

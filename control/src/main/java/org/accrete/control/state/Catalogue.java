@@ -1,12 +1,15 @@
 package org.accrete.control.state;
 
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.Recipe;
@@ -199,6 +202,14 @@ public final class Catalogue {
         .flatMap(found -> found.table().span())
         .map(Table.Span::relation)
         .orElse(table);
+  }
+
+  /** What is cached of the relations that have these segments. */
+  public List<CachedIndex> cachedFrom(List<Long> segments) {
+    Set<Long> sources = segments.stream().map(this::sourceOf).collect(Collectors.toSet());
+    return all(CachedIndex.class).stream()
+        .filter(cached -> !Collections.disjoint(cached.sources(), sources))
+        .toList();
   }
 
   /** The tables that now hold the relations of which a cached table is made. */

@@ -22,6 +22,8 @@ public sealed interface CatalogueEntry
         LoadedBlock,
         TableDescription,
         DatasetEntry,
+        Rewrite,
+        TablePin,
         RecipeEntry,
         SettingVersion,
         StagedRecipe,

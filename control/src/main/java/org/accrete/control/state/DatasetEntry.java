@@ -32,27 +32,54 @@ public record DatasetEntry(
     @Tag(8) long lastViewDrop)
     implements CatalogueEntry {
   /**
-   * A relation, with one table for its first load and one for each append.
+   * A relation.
    *
+   * @param tables its segments, oldest first. A load adds one, and a {@link Rewrite} joins some.
    * @param created the version at which it was loaded, saved or replaced. Since then it has only
    *     gained rows. If it was saved, its {@link RecipeEntry} has this number.
    * @param version that at which its rows last changed
+   * @param loadedRows how many rows it was given, repeats included
+   * @param clusterBy the column that its owner chose as its key, if any
+   * @param wasComputed whether a stage made its first table, in a format that kept no recipes
    */
   public record StoredRelation(
       @Tag(1) RelationSchema schema,
       @Tag(2) List<Long> tables,
       @Tag(3) long created,
-      @Tag(4) long version) {
+      @Tag(4) long version,
+      @Tag(5) long loadedRows,
+      @Tag(6) Optional<Integer> clusterBy,
+      @Tag(7) boolean wasComputed) {
+    public StoredRelation(RelationSchema schema, List<Long> tables, long created, long version) {
+      this(schema, tables, created, version, 0, Optional.empty(), false);
+    }
+
     public String name() {
       return schema.relation();
     }
 
     public StoredRelation withoutRecipe() {
-      return new StoredRelation(schema, tables, 0, version);
+      return new StoredRelation(schema, tables, 0, version, loadedRows, clusterBy, wasComputed);
     }
 
     public StoredRelation createdAt(long next) {
-      return new StoredRelation(schema, tables, next, next);
+      return new StoredRelation(schema, tables, next, next, loadedRows, clusterBy, wasComputed);
+    }
+
+    /** The same rows, in other tables. */
+    public StoredRelation in(List<Long> segments) {
+      return new StoredRelation(
+          schema, segments, created, version, loadedRows, clusterBy, wasComputed);
+    }
+
+    public StoredRelation grownBy(long rows, long next) {
+      return new StoredRelation(
+          schema, tables, created, next, loadedRows + rows, clusterBy, wasComputed);
+    }
+
+    public StoredRelation clusteredBy(int column) {
+      return new StoredRelation(
+          schema, tables, created, version, loadedRows, Optional.of(column), wasComputed);
     }
   }
 
@@ -66,6 +93,13 @@ public record DatasetEntry(
   public DatasetEntry with(List<StoredRelation> all, long next) {
     return new DatasetEntry(
         name, owner, List.copyOf(all), created, next, lastDrop, simulation, lastViewDrop);
+  }
+
+  /** The same version, in which a relation of the same rows takes the place of its namesake. */
+  public DatasetEntry withRewritten(StoredRelation same) {
+    return with(
+        relations.stream().map(each -> each.name().equals(same.name()) ? same : each).toList(),
+        version);
   }
 
   public DatasetEntry recording(Optional<SimulationRecord> run) {

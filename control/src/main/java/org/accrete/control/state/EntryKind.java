@@ -35,6 +35,10 @@ public enum EntryKind {
   DESCRIPTION(TableDescription.class, false),
   @Tag(10)
   DATASET(DatasetEntry.class, false),
+  @Tag(80)
+  REWRITE(Rewrite.class, true),
+  @Tag(81)
+  PIN(TablePin.class, false),
   @Tag(11)
   CACHED_INDEX(CachedIndex.class, false),
   @Tag(12)

@@ -1,7 +1,6 @@
 package org.accrete.control.state;
 
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
@@ -14,6 +13,7 @@ import org.accrete.core.wire.Tag;
  * @param query the one that clusters its relations, or 0 until there is one
  * @param resources what it had cost when it was committed, and then in the end
  * @param copying whether it is committed, and its last copies are still being counted
+ * @param keepsBlocks whether its clustering has failed, so that its blocks are stored as they are
  */
 @Tag(7)
 public record LoadEntry(
@@ -23,7 +23,8 @@ public record LoadEntry(
     @Tag(4) Phase phase,
     @Tag(5) long query,
     @Tag(10) ResourceUsage resources,
-    @Tag(11) boolean copying)
+    @Tag(11) boolean copying,
+    @Tag(12) boolean keepsBlocks)
     implements CatalogueEntry {
   /** A load only goes forward through these. */
   public enum Phase {
@@ -39,11 +40,12 @@ public record LoadEntry(
   }
 
   public LoadEntry in(Phase next) {
-    return new LoadEntry(id, caller, request, next, query, resources, copying);
+    return new LoadEntry(id, caller, request, next, query, resources, copying, keepsBlocks);
   }
 
   public LoadEntry committed(ResourceUsage cost, boolean stillCopying) {
-    return new LoadEntry(id, caller, request, Phase.COMMITTED, query, cost, stillCopying);
+    return new LoadEntry(
+        id, caller, request, Phase.COMMITTED, query, cost, stillCopying, keepsBlocks);
   }
 
   /** Whether the nodes charge it for what they use. */
@@ -52,7 +54,11 @@ public record LoadEntry(
   }
 
   public LoadEntry clusteredBy(long newQuery) {
-    return new LoadEntry(id, caller, request, phase, newQuery, resources, copying);
+    return new LoadEntry(id, caller, request, phase, newQuery, resources, copying, keepsBlocks);
+  }
+
+  public LoadEntry keepingBlocks() {
+    return new LoadEntry(id, caller, request, phase, 0, resources, copying, true);
   }
 
   public String relationOf(long table) {
@@ -64,8 +70,7 @@ public record LoadEntry(
    * client can replace a block that is lost.
    */
   public List<Long> stagedTables() {
-    Set<String> clustered = request.repeatable() ? request.clusterKeys().keySet() : Set.of();
-    return tables().stream().filter(table -> clustered.contains(relationOf(table))).toList();
+    return request.repeatable() && !keepsBlocks ? tables() : List.of();
   }
 
   public List<Long> tables() {

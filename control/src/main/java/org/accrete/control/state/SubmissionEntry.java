@@ -28,6 +28,11 @@ public record SubmissionEntry(
     @Tag(9) List<String> notes)
     implements CatalogueEntry {
 
+  /** Whether the leader runs it to cluster stored rows. Its id is negative, and no user sees it. */
+  public boolean isClustering() {
+    return !request.clusterKeys().isEmpty();
+  }
+
   public List<Long> storedTables() {
     return stored.values().stream().flatMap(List::stream).toList();
   }

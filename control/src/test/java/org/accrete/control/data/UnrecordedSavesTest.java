@@ -105,10 +105,13 @@ class UnrecordedSavesTest {
   private List<String> staleAfterLoad(
       DatasetEntry box, int relation, Optional<SimulationLoad> origin) {
     workingState.put(box);
+    OlderFormats.upgrade(workingState);
     List<RelationSchema> appended = List.of(relations.get(relation).schema());
 
     UnrecordedSaves.outdate(
-        workingState, box, new LoadRequest("id", "box", appended, true, List.of(), false, origin));
+        workingState,
+        workingState.state().find(DatasetEntry.class, "box").orElseThrow(),
+        new LoadRequest("id", "box", appended, true, List.of(), false, origin, Map.of()));
     Staleness staleness = new Staleness(workingState.state());
     return relations.stream()
         .map(DatasetEntry.StoredRelation::name)

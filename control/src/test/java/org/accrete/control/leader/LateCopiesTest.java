@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.Origin;
@@ -310,6 +309,7 @@ class LateCopiesTest extends QueryScenario {
   void aLoadThatFailedSaysWhyToARepeatedCommit() {
     long load = cluster.beginLoad("web", false);
     cluster.putBlock(load, 0, 10);
+    cluster.clusters = false;
     cluster.lacking.add(load);
     cluster.unavailable.add(load);
     LeaderRequest commit = new LeaderRequest.CommitLoad(ADA, load, 1);
@@ -353,8 +353,7 @@ class LateCopiesTest extends QueryScenario {
     cluster.pass(70_000);
 
     LeaderRequest copy =
-        new LeaderRequest.PlaceBlock(
-            ADA, load, "edge", 0, BlockOrigin.UNKNOWN, LeaderFixture.EDGE.types(), 1);
+        new LeaderRequest.PlaceBlock(ADA, load, "edge", 0, LeaderFixture.EDGE.types(), 1);
     assertEquals(Refusal.Kind.UNAVAILABLE, cluster.refusal(copy).kind());
   }
 

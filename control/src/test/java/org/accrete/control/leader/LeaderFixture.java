@@ -25,7 +25,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlannerThresholds;
-import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Origin;
@@ -45,6 +44,7 @@ import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CommittedState;
+import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.Member;
@@ -54,6 +54,7 @@ import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.Source;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.storage.DurablePart;
@@ -79,6 +80,9 @@ final class LeaderFixture implements Consensus {
 
   /** Whether the log commits anything. */
   boolean quorum = true;
+
+  /** Whether the engine finishes, at once, the stages that cluster loaded rows. */
+  boolean clusters = true;
 
   /** The tables that the nodes report that they lack, and that no node has. */
   final Set<Long> lacking = new TreeSet<>();
@@ -320,6 +324,7 @@ final class LeaderFixture implements Consensus {
       }
       report();
       leader.step();
+      sealClusterings();
     }
   }
 
@@ -346,23 +351,29 @@ final class LeaderFixture implements Consensus {
   }
 
   long beginLoad(String dataset, boolean append) {
-    LoadRequest load = new LoadRequest("load" + ++serial, dataset, List.of(EDGE), append);
+    // By the second column, so that a query which follows the edges needs an index.
+    LoadRequest load =
+        new LoadRequest(
+            "load" + ++serial,
+            dataset,
+            List.of(EDGE),
+            append,
+            List.of("to"),
+            false,
+            Optional.empty(),
+            Map.of());
     return ask(new LeaderRequest.BeginLoad(ADA, load), LeaderReply.Begun.class).load();
   }
 
   /** Stores a block, unless the leader has it already. */
   void putBlock(long load, int block, long rows) {
-    putBlock(load, block, BlockOrigin.UNKNOWN, rows);
+    putBlock(load, block, Statistics.counted(rows));
   }
 
-  void putBlock(long load, int block, BlockOrigin origin, long rows) {
-    putBlock(load, block, origin, Statistics.counted(rows));
-  }
-
-  void putBlock(long load, int block, BlockOrigin origin, Statistics statistics) {
+  void putBlock(long load, int block, Statistics statistics) {
     long rows = statistics.rows();
     LeaderRequest place =
-        new LeaderRequest.PlaceBlock(ADA, load, "edge", block, origin, EDGE.types(), rows);
+        new LeaderRequest.PlaceBlock(ADA, load, "edge", block, EDGE.types(), rows);
     if (ask(place, LeaderReply.class) instanceof LeaderReply.BlockPlacement placement) {
       Part part = new Part(placement.table(), placement.partition(), block, rows, partBytes, 0);
       List<NodeId> holders =
@@ -383,7 +394,35 @@ final class LeaderFixture implements Consensus {
     long load = beginLoad(dataset, false);
     putBlock(load, 0, rows);
     ask(new LeaderRequest.CommitLoad(ADA, load, 1), LeaderReply.Datasets.class);
-    return load;
+    return segmentsOf(dataset).getFirst();
+  }
+
+  List<Long> segmentsOf(String dataset) {
+    return state().find(DatasetEntry.class, dataset).orElseThrow().tables();
+  }
+
+  /** Each input becomes a table with the same statistics. */
+  private void sealClusterings() {
+    for (RunningStage stage : state().all(RunningStage.class)) {
+      if (clusters && stage.query() < 0) {
+        Map<Integer, StageDecisions.WrittenTable> tables = new TreeMap<>();
+        for (int store = 0; store < stage.plan().stores().size(); store++) {
+          Source.Scan scan = (Source.Scan) stage.plan().pipelines().get(store).source();
+          Statistics rows =
+              stage.plan().inputs().stream()
+                  .filter(input -> input.id() == scan.table())
+                  .flatMap(input -> input.segments().stream())
+                  .map(segment -> state().table(segment).statistics())
+                  .reduce(Statistics::plus)
+                  .orElseThrow();
+          var written =
+              Objects.requireNonNull(written(stage, stage.id(), rows.rows(), _ -> true).get(store));
+          tables.put(store, new StageDecisions.WrittenTable(written.parts(), rows));
+        }
+        long epoch = state().epoch().number();
+        leader.decide(engine -> engine.sealed(stage.id(), epoch, tables, Set.of()));
+      }
+    }
   }
 
   QueryReport status(long query) {

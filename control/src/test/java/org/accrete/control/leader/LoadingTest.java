@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
@@ -24,6 +23,7 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.NodeIdentity;
+import org.accrete.control.state.RunningStage;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
@@ -52,7 +52,7 @@ class LoadingTest {
     List<Type> types = List.of(Type.NUMBER, Type.NUMBER);
     LeaderReply.BlockPlacement placement =
         cluster.ask(
-            new LeaderRequest.PlaceBlock(ADA, load, "edge", 0, BlockOrigin.UNKNOWN, types, 1),
+            new LeaderRequest.PlaceBlock(ADA, load, "edge", 0, types, 1),
             LeaderReply.BlockPlacement.class);
     Part part = new Part(placement.table(), placement.partition(), 0, 1, 100, 0);
     List<NodeId> holders =
@@ -80,43 +80,41 @@ class LoadingTest {
   }
 
   @Test
-  void neighbouringSplitsStayTogetherAsFarAsBalanceAllows() {
+  void blocksSpreadThoughOneNodeTakesThemAll() {
     long load = cluster.beginLoad("sky", false);
-    for (int turn = 0; turn < 80; turn++) {
-      int split = turn % 4 * 20 + turn / 4;
-      cluster.putBlock(load, split, new BlockOrigin(split, 80), split < 20 ? 300 : 100);
+    IntStream.range(0, 80).forEach(block -> cluster.putBlock(load, 4 * block, 1));
+    int[] blocks = new int[4];
+    for (LoadedBlock block : cluster.state().all(LoadedBlock.class)) {
+      blocks[cluster.state().view().partitionOf(block.part())]++;
     }
-    commit(load, 80);
-    List<Part> parts = cluster.state().parts(load);
-    long[] rows = new long[4];
-    parts.forEach(part -> rows[cluster.state().view().partitionOf(part)] += part.rows());
-    assertTrue(LongStream.of(rows).allMatch(each -> each <= 3_600), Arrays.toString(rows));
-    long breaks =
-        IntStream.range(1, 80)
-            .filter(at -> parts.get(at).partitionAmong(4) != parts.get(at - 1).partitionAmong(4))
-            .count();
-    assertTrue(breaks <= 16, breaks + " breaks");
+    Arrays.sort(blocks);
+    assertEquals("[16, 17, 17, 30]", Arrays.toString(blocks));
   }
 
   @Test
-  void blocksSpreadEvenlyThoughOneNodeTakesThemAll() {
+  void aLoadWhoseClusteringFailsKeepsItsBlocksAndIsClusteredLater() {
     long load = cluster.beginLoad("sky", false);
-    IntStream.range(0, 8).forEach(block -> cluster.putBlock(load, 4 * block, 1));
-    commit(load, 8);
-    assertEquals(
-        List.of(0, 0, 1, 1, 2, 2, 3, 3),
-        cluster.state().parts(load).stream()
-            .map(cluster.state().view()::partitionOf)
-            .sorted()
-            .toList());
+    cluster.putBlock(load, 0, 100);
+    cluster.clusters = false;
+    var reply = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 1));
+    cluster.send(new LeaderRequest.Cancel(ADA, cluster.state().get(LoadEntry.class, load).query()));
+
+    assertInstanceOf(LeaderReply.Datasets.class, reply.get().orElseThrow());
+    assertEquals(List.of(load), cluster.segmentsOf("sky"));
+    assertTrue(cluster.state().isIrreplaceable(load));
+    cluster.clusters = true;
+    cluster.pass(1_000);
+    assertEquals(List.of("to"), datasets().getFirst().relations().getFirst().layout().key());
   }
 
   @Test
   void aLoadIsAcknowledgedOnlyOnceTwoHostsVouchForIt() {
     long load = cluster.beginLoad("sky", false);
     cluster.putBlock(load, 0, 100);
-    cluster.lacking.add(load);
+    cluster.clusters = false;
     var reply = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 1));
+    cluster.lacking.add(cluster.state().all(RunningStage.class).getFirst().id());
+    cluster.clusters = true;
     cluster.pass(5_000);
     assertEquals(Optional.empty(), reply.get());
     assertEquals(List.of(), datasets());
@@ -140,6 +138,7 @@ class LoadingTest {
   void aLoadThatLostABlockFailsAndLeavesNothing() {
     long load = cluster.beginLoad("sky", false);
     cluster.putBlock(load, 0, 100);
+    cluster.clusters = false;
     cluster.unavailable.add(load);
     var reply = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 1));
     cluster.pass(30_000);
@@ -204,12 +203,15 @@ class LoadingTest {
             .toList();
     Statistics statistics = new Statistics(1 << 20, 0, List.of(), sample);
     List<Integer> kept = new ArrayList<>();
+    // No compaction begins while copies are missing.
+    cluster.coldReplicasLag = true;
 
     for (int append = 0; append < 40; append++) {
       long load = cluster.beginLoad("sky", append > 0);
-      cluster.putBlock(load, 0, BlockOrigin.UNKNOWN, statistics);
+      cluster.putBlock(load, 0, statistics);
       commit(load, 1);
-      kept.add(cluster.state().table(load).statistics().sample().size());
+      kept.add(
+          cluster.state().table(cluster.segmentsOf("sky").getLast()).statistics().sample().size());
     }
 
     assertEquals(4096, kept.getFirst());
@@ -220,7 +222,7 @@ class LoadingTest {
   void aLoadThatIsShortOfRoomOnlyForOthersOpenLoadsIsToldToWait() {
     long load = cluster.beginLoad("sky", false);
     Statistics wide = new Statistics(1, 0, Collections.nCopies(150_000, new byte[1]), List.of());
-    cluster.putBlock(load, 0, BlockOrigin.UNKNOWN, wide);
+    cluster.putBlock(load, 0, wide);
     LeaderRequest his =
         new LeaderRequest.BeginLoad(
             BOB, new LoadRequest("his", "other", List.of(LeaderFixture.EDGE), false));
@@ -235,10 +237,9 @@ class LoadingTest {
     long load = cluster.beginLoad("sky", false);
     // As much as 100,000 ordinary blocks take.
     Statistics wide = new Statistics(1, 0, Collections.nCopies(100_000, new byte[1]), List.of());
-    cluster.putBlock(load, 0, BlockOrigin.UNKNOWN, wide);
+    cluster.putBlock(load, 0, wide);
     LeaderRequest next =
-        new LeaderRequest.PlaceBlock(
-            ADA, load, "edge", 1, BlockOrigin.UNKNOWN, LeaderFixture.EDGE.types(), 1);
+        new LeaderRequest.PlaceBlock(ADA, load, "edge", 1, LeaderFixture.EDGE.types(), 1);
 
     assertTrue(cluster.refusal(next).message().contains("your share"));
     LoadRequest another = new LoadRequest("his", "other", List.of(LeaderFixture.EDGE), false);

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
@@ -22,7 +23,6 @@ import org.accrete.control.state.FixedPartitions;
 import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.ReplicaSet;
-import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.plan.Route;
@@ -57,12 +57,11 @@ class RepartitioningTest extends QueryScenario {
   @Test
   void aClusteredRelationWithNoRowsIsNoCachedIndex() {
     LoadRequest request =
-        new LoadRequest("r", "sea", List.of(EDGE), false, List.of("from"), false, Optional.empty());
+        new LoadRequest(
+            "r", "sea", List.of(EDGE), false, List.of("from"), false, Optional.empty(), Map.of());
     long load =
         cluster.ask(new LeaderRequest.BeginLoad(ADA, request), LeaderReply.Begun.class).load();
     var commit = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 0));
-    cluster.pass(1_000);
-    seal(cluster.state().all(RunningStage.class).getFirst());
     cluster.pass(1_000);
     assertTrue(commit.get().orElseThrow() instanceof LeaderReply.Datasets);
     assertEquals(List.of(), cluster.state().all(CachedIndex.class));
@@ -71,6 +70,7 @@ class RepartitioningTest extends QueryScenario {
   @Test
   void aTableThatIsAlsoListedAsAnIndexOutlivesRepartitioning() {
     cluster.partitions = 0;
+    cluster.clusters = false;
     takeOverAfter(
         List.of(new CachedIndex("kept:", edges, List.of(), true)),
         List.of(new FixedPartitions(4).key()));

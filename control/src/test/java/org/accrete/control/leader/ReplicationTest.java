@@ -19,6 +19,7 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.RunningStage;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.storage.DiskUsage;
 import org.junit.jupiter.api.Test;
@@ -39,10 +40,14 @@ class ReplicationTest extends QueryScenario {
   }
 
   @Test
-  void anOpenLoadIsIrreplaceableUntilItIsAborted() {
+  void aLoadsTableIsIrreplaceableFromItsFirstPartUntilTheLoadIsAborted() {
     long load = cluster.beginLoad("more", false);
-    assertTrue(cluster.state().isIrreplaceable(load));
-
+    cluster.putBlock(load, 0, 1);
+    cluster.clusters = false;
+    cluster.send(new LeaderRequest.CloseLoad(ADA, load, 1));
+    cluster.pass(1_000);
+    assertTrue(
+        cluster.state().isIrreplaceable(cluster.state().all(RunningStage.class).getFirst().id()));
     cluster.ask(new LeaderRequest.AbortLoad(ADA, load), LeaderReply.Done.class);
     cluster.pass(1_000);
     assertEquals(storedTables(), irreplaceableTables());

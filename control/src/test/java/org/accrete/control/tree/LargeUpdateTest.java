@@ -53,7 +53,14 @@ class LargeUpdateTest {
     for (int id = 0; id < 70; id++) {
       entries.add(
           new LoadEntry(
-              id, Caller.OPERATOR, load, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE, false));
+              id,
+              Caller.OPERATOR,
+              load,
+              LoadEntry.Phase.OPEN,
+              0,
+              ResourceUsage.NONE,
+              false,
+              false));
     }
     at(Members.id(0))
         .update(

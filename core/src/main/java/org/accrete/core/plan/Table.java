@@ -3,10 +3,10 @@ package org.accrete.core.plan;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.Type;
 import org.accrete.core.table.Statistics;
+import org.accrete.core.wire.RetiredTags;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -19,11 +19,12 @@ import org.accrete.core.wire.Tag;
  * @param key the columns by which a partition can be probed; empty for a load's blocks
  * @param derivation how a stage made it. It means nothing once the table belongs to a data set or
  *     an answer, which outlive the build that wrote it.
- * @param zerosNormalized false for a table of format 3 or earlier, which may hold -0.0
  * @param span present if it is a segment of a stored relation
  * @param united the ids of the tables of which it is the union, if it is one
- * @param inRuns false for a table of format 4 or earlier, whose files can only be scanned
+ * @param inRuns false for a table of format 4 or earlier, whose files can only be scanned, and may
+ *     hold -0.0
  */
+@RetiredTags(7)
 public record Table(
     @Tag(1) long id,
     @Tag(2) List<Type> types,
@@ -31,7 +32,6 @@ public record Table(
     @Tag(4) List<Integer> key,
     @Tag(5) Statistics statistics,
     @Tag(value = 6, buildSpecific = true) Optional<Derivation> derivation,
-    @Tag(7) boolean zerosNormalized,
     @Tag(8) Optional<Span> span,
     @Tag(9) List<Long> united,
     @Tag(10) boolean inRuns) {
@@ -51,17 +51,7 @@ public record Table(
 
   /** A table that no stage made. */
   public Table(long id, List<Type> types, Route route, List<Integer> key, Statistics statistics) {
-    this(
-        id,
-        types,
-        route,
-        key,
-        statistics,
-        Optional.empty(),
-        true,
-        Optional.empty(),
-        List.of(),
-        true);
+    this(id, types, route, key, statistics, Optional.empty(), Optional.empty(), List.of(), true);
   }
 
   /** The table that a store becomes when it is sealed. */
@@ -93,7 +83,6 @@ public record Table(
                 .reduce(Statistics::plus)
                 .orElseThrow(),
             Optional.empty(),
-            tables.stream().allMatch(Table::zerosNormalized),
             Optional.empty(),
             ids,
             tables.stream().allMatch(Table::inRuns));
@@ -112,6 +101,12 @@ public record Table(
     return tables.stream().flatMap(table -> table.segments().stream()).distinct().toList();
   }
 
+  /** Whether it is routed by its very key, as a stored relation should be. */
+  public boolean isClustered() {
+    return (route instanceof Route.Hashed hashed && hashed.key().equals(key))
+        || (route instanceof Route.Sliced sliced && sliced.key().equals(key));
+  }
+
   public boolean hasLayoutOf(Table other) {
     return route.equals(other.route) && key.equals(other.key);
   }
@@ -122,38 +117,19 @@ public record Table(
   }
 
   public Table madeBy(Derivation how) {
-    return new Table(
-        id, types, route, key, statistics, Optional.of(how), zerosNormalized, span, united, inRuns);
+    return new Table(id, types, route, key, statistics, Optional.of(how), span, united, inRuns);
   }
 
   /** The same rows, as a segment of a stored relation. */
   public Table spanning(Span versions) {
     return new Table(
-        id,
-        types,
-        route,
-        key,
-        statistics,
-        Optional.empty(),
-        zerosNormalized,
-        Optional.of(versions),
-        united,
-        inRuns);
+        id, types, route, key, statistics, Optional.empty(), Optional.of(versions), united, inRuns);
   }
 
   /** The same rows, without the promise that each lies where the route would send it. */
   public Table unrouted() {
     return new Table(
-        id,
-        types,
-        new Route.Anywhere(),
-        key,
-        statistics,
-        derivation,
-        zerosNormalized,
-        span,
-        united,
-        inRuns);
+        id, types, new Route.Anywhere(), key, statistics, derivation, span, united, inRuns);
   }
 
   /** The same rows, as if they were a load's blocks: they can only be scanned, and may repeat. */
@@ -165,25 +141,13 @@ public record Table(
         List.of(),
         statistics,
         Optional.empty(),
-        zerosNormalized,
         span,
         united,
         inRuns);
   }
 
-  /** If so, it must be read {@link #asLoaded}: a scan turns -0.0 into 0.0, but a probe does not. */
-  public boolean mayHoldNegativeZero() {
-    long negativeZero = Type.FLOAT.sortable(Double.doubleToRawLongBits(-0.0));
-    List<Statistics.ColumnBounds> bounds = statistics.bounds();
-    return !zerosNormalized
-        && IntStream.range(0, types.size())
-            .filter(column -> types.get(column) == Type.FLOAT)
-            .anyMatch(column -> bounds.isEmpty() || bounds.get(column).admit(negativeZero));
-  }
-
   public Table with(Statistics known) {
-    return new Table(
-        id, types, route, key, known, derivation, zerosNormalized, span, united, inRuns);
+    return new Table(id, types, route, key, known, derivation, span, united, inRuns);
   }
 
   /** With a sample of at most so many bytes. */
@@ -193,7 +157,6 @@ public record Table(
 
   /** With these statistics, and nothing else that only the planner needs. */
   public Table summarized(Statistics brief) {
-    return new Table(
-        id, types, route, key, brief, Optional.empty(), zerosNormalized, span, united, inRuns);
+    return new Table(id, types, route, key, brief, Optional.empty(), span, united, inRuns);
   }
 }

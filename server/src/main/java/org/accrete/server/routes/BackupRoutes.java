@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.Schema;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
@@ -65,11 +66,15 @@ final class BackupRoutes {
   private record Moment(
       List<QueryResult.Relation> relations,
       List<Save> saves,
-      Optional<SimulationRecord> simulation) {
+      Optional<SimulationRecord> simulation,
+      Map<String, String> keys) {
     List<Schema> schemas() {
       return Schema.of(
-          relations.stream().map(QueryResult.Relation::schema).toList(),
-          simulation.map(run -> new SimulationLoad(run, List.of())));
+              relations.stream().map(QueryResult.Relation::schema).toList(),
+              simulation.map(run -> new SimulationLoad(run, List.of())))
+          .stream()
+          .map(schema -> schema.clusteredBy(keys.get(schema.name())))
+          .toList();
     }
   }
 
@@ -110,7 +115,7 @@ final class BackupRoutes {
     BackupApi.Begin begin = request.json(BackupApi.Begin.class);
     List<BackupApi.Relation> relations = new ArrayList<>();
     List<String> tasks = new ArrayList<>();
-    Moment moment = atOneMoment(begin.dataset());
+    Moment moment = atOneMoment(request.caller(), begin);
     Iterator<Schema> schemas = moment.schemas().iterator();
     Map<String, BackupApi.RecipeFile> files = recipes.plan(request, moment.saves());
     for (QueryResult.Relation stored : moment.relations()) {
@@ -155,27 +160,34 @@ final class BackupRoutes {
 
   private BackupApi.Manifest commit(RouteRequest request) {
     BackupApi.Commit commit = request.longJson(BackupApi.Commit.class);
-    return inFolder(
-        request,
-        commit.target(),
-        folder -> {
-          if (!folder.isFinished()) {
-            quota.check(request.caller());
-            recipes.write(request, commit.relations(), folder);
-          }
-          return folder.commit(commit);
-        });
+    BackupApi.Manifest manifest =
+        inFolder(
+            request,
+            commit.target(),
+            folder -> {
+              if (!folder.isFinished()) {
+                quota.check(request.caller());
+                recipes.write(request, commit.relations(), folder);
+              }
+              return folder.commit(commit);
+            });
+    // If this is lost, the pin expires.
+    var _ = service.endBackup(request.caller(), commit.target().requestId());
+    return manifest;
   }
 
   /** Table ids are never used again, so two equal readings show that nothing changed between. */
-  private Moment atOneMoment(String dataset) {
+  private Moment atOneMoment(Caller caller, BackupApi.Begin begin) {
+    String dataset = begin.dataset();
     List<QueryResult.Relation> relations = relationsOf(dataset);
+    Map<String, String> keys =
+        await(service.beginBackup(caller, begin.target().requestId(), dataset));
     Optional<SimulationRecord> simulation = await(service.simulation(dataset));
     List<Save> saves = await(service.saves(dataset));
     if (!relations.equals(relationsOf(dataset))) {
       throw Refusal.unavailable("data set " + dataset + " is changing");
     }
-    return new Moment(relations, saves, simulation);
+    return new Moment(relations, saves, simulation, keys);
   }
 
   private List<QueryResult.Relation> relationsOf(String dataset) {
@@ -188,7 +200,7 @@ final class BackupRoutes {
           : refusal;
     }
     return schemas.stream()
-        .map(schema -> await(service.storedRelation(dataset, schema.relation())))
+        .map(schema -> await(service.storedRelation(dataset, schema.relation(), Optional.empty())))
         .toList();
   }
 

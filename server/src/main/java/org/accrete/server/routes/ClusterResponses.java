@@ -99,7 +99,9 @@ final class ClusterResponses {
         Long.toString(relation.provenance().version()),
         relation.provenance().saved(),
         relation.provenance().staleness().isPresent(),
-        relation.provenance().staleness().orElse(null));
+        relation.provenance().staleness().orElse(null),
+        relation.layout().key(),
+        relation.layout().segments());
   }
 
   private static ClusterStatus.Member member(NodeStatus node) {

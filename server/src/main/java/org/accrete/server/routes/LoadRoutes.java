@@ -8,11 +8,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.Schema;
-import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.LoadRequest;
@@ -90,7 +90,7 @@ final class LoadRoutes {
   }
 
   private Object check(RouteRequest request) {
-    tasks.check(request.json(LoadApi.Task.class));
+    tasks.reader().check(request.json(LoadApi.Task.class));
     return RouteTable.DONE;
   }
 
@@ -107,7 +107,8 @@ final class LoadRoutes {
             begin.append(),
             Objects.requireNonNullElse(begin.clusterBy(), List.of()),
             Boolean.TRUE.equals(begin.repeatable()),
-            Schema.originOf(begin.relations()));
+            Schema.originOf(begin.relations()),
+            Schema.keysOf(begin.relations()));
     Origin origin = request.origin().withRequestId(begin.requestId());
     return new LoadApi(
         Long.toString(await(service.from(origin).beginLoad(request.caller(), load))));
@@ -119,9 +120,7 @@ final class LoadRoutes {
     SymbolDictionary symbols = new SymbolDictionary(more -> room.resize(room.bytes() + 2 * more));
     RowBlock rows = RowBlock.decodeInput(request.body(), symbols);
     int block = (int) request.number("block", 0, Integer.MAX_VALUE);
-    int splits = (int) request.number("splits", 1, Integer.MAX_VALUE);
-    int split = (int) request.number("split", 0, Math.max(0, splits - 1));
-    store(request, request.text("relation"), block, new BlockOrigin(split, splits), rows);
+    store(request, request.text("relation"), block, rows);
     return new LoadApi.Receipt(1, rows.rows(), null);
   }
 
@@ -130,14 +129,14 @@ final class LoadRoutes {
     if (RecipeBackups.isOwn(task)) {
       return recipes.restore(request, task);
     }
-    long generatorBytes = LoadTaskPlanner.generatorBytes(task);
+    long generatorBytes = LoadTaskReader.generatorBytes(task);
     request.room().await(Math.max(request.room().bytes(), 2 * generatorBytes));
-    LoadTaskPlanner.Split split = tasks.open(task);
+    LoadTaskReader.Split split = tasks.reader().open(task);
     request.room().await(measuring.run(request.caller(), split::heapBytes) + generatorBytes);
     return limit.runInBackground(request.caller(), () -> read(request, split));
   }
 
-  private LoadApi.Receipt read(RouteRequest request, LoadTaskPlanner.Split split) {
+  private LoadApi.Receipt read(RouteRequest request, LoadTaskReader.Split split) {
     AtomicInteger blocks = new AtomicInteger();
     AtomicLong rows = new AtomicLong();
     split.read(block -> {
@@ -145,21 +144,28 @@ final class LoadRoutes {
         throw Refusal.badRequest(
             "a file of " + split.relation() + " is too large to read in one piece; split it");
       }
-      int number = split.place().split() * split.mostBlocks() + blocks.getAndIncrement();
-      store(request, split.relation(), number, split.place(), block.requireShortSymbols());
+      int number = split.firstBlock() + blocks.getAndIncrement();
+      store(request, split.relation(), number, block.requireShortSymbols());
       rows.addAndGet(block.rows());
     });
+    int first = split.firstBlock() / LoadTask.BLOCKS_PER_SPLIT;
+    List<String> further =
+        IntStream.range(1, Math.ceilDiv(blocks.get(), LoadTask.BLOCKS_PER_SPLIT))
+            .mapToObj(next -> splitName(split.relation(), first + next))
+            .toList();
     return new LoadApi.Receipt(
-        blocks.get(), rows.get(), splitName(split.relation(), split.place().split()));
+        blocks.get(),
+        rows.get(),
+        splitName(split.relation(), first),
+        further.isEmpty() ? null : further);
   }
 
   private static String splitName(String relation, int split) {
     return relation + "/" + split;
   }
 
-  private void store(
-      RouteRequest request, String relation, int block, BlockOrigin origin, RowBlock rows) {
-    await(service.putBlock(request.caller(), request.id("load"), relation, block, origin, rows));
+  private void store(RouteRequest request, String relation, int block, RowBlock rows) {
+    await(service.putBlock(request.caller(), request.id("load"), relation, block, rows));
   }
 
   private LoadApi.Clustering close(RouteRequest request) {
@@ -172,7 +178,7 @@ final class LoadRoutes {
         .lostBlocks()
         .forEach((relation, numbers) ->
             numbers.forEach(
-                block -> lost.add(splitName(relation, block / LoadTaskPlanner.BLOCKS_PER_SPLIT))));
+                block -> lost.add(splitName(relation, block / LoadTask.BLOCKS_PER_SPLIT))));
     return new LoadApi.Clustering(status.ended(), List.copyOf(lost));
   }
 

@@ -54,8 +54,9 @@ final class ResultPageRoutes {
   private HttpReply storedPage(RouteRequest request) {
     String dataset = request.text("dataset");
     String name = request.text("relation");
-    QueryResult.Relation relation = Futures.await(service.storedRelation(dataset, name));
-    String version = version(relation);
+    QueryResult.Relation relation =
+        Futures.await(service.storedRelation(dataset, name, request.optional("version")));
+    String version = Digest.format(relation.digest());
     if (!request.optional("version").orElse(version).equals(version)) {
       throw Refusal.notFound(
           "%s of data set %s has changed since its first page was read; open it again"
@@ -66,16 +67,6 @@ final class ResultPageRoutes {
         request,
         relation,
         rows -> new DatasetInfo.Page(true, version, relation.rows(), columns, rows));
-  }
-
-  /** Parts never change, so the same parts in the same order give each row the same number. */
-  private static String version(QueryResult.Relation relation) {
-    long version = 0;
-    for (Part part : relation.parts()) {
-      version =
-          Digest.ofRow(version, part.table(), part.partition(), part.ordinal(), part.checksum());
-    }
-    return Digest.format(version);
   }
 
   private HttpReply outputPage(RouteRequest request) {

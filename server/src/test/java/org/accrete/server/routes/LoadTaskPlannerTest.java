@@ -122,7 +122,7 @@ class LoadTaskPlannerTest {
   @Test
   void aFileThatIsRewrittenAfterItWasComparedIsRefused() throws IOException {
     write("a", ROW, 0);
-    LoadTaskPlanner.Split split = node("second:1").open(cut().getFirst());
+    LoadTaskReader.Split split = node("second:1").reader().open(cut().getFirst());
     write("a", OTHER_ROW, 1);
     InputError error = assertThrows(InputError.class, () -> split.read(_ -> {}));
     assertTrue(error.toString().contains("changed or replaced"), error::toString);
@@ -136,7 +136,7 @@ class LoadTaskPlannerTest {
       Files.createDirectory(root.resolve("inner"));
       Files.writeString(root.resolve("inner/a.facts"), ROW);
     }
-    LoadTaskPlanner.Split split = open("filename=\"inner/a.facts\"", "x: number");
+    LoadTaskReader.Split split = open("filename=\"inner/a.facts\"", "x: number");
     Files.move(folder.resolve(swapped), folder.resolve("aside"));
     Files.createSymbolicLink(folder.resolve(swapped), outside.resolve(swapped));
     Refusal refusal = assertThrows(Refusal.class, () -> split.read(_ -> fail("rows were read")));
@@ -168,11 +168,11 @@ class LoadTaskPlannerTest {
     write("a", ROW, 0);
     LoadApi.Task task = cut().getFirst();
     LoadTaskPlanner second = node("second:1");
-    second.open(task).read(_ -> {});
+    second.reader().open(task).read(_ -> {});
     write("a", ROW, 1);
-    second.open(task).read(_ -> {});
+    second.reader().open(task).read(_ -> {});
     write("a", OTHER_ROW, 2);
-    Refusal refusal = assertThrows(Refusal.class, () -> second.open(task));
+    Refusal refusal = assertThrows(Refusal.class, () -> second.reader().open(task));
     assertTrue(refusal.toString().contains("differ in content"), refusal::toString);
   }
 
@@ -208,15 +208,19 @@ class LoadTaskPlannerTest {
     Files.write(folder.resolve("backup.json"), Json.encode(manifest));
     LoadTaskPlanner node = node("first:1");
     LoadApi.Task task = node.plan(new BackupApi.Restore(folder.toString())).tasks().getFirst();
-    assertEquals(Integer.MAX_VALUE, node.open(task).mostBlocks());
+    assertEquals(
+        LoadTask.MAX_SPLITS * LoadTask.BLOCKS_PER_SPLIT, node.reader().open(task).mostBlocks());
   }
 
-  private LoadTaskPlanner.Split open(String options, String columns) throws IOException {
+  private LoadTaskReader.Split open(String options, String columns) throws IOException {
     ProgramText schema =
         new ProgramText("r.dl", ".decl r(%s) .input r(%s)".formatted(columns, options));
     LoadTaskPlanner node = node("first:1");
-    return node.open(
-        node.plan(new LoadApi.ServerFiles(schema, folder.toString(), false)).tasks().getFirst());
+    return node.reader()
+        .open(
+            node.plan(new LoadApi.ServerFiles(schema, folder.toString(), false))
+                .tasks()
+                .getFirst());
   }
 
   private void write(String name, String text, long second) throws IOException {
@@ -239,14 +243,14 @@ class LoadTaskPlannerTest {
   private long run(List<LoadApi.Task> tasks) throws IOException {
     LoadTaskPlanner second = node("second:1");
     AtomicLong rows = new AtomicLong();
-    tasks.forEach(task -> second.open(task).read(block -> rows.addAndGet(block.rows())));
+    tasks.forEach(task -> second.reader().open(task).read(block -> rows.addAndGet(block.rows())));
     return rows.get();
   }
 
   private void assertRefused(List<LoadApi.Task> tasks, String words) throws IOException {
     LoadTaskPlanner second = node("second:1");
     for (LoadApi.Task task : tasks) {
-      Refusal refusal = assertThrows(Refusal.class, () -> second.open(task));
+      Refusal refusal = assertThrows(Refusal.class, () -> second.reader().open(task));
       assertEquals(Refusal.Kind.FAILED, refusal.kind());
       assertTrue(refusal.toString().contains(words), refusal::toString);
     }

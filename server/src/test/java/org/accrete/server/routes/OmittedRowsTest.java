@@ -47,7 +47,7 @@ class OmittedRowsTest {
       Path copy = Files.copy(folder.resolve(name), root.resolve(name));
       Files.move(copy, folder.resolve(name), REPLACE_EXISTING);
     }
-    tasks.forEach(node()::open);
+    tasks.forEach(node().reader()::open);
     writeSnapshots(folder, lacking);
     assertRefused(tasks, "differ in their snapshots");
   }
@@ -73,7 +73,7 @@ class OmittedRowsTest {
     makeFolder();
     Files.copy(root.resolve("aside/snap_1.hdf5"), folder.resolve("snap_1.hdf5"));
     writeSnapshots(folder, 0);
-    tasks.forEach(node()::open);
+    tasks.forEach(node().reader()::open);
   }
 
   @Test
@@ -81,7 +81,7 @@ class OmittedRowsTest {
     writeSnapshots(folder, 0, 1);
     List<LoadApi.Task> tasks = planSimulation(List.of());
     Files.writeString(folder.resolve("snap_2.hdf5"), "it is being written");
-    tasks.forEach(node()::open);
+    tasks.forEach(node().reader()::open);
   }
 
   @Test
@@ -91,7 +91,7 @@ class OmittedRowsTest {
     Files.move(folder, root.resolve("aside"));
     makeFolder();
     Files.copy(root.resolve("aside/snap_1.hdf5"), folder.resolve("snap_1.hdf5"));
-    tasks.forEach(node()::open);
+    tasks.forEach(node().reader()::open);
     writeSnapshots(folder, 2);
     assertRefused(tasks, "differ in their snapshots");
   }
@@ -102,7 +102,7 @@ class OmittedRowsTest {
     writeSnapshots(folder, 1);
     List<LoadApi.Task> tasks = planSimulation(List.of(0, 1));
     Files.writeString(folder.resolve("snap_2.hdf5"), "it is being written");
-    tasks.forEach(node()::open);
+    tasks.forEach(node().reader()::open);
   }
 
   @Test
@@ -177,7 +177,7 @@ class OmittedRowsTest {
             .skip(1)
             .toList();
     LoadTaskPlanner other = node();
-    others.forEach(task -> other.open(task).read(_ -> fail("it has rows")));
+    others.forEach(task -> other.reader().open(task).read(_ -> fail("it has rows")));
     Files.writeString(folder.resolve("b.facts"), "2\n");
     assertRefused(others, "of b in");
   }
@@ -192,7 +192,7 @@ class OmittedRowsTest {
 
   private void assertRefused(List<LoadApi.Task> tasks, String words) throws IOException {
     LoadTaskPlanner other = node();
-    Refusal refusal = assertThrows(Refusal.class, () -> tasks.forEach(other::open));
+    Refusal refusal = assertThrows(Refusal.class, () -> tasks.forEach(other.reader()::open));
     assertTrue(refusal.toString().contains(words), refusal::toString);
   }
 

@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.accrete.compiler.program.Relation;
-import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.core.columns.RowBlock;
@@ -28,6 +28,7 @@ final class DatasetLoader {
   private final String dataset;
   private final IntSupplier blocks;
   private List<String> clusterBy = List.of();
+  private final Map<String, String> keys = new TreeMap<>();
   private final Map<Relation, List<List<Value>>> acknowledged = new LinkedHashMap<>();
 
   /** {@code blocks} says into how many each relation is cut. */
@@ -44,7 +45,15 @@ final class DatasetLoader {
     this.dataset = dataset;
   }
 
-  /** One load, whose blocks are staged and then clustered. */
+  /** As {@link #load(Map)}, but by second columns, so that a join on the first builds an index. */
+  CompletableFuture<?> loadForIndexing(Map<Relation, List<List<Value>>> relations) {
+    relations.keySet().stream()
+        .filter(relation -> relation.arity() > 1)
+        .forEach(relation -> keys.put(relation.name(), relation.columns().get(1).name()));
+    return load(relations);
+  }
+
+  /** One load, whose blocks are staged and then clustered by this column. */
   CompletableFuture<?> loadClustered(Map<Relation, List<List<Value>>> relations, String column) {
     clusterBy = List.of(column);
     return load(relations, false);
@@ -75,15 +84,17 @@ final class DatasetLoader {
 
   private CompletableFuture<Void> load(Map<Relation, List<List<Value>>> relations, boolean append) {
     List<RelationSchema> schemas = relations.keySet().stream().map(DatasetLoader::schema).toList();
+    long requestId = random.bits();
     LoadRequest request =
         new LoadRequest(
-            Long.toHexString(random.bits()),
+            Long.toHexString(requestId),
             dataset,
             schemas,
             append,
             clusterBy,
-            !clusterBy.isEmpty(),
-            Optional.empty());
+            !clusterBy.isEmpty() || (requestId & 1) == 0,
+            Optional.empty(),
+            keys);
     return client
         .call("the start of a load", service -> service.beginLoad(caller, request))
         .thenCompose(load -> putAndCommit(load, relations))
@@ -106,18 +117,13 @@ final class DatasetLoader {
             () ->
                 client.call(
                     "a block of load " + load,
-                    service ->
-                        service.putBlock(
-                            caller, load, relation.name(), number, BlockOrigin.UNKNOWN, block));
+                    service -> service.putBlock(caller, load, relation.name(), number, block));
         putsByName.put(relation.name() + "/" + number, put);
         puts.add(put.get());
       }
     });
     return CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ ->
-            clusterBy.isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : awaitClustering(load, putsByName))
+        .thenCompose(_ -> awaitClustering(load, putsByName))
         .thenCompose(_ ->
             client.call(
                 "the commit of load " + load,

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
@@ -59,7 +60,9 @@ public final class DrillCluster {
     cluster.budgetBytes = settings.budgetBytes();
     monitor =
         new PromiseMonitor(
-            timeline, example -> runFaultFree(settings, equip, example), cluster.log::entries);
+            timeline,
+            example -> runFaultFree(settings, equip, twin -> twin.submit(example)),
+            cluster.log::entries);
     client = new SimulatedClient(cluster, random.fork());
     injector = new FaultInjector(cluster, client, monitor, random.fork());
     equip.accept(this);
@@ -91,16 +94,17 @@ public final class DrillCluster {
 
   /** Runs the query on a fresh cluster that suffers no fault. */
   static FaultFreeRun runFaultFree(DrillSettings settings, Example example) {
-    return runFaultFree(settings, _ -> {}, example);
+    return runFaultFree(
+        settings, _ -> {}, twin -> twin.loadAndSubmit(example, DatasetLoader::load));
   }
 
   private static FaultFreeRun runFaultFree(
-      DrillSettings settings, Consumer<DrillCluster> equip, Example example) {
+      DrillSettings settings, Consumer<DrillCluster> equip, ToLongFunction<DrillCluster> submit) {
     DrillCluster twin = new DrillCluster(0, settings, equip);
     try (SimulatedCluster cluster = twin.cluster) {
       cluster.machines.forEach(SimulatedMachine::start);
       twin.settle();
-      long query = twin.submit(example);
+      long query = submit.applyAsLong(twin);
       long submittedAt = twin.timeline.now();
       return new FaultFreeRun(twin.awaitEnd(query) - submittedAt, twin.status(query));
     }
@@ -164,6 +168,12 @@ public final class DrillCluster {
     return cluster.committedState();
   }
 
+  /** Lets time pass until the log has grown, but no longer than this. Says whether it has. */
+  public boolean awaitCommit(long nanos) {
+    int length = cluster.log.entries().size();
+    return timeline.runUntil(() -> cluster.log.entries().size() != length, nanos);
+  }
+
   /** Waits until every copy exists, and every node its partitions. */
   public void settle() {
     await(new SimulatedOperator(cluster, client, monitor).settle(PATIENCE / 2));
@@ -171,7 +181,7 @@ public final class DrillCluster {
 
   /** Loads any input as a data set of its own, and returns the number of a query over it. */
   public long submit(Example example) {
-    return loadAndSubmit(example, DatasetLoader::load);
+    return loadAndSubmit(example, DatasetLoader::loadForIndexing);
   }
 
   /** The same, with the input clustered by a column. */
@@ -230,7 +240,7 @@ public final class DrillCluster {
   }
 
   /** Appends rows to an input of the query. They must not change its answer. */
-  void appendUnder(long query, String relation, List<List<Value>> rows) {
+  public void appendUnder(long query, String relation, List<List<Value>> rows) {
     Submission submission = Objects.requireNonNull(submissions.get(query));
     Relation input =
         submission.example().program().inputs().stream()
@@ -382,7 +392,7 @@ public final class DrillCluster {
   }
 
   /** All that has been written to all disks. */
-  long writtenBytes() {
+  public long writtenBytes() {
     return cluster.machines.stream().mapToLong(each -> each.disk.writtenBytes()).sum();
   }
 

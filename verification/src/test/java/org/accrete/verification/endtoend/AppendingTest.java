@@ -69,7 +69,11 @@ class AppendingTest {
       Client client = cluster.startHere(LocalClusterConfig.Settings.defaultsFor(8));
       client.load("once", false, ProgressListener.NONE).upload(sources);
       client.load("grown", false, ProgressListener.NONE).upload(sources.subList(1, 2));
-      client.load("grown", false, ProgressListener.NONE).upload(Splits.percent(large, 0, 90));
+      // By a column that no rule joins on, so that the rules need an index.
+      client
+          .load("grown", false, ProgressListener.NONE)
+          .clusteredBy(List.of(large.schema().columns().getLast()))
+          .upload(Splits.percent(large, 0, 90));
       long indexedAtFirst = rowsIndexed(run(client, "grown", rules));
       client.load("grown", true, ProgressListener.NONE).upload(Splits.percent(large, 90, 95));
       run(client, "grown", rules);

@@ -78,7 +78,7 @@ class ReleaseTest {
    * Each folder was written by {@code verification/stored-formats/make}, and must not be remade.
    */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3})
+  @ValueSource(ints = {2, 3, 4})
   void aNodesFolderAndABackupInTheReleasedFormatStillOpen(int format) throws Exception {
     shell
         .script("tar -xzf $SOURCES/verification/stored-formats/format-" + format + ".tar.gz")
@@ -92,9 +92,17 @@ class ReleaseTest {
       Shell client = shell.with("ACCRETE_CLUSTER", address);
       client.until("cluster status", now -> now.get("ready").asBoolean());
       assertEquals(
-          "format-4\n",
+          "format-5\n",
           shell.script("find data -name 'format-*' | grep -o 'format-[0-9]*' | sort -u").out());
+      client.json("query read.dl -D early --dataset kept");
+      assertEquals(shell.sortedLines("expected/road.csv"), shell.sortedLines("early/road.csv"));
       client.json("restore restored backup");
+      client.until(
+          "datasets",
+          now ->
+              now.findValues("clustered_by")
+                  .toString()
+                  .equals("[[\"place\"], [\"from\"], [\"place\"], [\"from\"]]"));
       for (String dataset : List.of("kept", "restored")) {
         client.json("query read.dl -D " + dataset + " --dataset " + dataset);
         for (String file : List.of("/road.csv", "/reach.csv")) {

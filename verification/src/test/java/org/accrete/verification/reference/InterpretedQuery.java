@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlannerThresholds;
@@ -77,6 +78,27 @@ final class InterpretedQuery {
     List<Table> segments = stored.computeIfAbsent(relation, _ -> new ArrayList<>());
     long first = segments.isEmpty() ? table.id() : segments.getFirst().id();
     segments.add(table.spanning(new Table.Span(first, table.id(), table.id())));
+  }
+
+  /** As {@link #load}, and then clusters the table by this column, as the end of a load does. */
+  void loadClustered(String relation, List<Type> types, List<List<Value>> rows, int key) {
+    load(relation, types, rows);
+    List<Table> segments = Objects.requireNonNull(stored.get(relation));
+    Table blocks = segments.removeLast();
+    InterpretedQuery clustering = new InterpretedQuery(partitions, thresholds, random);
+    clustering.tables.putAll(tables);
+    clustering.stored.put(
+        relation, List.of(Objects.requireNonNull(tables.get(blocks.id())).table()));
+    clustering.stored.put(ClusteringPlanner.restOf(relation), segments);
+    while (ClusteringPlanner.next(Map.of(relation, key), clustering.context())
+        instanceof NextAction.Run run) {
+      clustering.interpret(run.stage());
+    }
+    tables.putAll(clustering.tables);
+    clustering
+        .sealed
+        .values()
+        .forEach(table -> segments.add(table.spanning(blocks.span().orElseThrow())));
   }
 
   void supply(String relation, List<Type> types, List<List<Value>> rows) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlannerThresholds;
@@ -204,6 +205,13 @@ class PlansAgreeTest {
       case 1 -> {
         query.load(name, types, rows.subList(0, cut));
         query.load(name, types, rows.subList(cut, rows.size()));
+      }
+      case 2 -> query.loadClustered(name, types, rows, ClusteringPlanner.DEFAULT_KEY);
+      case 3 -> {
+        // The segments have rows in common.
+        int key = cut % (types.size() + 1) - 1;
+        query.loadClustered(name, types, rows.subList(0, cut), key);
+        query.loadClustered(name, types, rows.subList(cut / 2, rows.size()), key);
       }
       default -> query.load(name, types, rows);
     }

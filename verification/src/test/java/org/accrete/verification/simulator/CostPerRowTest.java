@@ -18,7 +18,6 @@ import java.util.stream.Collectors;
 import org.accrete.compiler.link.IncludedFiles;
 import org.accrete.compiler.link.Linker;
 import org.accrete.compiler.planner.context.PlannerThresholds;
-import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.LoadStatus;
@@ -202,6 +201,7 @@ class CostPerRowTest {
       ResourceUsage atFirst = observed();
       ResourceUsage reportedLoad = load();
       ResourceUsage loaded = observed();
+      assertAgree(loaded.less(atFirst).less(new ResourceUsage(lastWaveBytes, 0, 0)), reportedLoad);
       lastWaveBytes = 0;
       QueryReport report = query();
       ResourceUsage load = loaded.less(atFirst);
@@ -215,7 +215,7 @@ class CostPerRowTest {
                       QueryReport.Output::relation,
                       output -> new OutputDigest(output.rows(), output.digest()))));
       assertTrue(checkpointBytes > rows, "no stage counted as long");
-      assertAgree(load, reportedLoad);
+
       assertAgree(query.less(new ResourceUsage(lastWaveBytes, 0, 0)), report.resources());
       return List.of(
           figure("load network", load.networkBytes()),
@@ -227,7 +227,15 @@ class CostPerRowTest {
     private ResourceUsage load() {
       List<RowSource> sources = spec.sources();
       LoadRequest request =
-          new LoadRequest("load", "data", sources.stream().map(RowSource::schema).toList(), false);
+          new LoadRequest(
+              "load",
+              "data",
+              sources.stream().map(RowSource::schema).toList(),
+              false,
+              List.of(),
+              true,
+              Optional.empty(),
+              Map.of());
       long load = cluster.ask(service -> service.beginLoad(Caller.OPERATOR, request));
       int blocks = 0;
       for (RowSource source : sources) {
@@ -235,23 +243,21 @@ class CostPerRowTest {
         source.readAll(made::add);
         for (int index = 0; index < made.size(); index++) {
           RowBlock block = made.get(index);
-          BlockOrigin origin = new BlockOrigin(index, made.size());
+          int number = index;
           cluster.await(
               cluster.askAt(
                   cluster.nodes().get(index % cluster.nodes().size()),
                   service ->
                       service.putBlock(
-                          Caller.OPERATOR,
-                          load,
-                          source.schema().relation(),
-                          origin.split(),
-                          origin,
-                          block)));
+                          Caller.OPERATOR, load, source.schema().relation(), number, block)));
           rows += block.rows();
         }
         blocks += made.size();
       }
       long stored = blocks;
+      while (!cluster.ask(service -> service.closeLoad(Caller.OPERATOR, load, stored)).ended()) {
+        cluster.advance(MILLISECOND);
+      }
       cluster.ask(service -> service.commitLoad(Caller.OPERATOR, load, stored));
       cluster.settle();
       cluster.advance(200 * MILLISECOND);

@@ -48,7 +48,7 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
   }
 
   /** One that has yet to be built. The key and the route name the relation's columns. */
-  static Index unbuilt(
+  public static Index unbuilt(
       RelationStats stats,
       List<Integer> columns,
       List<Integer> key,

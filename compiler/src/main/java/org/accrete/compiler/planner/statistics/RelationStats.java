@@ -135,7 +135,17 @@ public final class RelationStats {
 
   /** The hashes of the keys that are too large to leave to one partition. */
   public List<Long> hubs(List<Integer> key) {
-    return skew().hubs(key);
+    return hubs(key, 1);
+  }
+
+  /** Only those that are so many times as large as the smallest hub could be. */
+  public List<Long> hubs(List<Integer> key, int times) {
+    return skew().hubs(key, times);
+  }
+
+  /** The part of the rows whose key has one of these hashes. */
+  public double shareOf(List<Integer> key, List<Long> hashes) {
+    return skew().shareOf(key, hashes);
   }
 
   /** The columns, among the others, by which the rows of the key's hubs are best spread. */
@@ -163,8 +173,11 @@ public final class RelationStats {
   }
 
   public boolean spreadsEvenly(List<Integer> columns) {
-    return distinct(columns) >= (double) KEYS_PER_PARTITION * context.partitions()
-        && hubs(columns).isEmpty();
+    return hasManyValues(columns) && hubs(columns).isEmpty();
+  }
+
+  public boolean hasManyValues(List<Integer> columns) {
+    return distinct(columns) >= (double) KEYS_PER_PARTITION * context.partitions();
   }
 
   /** Whether its indexes are the same for every query, and so are worth keeping. */

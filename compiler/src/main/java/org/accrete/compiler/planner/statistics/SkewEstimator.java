@@ -45,9 +45,14 @@ final class SkewEstimator {
     return sample.stream().mapToLong(row -> row[column]).toArray();
   }
 
-  List<Long> hubs(List<Integer> key) {
+  double shareOf(List<Integer> key, List<Long> hashes) {
+    return hashes.stream().mapToDouble(hash -> hits(key).getOrDefault(hash, 0)).sum()
+        / Math.max(1, sample.size());
+  }
+
+  List<Long> hubs(List<Integer> key, int times) {
     return hits(key).entrySet().stream()
-        .filter(each -> each.getValue() >= hubHits)
+        .filter(each -> each.getValue() >= times * hubHits)
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -59,7 +64,7 @@ final class SkewEstimator {
 
   /** One column if it tells most of the hubs' rows apart: likely the target, where they go next. */
   List<Integer> spread(List<Integer> key, List<Integer> others) {
-    Set<Long> hubHashes = new HashSet<>(hubs(key));
+    Set<Long> hubHashes = new HashSet<>(hubs(key, 1));
     List<long[]> ofHubs =
         sample.stream().filter(row -> hubHashes.contains(Hashing.key(row, types, key))).toList();
     List<Integer> best = others;

@@ -22,6 +22,9 @@ import org.accrete.verification.simulator.DrillSettings;
 
 /** Equal disks that are too small for all that is asked of them. */
 final class DiskDrills {
+  /** By then a load's blocks, and segments that have been merged, no longer take room. */
+  private static final long UNTIL_BLOCKS_ARE_DELETED = 30 * SECOND;
+
   private static final String ENDLESS =
       ".decl n(x: number) .output n  n(range(0, 50)).  n(x * 3 + k) :- n(x), k = range(1, 4).";
 
@@ -80,6 +83,7 @@ final class DiskDrills {
     List<String> probes = List.of("x, y, _", "y, x, _", "x, _, y", "y, _, x", "_, x, y", "_, y, x");
     long first = cluster.submit(DrillPrograms.over(edges, ".decl none(x: number) .output none"));
     cluster.finish(first);
+    cluster.advance(UNTIL_BLOCKS_ARE_DELETED);
     long input = cluster.mostBytesUsed();
     for (String probe : probes) {
       String rules =
@@ -146,6 +150,7 @@ final class DiskDrills {
         cluster,
         "the input has its third copy",
         cluster.copies().stored().stream().allMatch(part -> cluster.copies().hosts(part) == 3));
+    cluster.advance(UNTIL_BLOCKS_ARE_DELETED);
     // That leaves a tenth of what two of the input's three copies take.
     cluster.limitDisks(cluster.mostBytesUsed() * 16 / 15);
     cluster.expectShortage();

@@ -148,11 +148,13 @@ final class ThirdCopyDrills {
 
   /** No part ever has fewer than three files, and in the end none has more. */
   private static void requireThreeCopiesForAMinute(DrillCluster cluster) {
-    List<Part> stored = cluster.copies().stored();
     long fewest = Long.MAX_VALUE;
     for (int tenth = 0; tenth < 600; tenth++) {
       cluster.advance(SECOND / 10);
-      fewest = stored.stream().mapToLong(cluster.copies()::hosts).reduce(fewest, Math::min);
+      fewest =
+          cluster.copies().stored().stream()
+              .mapToLong(cluster.copies()::hosts)
+              .reduce(fewest, Math::min);
     }
     cluster.assertAtMost("copies lacking at some moment", 3 - fewest, 0);
     requireCopies(cluster, 3);

@@ -2,7 +2,6 @@ package org.accrete.verification.simulator.promises;
 
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -99,12 +98,21 @@ final class QueriesNeverRestart extends QueryPromise {
     List<String> needed = titles(sealed(twin.apply(exampleOf(status.id())).ending()));
     return again.stream()
         .filter(needed::contains)
-        .filter(title -> Collections.frequency(done, title) > Collections.frequency(needed, title))
+        .filter(title -> timesSealed(done, title) > timesSealed(needed, title))
         .filter(title ->
             !title.startsWith(SealedTables.CUT)
                 || SealedTables.mayRepeatAfterARecovery(log.get(), status.id()))
         .map(title -> "sealed \"" + title + "\" more often than without faults")
         .findFirst();
+  }
+
+  /** What else a stage derives depends on the layouts of the inputs, which the twin's may lack. */
+  private static long timesSealed(List<String> titles, String title) {
+    return titles.stream().filter(each -> storesOf(each).containsAll(storesOf(title))).count();
+  }
+
+  private static List<String> storesOf(String title) {
+    return List.of(title.replaceFirst(" \\(line .*", "").split(", ", -1));
   }
 
   /** Not indexes: how many a relation has depends on its appends, and on the order of joins. */

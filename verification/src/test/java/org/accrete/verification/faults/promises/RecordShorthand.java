@@ -65,7 +65,9 @@ final class RecordShorthand {
                     "1",
                     false,
                     false,
-                    null))
+                    null,
+                    List.of(),
+                    1))
             .toList();
     return new DatasetInfo(name, "vera", "1", stored, 0, 0, null, null, null, null, null);
   }

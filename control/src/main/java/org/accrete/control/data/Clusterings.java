@@ -1,0 +1,41 @@
+package org.accrete.control.data;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.control.api.Caller;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.SealedWork;
+import org.accrete.core.query.QueryState;
+
+/** Follows the {@link ClusteringQueries} of loads and rewrites. Query 0 stands for none. */
+record Clusterings(Catalogue state, ClusteringQueries queries, CatalogueGc catalogueGc) {
+  long start(Caller owner, String title, List<ClusteringQueries.Job> jobs) {
+    return jobs.isEmpty() ? 0 : queries.startClustering(owner, title, jobs);
+  }
+
+  boolean isRunning(long query) {
+    return state.find(SealedWork.class, query).isPresent();
+  }
+
+  /** By relation; nothing until the query is complete. */
+  Map<String, Long> answers(long query) {
+    return state.find(QueryOutcome.class, query).map(QueryOutcome::answers).orElse(Map.of());
+  }
+
+  Optional<String> failure(long query) {
+    Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, query);
+    return query == 0
+            || isRunning(query)
+            || outcome.filter(end -> end.state() == QueryState.COMPLETE).isPresent()
+        ? Optional.empty()
+        : Optional.of(outcome.map(QueryOutcome::reason).orElse("its result was deleted"));
+  }
+
+  /** Deletes the query, and with it any answer that no data set has taken. */
+  void end(long query) {
+    queries.stopClustering(query);
+    state.find(QueryOutcome.class, query).ifPresent(catalogueGc::forget);
+  }
+}

@@ -1,0 +1,189 @@
+package org.accrete.control.data;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.leadership.DeferredReply;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.LoadedBlock;
+import org.accrete.control.state.TableParts;
+import org.accrete.core.columns.Type;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Table;
+import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Statistics;
+
+/**
+ * The blocks of open loads. A block is named by its relation and number, and only the first record
+ * of it counts, so a client may send it any number of times, to any nodes. Records are committed as
+ * they come, so no fault sends a load back to its start.
+ */
+final class LoadBlocks {
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final DatasetManager datasets;
+  private final LoadRegistry registry;
+  private final Map<Long, LoadingTable> loadingTables = new HashMap<>();
+  private long listedForReportVersion;
+
+  LoadBlocks(WorkingState workingState, DatasetManager datasets, LoadRegistry registry) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.datasets = datasets;
+    this.registry = registry;
+  }
+
+  void step() {
+    if (listedForReportVersion != state.epoch().reportVersion()) {
+      listedForReportVersion = state.epoch().reportVersion();
+      listBlocks();
+    }
+  }
+
+  /** Makes each relation's blocks a table, if there is room in the log, and says whether it did. */
+  boolean close(LoadEntry load, long expected) {
+    long stored =
+        load.tables().stream().mapToLong(table -> loadingTable(table).parts().size()).sum();
+    if (stored != expected) {
+      throw Refusal.badRequest(
+          "load %d has %d blocks, not %d; send the rest, or abort it"
+              .formatted(load.id(), stored, expected));
+    }
+    List<Table> tables = load.tables().stream().map(table -> describe(load, table)).toList();
+    if (!workingState.tryReserveLog(
+        tables.stream().mapToLong(table -> table.statistics().heapBytes()).sum())) {
+      return false;
+    }
+    tables.forEach(table -> workingState.putTable(table, loadingTable(table.id()).parts()));
+    forget(load);
+    return true;
+  }
+
+  LeaderReply place(NodeId gateway, LeaderRequest.PlaceBlock request) {
+    LoadEntry load = registry.owned(request.caller(), request.load());
+    List<RelationSchema> relations = load.request().relations();
+    int index =
+        relations.stream().map(RelationSchema::relation).toList().indexOf(request.relation());
+    if (index < 0 || !relations.get(index).types().equals(request.types()) || request.block() < 0) {
+      throw Refusal.badRequest(
+          "block %d of %s, with columns %s, is none of this load's: %s"
+              .formatted(
+                  request.block(),
+                  request.relation(),
+                  request.types(),
+                  relations.stream().map(DatasetManager::declaration).toList()));
+    }
+    long table = load.id() + index;
+    boolean staged = load.stagedTables().contains(table);
+    if (!has(load, table, request.block())) {
+      datasets.budget().checkRoomToLoad(load.caller().analyst());
+      datasets.diskShares().checkRoomToStore(load.caller());
+      return loadingTable(table).slot(request, gateway, state.view());
+    }
+    return staged && load.phase() == LoadEntry.Phase.CLOSING
+        ? new LeaderReply.BlockPlacement(
+            table, closedPart(table, request.block()).orElseThrow().partition(), 0, 0)
+        : new LeaderReply.Done();
+  }
+
+  /** A block with a large sample waits for room in the log. */
+  DeferredReply record(LeaderRequest.RecordBlock request) {
+    return () -> {
+      if (!workingState.tryReserveLog(request.block().heapBytes())) {
+        return Optional.empty();
+      }
+      recordNow(request);
+      return Optional.of(new LeaderReply.Done());
+    };
+  }
+
+  private void recordNow(LeaderRequest.RecordBlock request) {
+    Part part = request.block().part();
+    LoadEntry load = registry.find(request.load());
+    if (!has(load, part.table(), part.ordinal())) {
+      String analyst = load.caller().analyst();
+      Statistics thinned =
+          request.block().statistics().withSampleOf(datasets.budget().blockSampleBytes(analyst));
+      LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned));
+      workingState.put(block);
+      datasets.budget().chargeOpen(analyst, block.heapBytes());
+      datasets.diskShares().chargeBlock(analyst, part);
+      // A holder that has restarted since may have come back without the block.
+      boolean isDoubtful =
+          !state.view().isWherePlaced(part, request.holders())
+              || state.view().holdersVersion(state.view().partitionOf(part))
+                  != request.holdersVersion();
+      if (isDoubtful && !load.stagedTables().contains(part.table())) {
+        workingState.put(state.epoch().nextReportVersion());
+      }
+    }
+  }
+
+  /**
+   * Lists the blocks so far as their tables' parts, so that copies that were just lost or moved are
+   * made again. Listing each block as it came would have every node hear of every one.
+   */
+  private void listBlocks() {
+    for (LoadEntry load : state.all(LoadEntry.class)) {
+      if (load.phase() == LoadEntry.Phase.OPEN) {
+        load.tables().stream()
+            .map(table -> new TableParts(table, loadingTable(table).parts()))
+            .filter(now -> !state.find(TableParts.class, now.table()).equals(Optional.of(now)))
+            .forEach(workingState::put);
+      }
+    }
+  }
+
+  /** All the tables of a load enter the log together, so their samples share what a stage's do. */
+  private Table describe(LoadEntry load, long table) {
+    List<RelationSchema> relations = load.request().relations();
+    List<Type> types = relations.get((int) (table - load.id())).types();
+    return new Table(
+            table, types, new Route.Anywhere(), List.of(), loadingTable(table).statistics())
+        .withSampleOf(Statistics.STAGE_SAMPLE_BYTES / relations.size());
+  }
+
+  private Optional<Part> closedPart(long table, int block) {
+    return state.hasTable(table)
+        ? state.parts(table).stream().filter(part -> part.ordinal() == block).findAny()
+        : Optional.empty();
+  }
+
+  /** Whether the block is part of the load already. Refuses if it no longer can become so. */
+  private boolean has(LoadEntry load, long table, int block) {
+    if (load.phase() == LoadEntry.Phase.OPEN) {
+      return loadingTable(table).has(block);
+    }
+    if (closedPart(table, block).isPresent()) {
+      return true;
+    } else if (!state.hasTable(table)) {
+      throw Refusal.unavailable(
+          "load " + load.id() + " has ended, and no longer knows whether it had this block");
+    }
+    throw Refusal.failed("load " + load.id() + " is being committed, and takes no more blocks");
+  }
+
+  void forget(LoadEntry load) {
+    datasets.budget().recountSoon();
+    for (long table : load.tables()) {
+      loadingTables.remove(table);
+      state.all(LoadedBlock.class, table).forEach(workingState::remove);
+    }
+  }
+
+  private LoadingTable loadingTable(long table) {
+    return loadingTables.computeIfAbsent(
+        table,
+        _ ->
+            new LoadingTable(
+                table, state.view().placement().size(), state.all(LoadedBlock.class, table)));
+  }
+}

@@ -1,0 +1,118 @@
+package org.accrete.control.data;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.QueryResult;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.RequestReceipt;
+import org.accrete.control.state.TablePin;
+import org.accrete.core.columns.Digest;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.table.Part;
+
+/**
+ * Tells clients where a stored relation's rows are, for pages and backups. They then read parts by
+ * name, so their segments get a {@link TablePin}, and no rewrite disturbs them.
+ */
+public final class RelationReads {
+  /** A reader of pages must ask for the next within half of this. */
+  private static final long PAGE_MILLIS = 120_000;
+
+  /** A backup that is never committed is given this long, and the time to write its rows slowly. */
+  private static final long BACKUP_MILLIS = 30 * 60_000;
+
+  private static final long BACKUP_BYTES_PER_MILLI = 5_000;
+  private static final int MOST_PINS = 4096;
+
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final DatasetManager datasets;
+
+  public RelationReads(WorkingState workingState, DatasetManager datasets) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.datasets = datasets;
+  }
+
+  /**
+   * Where a relation's rows are. Segments may repeat a row, so it has no true digest. In its place
+   * is a name for this numbering of the rows.
+   *
+   * @param numbering one that was given out earlier, and is to be kept if the rows are the same
+   */
+  public QueryResult.Relation locate(String dataset, String relation, Optional<String> numbering) {
+    DatasetEntry.StoredRelation stored = DatasetManager.stored(datasets.named(dataset), relation);
+    String prefix =
+        "pages/%d@%d/".formatted(state.sourceOf(stored.tables().getFirst()), stored.version());
+    List<Long> tables =
+        numbering
+            .flatMap(earlier -> state.find(TablePin.class, prefix + earlier))
+            .map(TablePin::tables)
+            .orElse(stored.tables());
+    long name = tables.stream().reduce(Hashing.SEED, Hashing::extend);
+    if (!tables.equals(stored.tables()) || !RewritePolicy.isFinal(stored, state)) {
+      renew(prefix + Digest.format(name), tables);
+    }
+    List<Part> parts = partsOf(tables);
+    return new QueryResult.Relation(
+        stored.schema(), parts.stream().mapToLong(Part::rows).sum(), name, parts);
+  }
+
+  /** Pins the data set as it is now. Returns the key of each relation for which one was chosen. */
+  public Map<String, String> beginBackup(Caller caller, String requestId, String name) {
+    DatasetEntry dataset = datasets.named(name);
+    if (state.count(TablePin.class) >= MOST_PINS) {
+      throw Refusal.unavailable(
+          "too many backups have been begun and not finished; try again later");
+    }
+    String pin = backupPin(caller, requestId);
+    // An earlier copy of the request may be the one whose plan the client follows.
+    Set<Long> tables = new TreeSet<>(dataset.tables());
+    state.find(TablePin.class, pin).ifPresent(earlier -> tables.addAll(earlier.tables()));
+    long bytes = partsOf(dataset.tables()).stream().mapToLong(Part::bytes).sum();
+    workingState.put(
+        new TablePin(
+            pin,
+            List.copyOf(tables),
+            workingState.millis() + BACKUP_MILLIS + bytes / BACKUP_BYTES_PER_MILLI));
+    Map<String, String> keys = new TreeMap<>();
+    for (DatasetEntry.StoredRelation stored : dataset.relations()) {
+      stored
+          .clusterBy()
+          .ifPresent(key -> keys.put(stored.name(), stored.schema().columns().get(key)));
+    }
+    return keys;
+  }
+
+  public void endBackup(Caller caller, String requestId) {
+    state.find(TablePin.class, backupPin(caller, requestId)).ifPresent(workingState::remove);
+  }
+
+  private static String backupPin(Caller caller, String requestId) {
+    return RequestReceipt.name("backup", caller, requestId);
+  }
+
+  private void renew(String name, List<Long> tables) {
+    long now = workingState.millis();
+    boolean isDue =
+        state
+            .find(TablePin.class, name)
+            .map(pin -> pin.untilMillis() - now < PAGE_MILLIS / 2)
+            .orElse(state.count(TablePin.class) < MOST_PINS / 2);
+    if (isDue) {
+      workingState.put(new TablePin(name, tables, now + PAGE_MILLIS));
+    }
+  }
+
+  private List<Part> partsOf(List<Long> tables) {
+    return tables.stream().flatMap(table -> state.parts(table).stream()).toList();
+  }
+}

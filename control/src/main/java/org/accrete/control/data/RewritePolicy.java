@@ -1,0 +1,108 @@
+package org.accrete.control.data;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.core.plan.Derivation;
+import org.accrete.core.plan.Table;
+
+/**
+ * Chooses the segments of a relation that should become one. Only time depends on this, never an
+ * answer.
+ *
+ * <p>Segments that lack the relation's layout come first. Then compaction is size-tiered, so a
+ * relation of n appends has about log n segments, and a row is merged about log n times. A relation
+ * is merged whole only when it has stopped growing, which is judged by what the merge would cost.
+ */
+record RewritePolicy(Catalogue state, long largeRows) {
+  /** Fewer segments of like size are not worth a merge while more may come. */
+  private static final int TIER = 4;
+
+  private static final long QUIET_MILLIS = 1_000;
+
+  /** What one worker merges, with the copies that others make of it. */
+  private static final double ROWS_PER_SECOND = 7e6;
+
+  /** Whether the relation stays in its tables until it changes. */
+  static boolean isFinal(DatasetEntry.StoredRelation relation, Catalogue state) {
+    return relation.loadedRows() == 0
+        || (relation.tables().size() == 1
+            && hasItsKey(relation, state.table(relation.tables().getFirst())));
+  }
+
+  static boolean hasItsKey(DatasetEntry.StoredRelation relation, Table table) {
+    return table.isClustered()
+        && relation.clusterBy().map(List::of).orElse(table.key()).equals(table.key());
+  }
+
+  /** From the first to the last segment that does not lie as the newest one with a layout does. */
+  List<Table> toCluster(DatasetEntry.StoredRelation relation) {
+    List<Table> segments = segmentsOf(relation);
+    Optional<Table> model =
+        segments.reversed().stream().filter(each -> hasItsKey(relation, each)).findFirst();
+    List<Integer> misfits =
+        IntStream.range(0, segments.size())
+            .filter(at -> model.filter(segments.get(at)::hasLayoutOf).isEmpty())
+            .boxed()
+            .toList();
+    return misfits.isEmpty()
+        ? List.of()
+        : segments.subList(misfits.getFirst(), misfits.getLast() + 1);
+  }
+
+  /** For a relation whose segments all lie alike, and which has not changed for so long. */
+  List<Table> toMerge(DatasetEntry.StoredRelation relation, long idleMillis) {
+    List<Table> segments = segmentsOf(relation);
+    int first = segments.size();
+    long laterRows = 0;
+    for (int at = segments.size() - 1; at >= 0; at--) {
+      long rows = segments.get(at).statistics().rows();
+      first = rows <= laterRows ? at : first;
+      laterRows += rows;
+    }
+    if (segments.size() - first >= TIER) {
+      return segments.subList(first, segments.size());
+    } else if (idleMillis < quietMillis(laterRows)) {
+      return List.of();
+    }
+    return firstGroup(segments, laterRows > largeRows ? indexedVersions(relation) : List.of());
+  }
+
+  /** It grows with the square, or hourly appends would each have a huge relation merged whole. */
+  private double quietMillis(long rows) {
+    int workers = state.view().live().stream().mapToInt(each -> each.identity().workers()).sum();
+    double seconds = rows / ROWS_PER_SECOND / Math.max(1, workers);
+    return QUIET_MILLIS + 1_000 * seconds * (1 + seconds);
+  }
+
+  /** A cached index can follow appends only while the rows since its version lie apart. */
+  private List<Long> indexedVersions(DatasetEntry.StoredRelation relation) {
+    return state.cachedFrom(relation.tables()).stream()
+        .flatMap(cached -> state.table(cached.table()).derivation().stream())
+        .flatMap(made ->
+            made instanceof Derivation.ByIndexing index ? index.state().stream() : Stream.empty())
+        .map(Derivation.State::version)
+        .toList();
+  }
+
+  /** The first neighbours that none of these versions divides. */
+  private static List<Table> firstGroup(List<Table> segments, List<Long> versions) {
+    Map<Long, List<Table>> groups = new TreeMap<>();
+    for (Table segment : segments) {
+      long last = segment.span().orElseThrow().lastVersion();
+      long earlier = versions.stream().filter(version -> version < last).count();
+      groups.computeIfAbsent(earlier, _ -> new ArrayList<>()).add(segment);
+    }
+    return groups.values().stream().filter(group -> group.size() > 1).findFirst().orElse(List.of());
+  }
+
+  private List<Table> segmentsOf(DatasetEntry.StoredRelation relation) {
+    return relation.tables().stream().map(state::table).toList();
+  }
+}
