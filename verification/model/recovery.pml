@@ -16,6 +16,10 @@
  * The search for a checkpoint needs no steps of its own. It is a run of epochs without a rewind, in
  * each of which a partition has a checkpoint of any age, or nothing.
  *
+ * A partition that has ever fallen back is behind. A fact whose consequences all the others cover is
+ * swept: it fires again only for those behind, and keeps that mark through later rewinds. The passing
+ * row may lead anywhere, so it is always sent.
+ *
  * Left out: consensus (commits are atomic), credit, hubs, merged columns and snapshots. The
  * simulator covers those.
  *
@@ -27,6 +31,8 @@
  *     -DNO_REFIRE        survivors do not fire again
  *     -DNO_DRAIN         a generation is covered as soon as the next is announced
  *     -DMARKS_STAY       a rewind leaves a firing's mark alone
+ *     -DSWEEPS_ALL       facts whose consequences may have been in transit are only swept too
+ *     -DBEHIND_FOR_ONE   a partition is behind only in the epoch in which it fell back
  *     -DNEVER_FINISHES   claims that the stage cannot finish after the last fault, to show that it can
  */
 
@@ -54,9 +60,14 @@ byte savedFact[FACTS], savedCovers[PARTITIONS], savedAttempt[PARTITIONS];
 /* The generation in which the first half of fact 1's firing ended, or ABSENT. */
 byte mark, savedMark;
 
+/* A bit for each fact that is swept, and for each partition that has fallen back. */
+byte swept, savedSwept, restored;
+#define FACTS_OF(p) (p == 0 -> 10 : 5)
+#define WANTS(m, f) ((swept >> f & 1) == 0 || (behind >> HOME(m) & 1) == 1)
+
 /* Committed. An epoch in which the stage gets as far as a rewind is an attempt. */
 byte epoch, attempts = 1, rewoundEpoch;
-byte rewindPoint[FAULTS + 1];
+byte rewindPoint[FAULTS + 1], ahead, behind;
 
 /* Each worker's, for one epoch. Its generation is 0 until it has undergone the epoch's rewind. */
 byte generation[PARTITIONS];
@@ -66,7 +77,7 @@ byte traffic[PARTITIONS], olderTraffic[PARTITIONS];
 /* At most one of each message is on its way in an epoch. Generation 0 means none. */
 byte messageGeneration[MESSAGES];
 
-hidden byte point;
+hidden byte point, known;
 byte i;
 
 inline count(p, stamp, sign) {
@@ -81,6 +92,13 @@ inline count(p, stamp, sign) {
 inline send(p, m, stamp) {
   messageGeneration[m] = stamp;
   count(p, stamp, 1)
+}
+
+inline sendFrom(p, f, m) {
+  if
+  :: WANTS(m, f) -> send(p, m, generation[p])
+  :: else
+  fi
 }
 
 /* Sets point to the earliest rewind that the partition has not undergone. */
@@ -103,9 +121,11 @@ inline enterEpoch(p) {
   if
   :: skip
   :: forFactsOf(p, fact, savedFact[i]); covers[p] = savedCovers[p]; attempt[p] = savedAttempt[p];
-     mark = (HOME(1) == p -> savedMark : mark)
+     mark = (HOME(1) == p -> savedMark : mark);
+     swept = swept & ~FACTS_OF(p) | savedSwept & FACTS_OF(p); restored = restored | 1 << p
   :: forFactsOf(p, fact, (i == 0 -> PENDING : ABSENT)); covers[p] = NOTHING; attempt[p] = 0;
-     mark = (HOME(1) == p -> ABSENT : mark)
+     mark = (HOME(1) == p -> ABSENT : mark);
+     swept = swept & ~FACTS_OF(p); restored = restored | 1 << p
   fi;
   generation[p] = 0;
   balance[p] = 0; olderBalance[p] = 0; traffic[p] = 0; olderTraffic[p] = 0
@@ -124,8 +144,8 @@ inline merge(p, f) {
 proctype Worker(byte p) {
 end:
   do
-  :: d_step { MAY_FIRE(p, 0) -> send(p, 1, generation[p]); fact[0] = generation[p] }
-  :: d_step { MAY_FIRE(p, 1) && mark == ABSENT -> send(p, 2, generation[p]); mark = generation[p] }
+  :: d_step { MAY_FIRE(p, 0) -> sendFrom(p, 0, 1); fact[0] = generation[p] }
+  :: d_step { MAY_FIRE(p, 1) && mark == ABSENT -> sendFrom(p, 1, 2); mark = generation[p] }
   :: d_step {
        MAY_FIRE(p, 1) && mark != ABSENT -> send(p, PASSING, generation[p]); fact[1] = generation[p]
      }
@@ -144,12 +164,19 @@ end:
        covers[p] > savedCovers[p] && epoch < FAULTS ->
        forFactsOf(p, savedFact, fact[i]);
        savedCovers[p] = covers[p]; savedAttempt[p] = attempt[p];
+       savedSwept = savedSwept & ~FACTS_OF(p) | swept & FACTS_OF(p);
        savedMark = (HOME(1) == p -> mark : savedMark)
      }
   :: d_step {
        /* Undergo the rewind. Facts 2 and 3 have no consequences, so they need no firing. */
        !RUNNING(p) && rewoundEpoch == epoch ->
        missedPoint(p);
+       known = ahead;
+       for (i : attempt[p] + 1 .. attempts - 2) { known = MIN(known, rewindPoint[i]) }; i = 0;
+#ifdef SWEEPS_ALL
+       known = EVERYTHING;
+#endif
+       swept = (fact[1 - p] > point && fact[1 - p] <= known -> swept | 1 << (1 - p) : swept);
 #ifndef NO_REFIRE
        forFactsOf(p, fact, (i < 2 && fact[i] > point -> PENDING : fact[i]));
 #endif
@@ -164,7 +191,7 @@ end:
 }
 
 active proctype Conductor() {
-  byte myEpoch, announced = FIRST(0), drained, least;
+  byte myEpoch, announced = FIRST(0), drained, least, leastKept;
   bit idle, order, visits;
   short sum, olderSum;
   /* Sent plus received. With a balance of zero, equal totals are equal counts. 255: not quiet. */
@@ -173,6 +200,7 @@ active proctype Conductor() {
 wave:
   atomic {
     idle = true; sum = 0; olderSum = 0; total = 0; olderTotal = 0; least = EVERYTHING; visits = 0;
+    leastKept = EVERYTHING;
     if
     :: myEpoch != epoch -> myEpoch = epoch; announced = 0; drained = 0; quiet = 255; olderQuiet = 255
     :: else
@@ -184,7 +212,10 @@ visit:
     if
     :: myEpoch != epoch -> goto wave
     :: myEpoch == epoch && announced == 0 ->
-       d_step { missedPoint(order); least = MIN(least, MIN(covers[order], point)) }
+       d_step {
+         missedPoint(order); point = MIN(covers[order], point); least = MIN(least, point);
+         leastKept = ((restored >> order & 1) == 0 -> MIN(leastKept, point) : leastKept)
+       }
     :: myEpoch == epoch && announced != 0 && RUNNING(order) ->
        generation[order] = announced;
        covers[order] = (drained > covers[order] -> drained : covers[order]);
@@ -201,6 +232,7 @@ visit:
     if
     :: myEpoch != epoch
     :: myEpoch == epoch && announced == 0 ->
+       behind = restored; ahead = (leastKept == EVERYTHING -> least : leastKept);
        rewindPoint[attempts] = least; announced = FIRST(attempts); attempts++; rewoundEpoch = epoch
     :: myEpoch == epoch && announced != 0 ->
 #ifdef ONE_WAVE
@@ -226,7 +258,8 @@ visit:
           olderQuiet = (olderSum == 0 -> olderTotal : 255)
        fi
     fi;
-    idle = true; sum = 0; olderSum = 0; total = 0; olderTotal = 0; least = 0; visits = 0; order = 0
+    idle = true; sum = 0; olderSum = 0; total = 0; olderTotal = 0; least = 0; visits = 0; order = 0;
+    leastKept = 0
   }
   goto wave
 }
@@ -242,8 +275,18 @@ end:
   :: atomic {
        epoch < FAULTS ->
        epoch++;
+#ifdef BEHIND_FOR_ONE
+       restored = 0;
+#endif
        for (i : 0 .. MESSAGES - 1) { messageGeneration[i] = 0 }
-       enterEpoch(0); enterEpoch(1)
+       enterEpoch(0); enterEpoch(1);
+       /* No checkpoint is read after the last fault, so states that differ only in those are one. */
+       if
+       :: epoch == FAULTS ->
+          for (i : 0 .. FACTS - 1) { savedFact[i] = 0; savedCovers[i % 2] = 0; savedAttempt[i % 2] = 0 };
+          i = 0; savedMark = 0; savedSwept = 0
+       :: else
+       fi
      }
   od
 }

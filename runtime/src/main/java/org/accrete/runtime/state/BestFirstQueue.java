@@ -1,5 +1,7 @@
 package org.accrete.runtime.state;
 
+import org.accrete.core.columns.SelectionVectors;
+import java.util.function.IntConsumer;
 import java.util.Arrays;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.Rows;
@@ -9,7 +11,8 @@ import org.accrete.core.memory.Rows;
  *
  * <p>It is a quicksort done lazily. Entries lie unsorted in buckets with disjoint ranges, and only
  * the best bucket is ever split, until it is small or all alike. So entries move in sequential
- * passes, and those that are never wanted soon are hardly moved at all.
+ * passes, and those that are never wanted soon are hardly moved at all. They move a vector at a
+ * time, without a branch for each.
  */
 final class BestFirstQueue implements AutoCloseable {
   /** A bucket this small is not worth ordering. */
@@ -33,15 +36,20 @@ final class BestFirstQueue implements AutoCloseable {
       entries = new Rows(memory, 2);
     }
 
-    void add(long rank, long fact) {
-      int row = entries.extend(1);
-      entries.set(row, RANK, rank);
-      entries.set(row, FACT, fact);
-      least = Math.min(least, rank);
-      greatest = Math.max(greatest, rank);
+    void add(long[][] columns, int count) {
+      entries.append(columns, count);
+      long[] ranks = columns[RANK];
+      long low = least;
+      long high = greatest;
+      for (int i = 0; i < count; i++) {
+        low = Math.min(low, ranks[i]);
+        high = Math.max(high, ranks[i]);
+      }
+      least = low;
+      greatest = high;
     }
 
-    /** Forgets the entries, which can still be read until as many have been added again. */
+/** Forgets the entries, which can still be read until as many have been added again. */
     int reset() {
       int size = entries.size();
       entries.truncate(0);
@@ -57,10 +65,18 @@ final class BestFirstQueue implements AutoCloseable {
   private final Bucket[] buckets = new Bucket[MAX_BUCKETS];
 
   private final long[] ceilings = new long[MAX_BUCKETS];
-  private int best;
+  
+/** Entries that are on their way to a bucket. It grows to a vector only if the queue is used much. */
+private long[][] incoming = new long[2][0];
+
+private long[][] outgoing = new long[2][0];
+private int incomingCount;
+private final int vectorRows;
+private int best;
   private long size;
 
-  BestFirstQueue(Memory memory) {
+  BestFirstQueue(Memory memory, int vectorRows) {
+this.vectorRows = vectorRows;
     this.memory = memory;
     buckets[0] = new Bucket(memory);
     ceilings[0] = Long.MAX_VALUE;
@@ -72,16 +88,69 @@ final class BestFirstQueue implements AutoCloseable {
   }
 
   void add(long rank, int fact) {
-    int bucket = 0;
-    for (int i = 1; i <= best; i++) {
-      bucket += rank <= ceilings[i] ? 1 : 0;
+    if (incomingCount == incoming[RANK].length) {
+      settle();
+      if (incoming[RANK].length < vectorRows) {
+        incoming = new long[2][Math.min(vectorRows, 4 * incoming[RANK].length + SMALL_BUCKET)];
+        outgoing = new long[2][incoming[RANK].length];
+      }
     }
-    buckets[bucket].add(rank, fact);
+    incoming[RANK][incomingCount] = rank;
+    incoming[FACT][incomingCount++] = fact;
     size++;
   }
 
-  /** No entry has a lower rank. */
+  private void settle() {
+    distribute(incomingCount, 0);
+    incomingCount = 0;
+  }
+
+  /** Deals incoming entries out to the buckets from this one on. */
+  private void distribute(int count, int first) {
+    int left = count;
+    for (int bucket = first; bucket < best && left > 0; bucket++) {
+      int worse = moveOutAbove(ceilings[bucket + 1], left);
+      buckets[bucket].add(outgoing, worse);
+      left -= worse;
+    }
+    if (left > 0) {
+      buckets[best].add(incoming, left);
+    }
+  }
+
+  /** Makes the incoming entries with a higher rank outgoing, and says how many they are. */
+  private int moveOutAbove(long pivot, int count) {
+    long[] ranks = incoming[RANK];
+    long[] facts = incoming[FACT];
+    long[] worseRanks = outgoing[RANK];
+    long[] worseFacts = outgoing[FACT];
+    int worse = 0;
+    for (int i = 0; i < count; i++) {
+      long rank = ranks[i];
+      long fact = facts[i];
+      worseRanks[worse] = rank;
+      worseFacts[worse] = fact;
+      ranks[i - worse] = rank;
+      facts[i - worse] = fact;
+      worse += (int) SelectionVectors.isLess(pivot, rank);
+    }
+    return worse;
+  }
+
+  /** Empties the bucket into {@link #incoming}, and hands over the length of each piece. */
+  private void drain(Bucket bucket, IntConsumer piece) {
+    for (int first = 0, end = bucket.reset(), count; first < end; first += count) {
+      count = Math.min(incoming[RANK].length, end - first);
+      int refilled = bucket.entries.extend(end - bucket.entries.size());
+bucket.entries.read(first, count, incoming);
+bucket.entries.truncate(refilled);
+      piece.accept(count);
+    }
+  }
+
+/** No entry has a lower rank. */
   long leastRank() {
+settle();
     dropEmptyBuckets();
     return buckets[best].least;
   }
@@ -90,7 +159,8 @@ final class BestFirstQueue implements AutoCloseable {
    * Removes up to {@code limit} of the best entries, all from one bucket and none with a rank above
    * the horizon, and says how many.
    */
-  int take(int limit, long horizon, int[] facts, long[] ranks) {
+  int take(int limit, long horizon, long[] facts) {
+settle();
     dropEmptyBuckets();
     while (needsSplitting(buckets[best], limit)) {
       split(sampledPivot(buckets[best].entries));
@@ -104,11 +174,8 @@ final class BestFirstQueue implements AutoCloseable {
     Rows entries = buckets[best].entries;
     int count = Math.min(limit, entries.size());
     int first = entries.size() - count;
-    for (int i = 0; i < count; i++) {
-      ranks[i] = entries.get(first + i, RANK);
-      facts[i] = (int) entries.get(first + i, FACT);
-    }
-    entries.truncate(first);
+    entries.read(FACT, first, count, facts);
+entries.truncate(first);
     if (first == 0) {
       buckets[best].reset();
     }
@@ -117,21 +184,27 @@ final class BestFirstQueue implements AutoCloseable {
   }
 
   void removeStale(Staleness staleness) {
+    settle();
     size = 0;
     for (int i = 0; i <= best; i++) {
       Bucket bucket = buckets[i];
-      for (int row = 0, end = bucket.reset(); row < end; row++) {
-        long rank = bucket.entries.get(row, RANK);
-        long fact = bucket.entries.get(row, FACT);
-        if (!staleness.isStale((int) fact, rank)) {
-          bucket.add(rank, fact);
-          size++;
-        }
-      }
+      drain(bucket, count -> bucket.add(incoming, keepFresh(staleness, count)));
+      size += bucket.entries.size();
     }
   }
 
-  private static boolean needsSplitting(Bucket bucket, int limit) {
+  private int keepFresh(Staleness staleness, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      if (!staleness.isStale((int) incoming[FACT][i], incoming[RANK][i])) {
+        incoming[RANK][kept] = incoming[RANK][i];
+        incoming[FACT][kept++] = incoming[FACT][i];
+      }
+    }
+    return kept;
+  }
+
+private static boolean needsSplitting(Bucket bucket, int limit) {
     return bucket.entries.size() > Math.max(limit, SMALL_BUCKET) && bucket.least < bucket.greatest;
   }
 
@@ -152,12 +225,8 @@ final class BestFirstQueue implements AutoCloseable {
       buckets[best] = new Bucket(memory);
     }
     ceilings[best] = pivot;
-    Bucket better = buckets[best];
-    for (int row = 0, end = worse.reset(); row < end; row++) {
-      long rank = worse.entries.get(row, RANK);
-      (rank <= pivot ? better : worse).add(rank, worse.entries.get(row, FACT));
-    }
-    dropEmptyBuckets();
+    drain(worse, count -> distribute(count, best - 1));
+dropEmptyBuckets();
   }
 
   /** Frees a bucket, which is needed when ever better ranks keep arriving. */
@@ -167,10 +236,9 @@ final class BestFirstQueue implements AutoCloseable {
       worse = pairSize(i) < pairSize(worse) ? i : worse;
     }
     Bucket emptied = buckets[worse + 1];
-    for (int row = 0, end = emptied.reset(); row < end; row++) {
-      buckets[worse].add(emptied.entries.get(row, RANK), emptied.entries.get(row, FACT));
-    }
-    System.arraycopy(buckets, worse + 2, buckets, worse + 1, best - worse - 1);
+    Bucket joined = buckets[worse];
+drain(emptied, count -> joined.add(incoming, count));
+System.arraycopy(buckets, worse + 2, buckets, worse + 1, best - worse - 1);
     System.arraycopy(ceilings, worse + 2, ceilings, worse + 1, best - worse - 1);
     buckets[best--] = emptied;
   }
@@ -195,7 +263,6 @@ final class BestFirstQueue implements AutoCloseable {
       buckets[i].reset();
       buckets[i].entries.close();
     }
-    best = 0;
-    size = 0;
+    best = 0; size = 0; incomingCount = 0;
   }
 }

@@ -60,21 +60,23 @@ final class BestValueStore extends KeyedStore {
     for (int i = 0; i < added; i++) {
       improve(found[chosen[i]], values[chosen[i]]);
     }
-    int promising = choosePromising(values, count);
+    int promising = added == count ? 0 : choosePromising(values, count);
     facts.prefetchStamps(found, chosen, promising);
     for (int i = 0; i < promising; i++) {
       int row = found[chosen[i]];
       long old = facts.value(row);
-      if (isBetter(values[chosen[i]], old)) {
+      if (!isBetter(values[chosen[i]], old)) {
+        continue;
+      }
+      if (fires) {
+        firingQueue.supersede(row, old, values[chosen[i]]);
+      } else {
         set(row, values[chosen[i]]);
-        if (fires) {
-          firingQueue.superseded(row, old);
-        }
       }
     }
   }
 
-  /** Most values improve nothing, and are ruled out here without a branch. */
+/** Most values improve nothing, and are ruled out here without a branch. */
   private int choosePromising(long[] values, int count) {
     long[] held = scratch.values;
     facts.gather(valueColumn, scratch.rows, count, held);
@@ -133,10 +135,7 @@ final class BestValueStore extends KeyedStore {
   }
 
   private void improve(int row, long value) {
-    set(row, value);
-    if (fires) {
-      firingQueue.improved(row);
-    }
+    if (fires) { firingQueue.improve(row, value); } else { set(row, value); }
   }
 
   /**

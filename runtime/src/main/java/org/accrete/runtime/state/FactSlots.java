@@ -17,7 +17,7 @@ import org.accrete.core.memory.NativeArray;
 final class FactSlots implements AutoCloseable {
   private static final int KEYS_PER_HASHED_SLOT = 16;
 
-  private static final long LOW_HALF = 0xFFFF_FFFFL;
+  
 
   private final Memory memory;
   private final int keys;
@@ -143,13 +143,13 @@ final class FactSlots implements AutoCloseable {
     } else if (!dense) {
       owners.setInt(slot, key + 1);
     }
-    slots.set(slot, 1L << Integer.SIZE);
+    setStamp(slot, 1);
     size++;
     return true;
   }
 
   long value(int slot) {
-    long low = (int) slots.get(slot);
+    long low = slots.getInt(2 * slot);
     return wide ? low ^ (long) highHalves.getInt(slot) << Integer.SIZE : low;
   }
 
@@ -158,19 +158,19 @@ final class FactSlots implements AutoCloseable {
       highHalves.reserveInts(capacity);
       wide = true;
     }
-    slots.set(slot, (slots.get(slot) & ~LOW_HALF) | (value & LOW_HALF));
+    slots.setInt(2 * slot, (int) value);
     if (wide) {
       highHalves.setInt(slot, (int) ((value ^ (int) value) >>> Integer.SIZE));
     }
   }
 
   int stamp(int slot) {
-    return (int) (slots.get(slot) >>> Integer.SIZE);
+    return slots.getInt(2 * slot + 1);
   }
 
   /** No stamp is 0, which marks a free slot. */
   void setStamp(int slot, int stamp) {
-    slots.set(slot, (long) stamp << Integer.SIZE | (slots.get(slot) & LOW_HALF));
+    slots.setInt(2 * slot + 1, stamp);
   }
 
   /** Appends the keys of the used slots in a range to {@code out}, and returns where they end. */

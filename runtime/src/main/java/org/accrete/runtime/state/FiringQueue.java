@@ -56,24 +56,26 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     this.facts = facts;
     this.ranking = ranking;
     this.scratch = scratch;
-    queue = new BestFirstQueue(scratch.memory);
+    queue = new BestFirstQueue(scratch.memory, scratch.vectorRows);
   }
 
-  /** The fact has a better value than this one, though perhaps of the same rank. */
-  void superseded(int fact, long oldValue) {
-    if (byAge) {
-      improved(fact);
-      return;
-    }
-    boolean wasPending = facts.stamp(fact) == PENDING;
+  /** Gives a new fact its value, or one that is counted a higher count. */
+  void improve(int fact, long value) {
+    enqueue(fact, facts.replace(fact, value, PENDING), rankOf(value));
+  }
+
+  /** Gives the fact a better value than its old one, though perhaps of the same rank. */
+  void supersede(int fact, long oldValue, long value) {
+    int stamp = facts.replace(fact, value, PENDING);
     long oldRank = rankOf(oldValue);
-    supersededLately += !wasPending && oldRank <= horizon ? 1 : 0;
-    if (!wasPending || oldRank != rank(fact)) {
-      improved(fact);
+    long rank = rankOf(value);
+    supersededLately += stamp != PENDING && oldRank <= horizon ? 1 : 0;
+    if (stamp != PENDING || oldRank != rank) {
+      enqueue(fact, stamp, rank);
     }
   }
 
-  /**
+/**
    * From now on, the facts whose keys came first fire first. That is roughly the order in which
    * they depend on each other, so a correction catches up with the values that it overtakes.
    */
@@ -107,16 +109,20 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   /** The fact is new, or has a better rank. */
   void improved(int fact) {
     int stamp = facts.stamp(fact);
+    facts.setStamp(fact, PENDING);
+    enqueue(fact, stamp, rank(fact));
+  }
+
+  /** The fact had this stamp, and is now marked as pending. */
+  private void enqueue(int fact, int stamp, long rank) {
     if (stamp != PENDING) {
-      facts.setStamp(fact, PENDING);
-      pending++;
+pending++;
       firing -= isFiring(stamp) ? 1 : 0;
       toSweep -= stamp == TO_SWEEP ? 1 : 0;
     } else if (ranking == null || byAge) {
       return;
     }
-    queue.add(rank(fact), fact);
-    if (!byAge && queue.size() > 4 * pending + scratch.vectorRows) {
+    queue.add(byAge ? age(fact) : rank, fact); if (!byAge && queue.size() > 4 * pending + scratch.vectorRows) {
       queue.removeStale(this::isStale);
     }
   }
@@ -159,31 +165,39 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     for (int column = 0; column < facts.width(); column++) {
       facts.gather(column, taken, takenCount, columns[column]);
     }
+    if (!takenBySweep && ranking != null) {
+      noteRanks(ranking, columns[facts.keyWidth()]);
+    }
     return takenCount;
   }
 
+  /** A fact that improved while it was pending has several entries, of which the first fires it. */
   private void takeBest(int limit) {
-    long[] ranks = scratch.values;
-    long[] values = scratch.hashes;
     while (takenCount == 0 && isDue()) {
-      int entries = queue.take(limit, horizon, taken, ranks);
-      if (ranking != null) {
-        facts.gather(facts.keyWidth(), taken, entries, values);
-      }
+      int entries = queue.take(limit, horizon, scratch.values);
       for (int i = 0; i < entries; i++) {
-        if (byAge ? facts.stamp(taken[i]) == PENDING : rankOf(values[i]) == ranks[i]) {
-          facts.setStamp(taken[i], FIRING);
-          taken[takenCount++] = taken[i];
-          nearest = Math.min(nearest, ranks[i]);
-          furthest = Math.max(furthest, ranks[i]);
-        }
+        taken[i] = (int) scratch.values[i];
       }
+      facts.prefetch(taken, entries);
+      takenCount = facts.restamp(taken, entries, PENDING, FIRING);
     }
     pending -= takenCount;
     firedLately += takenCount;
   }
 
-  /**
+  private void noteRanks(LongUnaryOperator ranks, long[] values) {
+    long least = nearest;
+    long greatest = furthest;
+    for (int i = 0; i < takenCount; i++) {
+      long rank = ranks.applyAsLong(values[i]);
+      least = Math.min(least, rank);
+      greatest = Math.max(greatest, rank);
+    }
+    nearest = least;
+    furthest = greatest;
+  }
+
+/**
    * Facts change places as their table grows, so the sweep goes round until it has met them all.
    */
   private void sweep(int limit) {
@@ -191,13 +205,10 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     while (takenCount < toSweep && takenCount < limit - limit / 8) {
       sweptPlaces = sweptPlaces < facts.places() ? sweptPlaces : 0;
       int places = Math.min(limit - takenCount, facts.places() - sweptPlaces);
-      for (int i = 0, count = facts.list(sweptPlaces, places, listed); i < count; i++) {
-        if (facts.stamp(listed[i]) == TO_SWEEP) {
-          facts.setStamp(listed[i], FIRING | FOR_RESTORED);
-          taken[takenCount++] = listed[i];
-        }
-      }
-      sweptPlaces += places;
+      int count = facts.restamp(listed, facts.list(sweptPlaces, places, listed), TO_SWEEP, FIRING | FOR_RESTORED);
+System.arraycopy(listed, 0, taken, takenCount, count);
+takenCount += count;
+sweptPlaces += places;
     }
     toSweep -= takenCount;
   }
@@ -225,9 +236,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   /** Only between firings, when a fact that is marked as firing can only have been deferred. */
   public void resume(int fact) {
-    if (isFiring(facts.stamp(fact))) {
-      improved(fact);
-    }
+    synchronized (facts) { if (isFiring(facts.stamp(fact))) { improved(fact); } }
   }
 
   @Override
@@ -240,15 +249,12 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   @Override
   public void fired(int generation) {
-    for (int i = 0; i < takenCount; i++) {
-      int stamp = facts.stamp(taken[i]);
-      if (isFiring(stamp)) {
-        facts.setStamp(taken[i], generation | (stamp & FOR_RESTORED));
-        facts.changed(taken[i]);
-        firing--;
-      }
-    }
-    latest = Math.max(latest, generation);
+    int mark = takenBySweep ? FOR_RESTORED : 0;
+    int stamped = facts.restamp(taken, takenCount, FIRING | mark, generation | mark);
+    facts.changed(taken, stamped);
+    firing -= stamped;
+    takenCount = 0;
+latest = Math.max(latest, generation);
   }
 
   @Override
@@ -272,9 +278,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     int[] listed = scratch.chosen;
     for (int from = 0; from < facts.places(); from += listed.length) {
       int count = facts.list(from, Math.min(listed.length, facts.places() - from), listed);
-      for (int i = 0; i < count; i++) {
-        again += rewindFact(listed[i], point, ahead) ? 1 : 0;
-      }
+      synchronized (facts) { for (int i = 0; i < count; i++) { again += rewindFact(listed[i], point, ahead) ? 1 : 0; } }
     }
     return again;
   }
@@ -289,7 +293,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     }
     int mark = generation <= ahead ? TO_SWEEP : PENDING | stamp;
     if (mark == PENDING) {
-      queue.add(rank(fact), fact);
+      queue.add(byAge ? age(fact) : rank(fact), fact);
       pending++;
     } else {
       toSweep++;
@@ -306,20 +310,21 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   }
 
   private long rank(int fact) {
-    if (!byAge) {
-      return ranking == null ? 0 : ranking.applyAsLong(facts.value(fact));
-    }
-    // Only hashed facts are numbered as they come. Beside an index they queue as they improve.
+    return ranking == null ? 0 : ranking.applyAsLong(facts.value(fact));
+  }
+
+  /** Only hashed facts are numbered as they come. Beside an index they queue as they improve. */
+  private long age(int fact) {
     return facts.indexedKeys() > 0 ? arrivals++ : fact;
   }
 
-  private long rankOf(long value) {
+private long rankOf(long value) {
     return ranking == null ? 0 : ranking.applyAsLong(value);
   }
 
   /** Values only improve, so of a pending fact's entries by value exactly one has its rank. */
   private boolean isStale(int fact, long rank) {
-    return byAge ? facts.stamp(fact) != PENDING : rank(fact) != rank;
+    return facts.stamp(fact) != PENDING || rank(fact) != rank;
   }
 
   @Override

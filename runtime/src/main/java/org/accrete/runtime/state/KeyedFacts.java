@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * <p>If an index has the same key, then that index is the hash table and holds the keys. A fact's
  * number is its key's group in the index, and the rest of it is in {@link FactSlots}. Keys that the
  * index lacks, such as the leaves of a graph, are hashed, and numbered after all of the index's.
+ *
+ * <p>A recovery may change stamps while another thread seals the values beside them, and a spilled
+ * block cannot be read during a write. So both hold this object's lock, for a vector at a time.
  */
 final class KeyedFacts implements AutoCloseable {
   private final int keyWidth;
@@ -208,14 +211,71 @@ final class KeyedFacts implements AutoCloseable {
         }
       }
     } else {
-      slots.prefetch(groupsOrZero(facts, count), count);
+      FactSlots beside = slots;
       for (int i = 0; i < count; i++) {
-        out[i] = value(facts[i]);
+        int fact = facts[i];
+        out[i] = fact < indexed ? beside.value(beside.slotOf(fact)) : value(fact);
       }
     }
   }
 
-  /** Each fact has one of so many places, until a fact is added. Many places may be empty. */
+  /** Overlaps the cache misses of these facts' stamps, and of the values that lie beside them. */
+  void prefetch(int[] facts, int count) {
+    if (indexed > 0) {
+      slots.prefetch(groupsOrZero(facts, count), count);
+    } else {
+      reserveSubset(count);
+      for (int i = 0; i < count; i++) {
+subset[i] = i;
+}
+      prefetchStamps(facts, subset, count);
+    }
+  }
+
+  /**
+   * Replaces one stamp by another, in those of the facts that have it. Moves them to the front, and
+   * says how many they are.
+   */
+  synchronized int restamp(int[] facts, int count, int expected, int stamp) {
+    FactSlots beside = slots;
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int fact = facts[i];
+      facts[kept] = fact;
+      if (fact < indexed) {
+        int slot = beside.slotOf(fact);
+        int old = beside.stamp(slot);
+        beside.setStamp(slot, old == expected ? stamp : old);
+        kept += old == expected ? 1 : 0;
+      } else if (rowStamps.getInt(fact - indexed) == expected) {
+        rowStamps.setInt(fact - indexed, stamp);
+        kept++;
+      }
+    }
+    return kept;
+  }
+
+  /** Gives a stamped fact a new value and stamp, which the next checkpoint saves. Returns the old stamp. */
+  int replace(int fact, long value, int stamp) {
+    if (fact >= indexed) {
+      int old = rowStamps.getInt(fact - indexed);
+      rows.set(fact - indexed, keyWidth, value);
+      rowStamps.setInt(fact - indexed, stamp);
+      dirtyRows.mark(fact - indexed);
+      return old;
+    }
+    FactSlots beside = slots;
+    int slot = beside.slotOf(fact);
+    int old = beside.stamp(slot);
+    beside.setValue(slot, value);
+    beside.setStamp(slot, stamp);
+    if (tracksChanges) {
+      dirtySlots.mark(slot);
+    }
+    return old;
+  }
+
+/** Each fact has one of so many places, until a fact is added. Many places may be empty. */
   int places() {
     return slots.capacity() + rows.size();
   }
@@ -234,7 +294,7 @@ final class KeyedFacts implements AutoCloseable {
   RowList all() {
     return indexed == 0
         ? rows
-        : new IndexedFactList(requireNonNull(indexKeys), keyWidth, slots, rows);
+        : new IndexedFactList(requireNonNull(indexKeys), keyWidth, slots, rows, this);
   }
 
   /** The next checkpoint must save the fact. */
@@ -246,7 +306,15 @@ final class KeyedFacts implements AutoCloseable {
     }
   }
 
-  void allChanged() {
+  void changed(int[] facts, int count) {
+    for (int i = 0; i < count; i++) {
+      if (tracksChanges || facts[i] >= indexed) {
+        changed(facts[i]);
+      }
+    }
+  }
+
+void allChanged() {
     markAllSlots();
     for (int row = 0; row < rows.size(); row++) {
       dirtyRows.mark(row);

@@ -1,5 +1,6 @@
 package org.accrete.runtime.worker;
 
+import org.accrete.runtime.exchange.BatchCoalescer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -77,6 +78,7 @@ final class EpochEvaluation implements AutoCloseable {
   private final SpillScheduler spillScheduler;
   private final DeltaScheduler deltaScheduler;
   private final List<SliceAggregator> aggregators;
+private final BatchCoalescer coalescer;
   private final List<ExchangeReader> exchangeReaders = new ArrayList<>();
   private final ScratchBuffers scratch;
   private final WorkCounters counters;
@@ -170,7 +172,8 @@ final class EpochEvaluation implements AutoCloseable {
     partitions.forEach(partition -> byNumber[partition.number()] = partition);
 
     aggregators = slices.beginEpoch(assignment, partitions);
-    this.replay = replay;
+    coalescer = new BatchCoalescer(limits.vectorRows(), this::unpack, (first, columns, count) -> byNumber[first.partition()].merge(first.channel(), columns, count));
+this.replay = replay;
     ranUntilNanos = context.scheduler().nanos();
     outbox.enterGeneration(Generation.first(rewinds.size() - 1));
     deltaScheduler.setHorizon(Long.MIN_VALUE);
@@ -264,15 +267,11 @@ final class EpochEvaluation implements AutoCloseable {
         work += appendToBacklog(batch);
       } else {
         if (!partition.isFinished()) {
-          partition.merge(batch.channel(), unpack(batch), batch.rows());
+          coalescer.add(batch);
         }
         outbox.consumed(batch);
         counters.merged += batch.rows();
-        work += batch.rows();
-      }
-    }
-    return work;
-  }
+        work += batch.rows(); } } coalescer.flush(); return work; }
 
   private int mergeBacklog(Partition partition, int budgetRows) {
     int rows = awaitsFlush ? 0 : partition.mergeBacklog(budgetRows);
