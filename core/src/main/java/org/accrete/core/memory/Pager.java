@@ -2,6 +2,7 @@ package org.accrete.core.memory;
 
 import java.lang.foreign.MemorySegment;
 
+import java.util.Optional;
 /**
  * Moves a {@link Memory}'s blocks between memory and disk. A block keeps its address and contents,
  * and can be used wherever it is, so only speed depends on these calls. Safe for any thread.
@@ -41,12 +42,18 @@ public interface Pager {
     return isUnderPressure();
   }
 
-  /** Whether most of the memory is known to be free, so that space may be spent for speed. */
-  default boolean isKnownToBeAmple() {
-    return false;
+  /**
+   * Lends spare memory to a cache, if there is enough. The block never spills, and counts towards no
+   * quota. Before anything else would spill, {@code recall} is run on any thread, and must {@link
+   * #giveBack} the block.
+   */
+  default Optional<MemoryBlock> borrow(long bytes, Runnable recall) {
+    return Optional.empty();
   }
 
-  /** Whether the block is on disk, and could be paged in. */
+  default void giveBack(MemoryBlock borrowed) {}
+
+/** Whether the block is on disk, and could be paged in. */
   default boolean isSpilled(MemoryBlock block) {
     return false;
   }

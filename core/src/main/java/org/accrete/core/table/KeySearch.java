@@ -55,7 +55,7 @@ final class KeySearch {
     for (int first = 0; first < count; first += PIECE) {
       int some = Math.min(PIECE, count - first);
       directory.bucketsOf(hashes, first, some, scratch.candidates);
-      run.forProbes(RunHeader.Extra.BUCKETS, some)
+      run.series(RunHeader.Extra.BUCKETS)
           .gatherPairs(scratch.candidates, some, scratch.values, scratch.differences);
       for (int left = begin(keys, hashes, first, some, groups, scratch); left > 0; ) {
         tryCandidates(keys, left, scratch);
@@ -69,7 +69,7 @@ final class KeySearch {
       Arrays.fill(scratch.differences, 0, count, 0);
     } else {
       SelectionVectors.gather(keys[lead], scratch.sought, count, scratch.differences);
-      run.forProbes(key[lead], count)
+      run.series(key[lead])
           .seek(scratch.candidates, scratch.ends, count, scratch.differences);
     }
     for (int k = 0; k < key.length; k++) {
@@ -145,7 +145,7 @@ final class KeySearch {
   /** The first group whose hash is not below this one, or the number of groups. */
   int firstFrom(long hash) {
     RowBatch one = new RowBatch(key.length, 1);
-    Series buckets = run.forProbes(RunHeader.Extra.BUCKETS, 1);
+    Series buckets = run.series(RunHeader.Extra.BUCKETS);
     int bucket = directory.bucketOf(hash);
     return BinarySearch.first(
         (int) buckets.get(bucket),

@@ -150,11 +150,6 @@ final class LegacyFile implements TableFile {
   }
 
   @Override
-  public TableFile unpackingInto(LongFunction<Optional<MemoryBlock>> memory) {
-    return this;
-  }
-
-  @Override
   public int start(int group) {
     throw onlyScanned();
   }

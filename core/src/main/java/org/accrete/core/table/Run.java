@@ -1,5 +1,6 @@
 package org.accrete.core.table;
 
+import org.accrete.core.memory.Pager;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -11,23 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a file that a {@link RunWriter} wrote. See {@link RunHeader} for its layout. */
 final class Run implements TableFile {
-  /** Unpacking so many values takes as long as it then saves in reading one. */
-  private static final int UNPACKED_PER_PROBE = 4;
-
   private final Part part;
   private final LineReader body;
   private final SymbolDictionary symbols;
   private final RunHeader header;
   private final PackedSeries[] packed;
 
-  /** The same, or their unpacked copies. */
-  private final Series[] series;
-
-  /** For each series, how many scattered values have been read since it last asked for memory. */
-  private final long[] probes;
-
-  private final LongFunction<Optional<MemoryBlock>> memory;
-  private final SymbolListReader listed;
+  private final CachedSeries[] series;
+private final SymbolListReader listed;
   private final KeyRepeater repeater;
   private final boolean[] isKey;
   private final boolean keyed;
@@ -38,23 +30,14 @@ final class Run implements TableFile {
   private @Nullable KeySearch search;
 
   Run(Part part, LineReader body, SymbolDictionary symbols) {
-    this(part, body, symbols, _ -> Optional.empty());
-  }
-
-  private Run(
-      Part part,
-      LineReader body,
-      SymbolDictionary symbols,
-      LongFunction<Optional<MemoryBlock>> memory) {
-    this.memory = memory;
     this.part = part;
     this.body = body;
     this.symbols = symbols;
     header = RunHeader.read(body);
     packed = header.series(body);
-    series = Arrays.copyOf(packed, packed.length, Series[].class);
-    probes = new long[packed.length];
-    listed =
+    series = new CachedSeries[packed.length];
+Arrays.setAll(series, at -> new CachedSeries(packed[at], at >= schema().width() || types().get(at) == Type.NUMBER));
+listed =
         new SymbolListReader(
             extra(RunHeader.Extra.SYMBOL_STARTS), extra(RunHeader.Extra.TEXT), symbols);
     repeater = new KeyRepeater(this, extra(RunHeader.Extra.STARTS));
@@ -68,21 +51,11 @@ final class Run implements TableFile {
     return packed[schema().width() + which.ordinal()];
   }
 
-  /** A series of the index, of which the caller will read so many scattered values. */
-  Series forProbes(RunHeader.Extra which, int count) {
-    return forProbes(schema().width() + which.ordinal(), count);
+  Series series(RunHeader.Extra which) {
+    return series[schema().width() + which.ordinal()];
   }
 
-  /** The same for a column. */
-  Series forProbes(int column, int count) {
-    probes[column] += count;
-    if (series[column] instanceof PackedSeries stored
-        && probes[column] * UNPACKED_PER_PROBE > stored.size()) {
-      probes[column] = 0;
-      memory
-          .apply(stored.size() * Long.BYTES)
-          .ifPresent(block -> series[column] = new UnpackedSeries(stored, block));
-    }
+  Series series(int column) {
     return series[column];
   }
 
@@ -92,11 +65,11 @@ final class Run implements TableFile {
   }
 
   @Override
-  public TableFile unpackingInto(LongFunction<Optional<MemoryBlock>> room) {
-    return new Run(part, body, symbols, room);
+  public void cacheIn(Pager pager) {
+    Arrays.stream(series).forEach(each -> each.cacheIn(pager));
   }
 
-  @Override
+@Override
   public long bytes() {
     return part.bytes();
   }
@@ -158,13 +131,13 @@ final class Run implements TableFile {
   public int start(int group) {
     return rowsPerGroup > 0
         ? group * rowsPerGroup
-        : (int) forProbes(RunHeader.Extra.STARTS, 1).get(group);
+        : (int) series(RunHeader.Extra.STARTS).get(group);
   }
 
   @Override
   public void ranges(int[] groups, int count, long[] firstRows, long[] endRows) {
     if (rowsPerGroup == 0) {
-      forProbes(RunHeader.Extra.STARTS, count).gatherPairs(groups, count, firstRows, endRows);
+      series(RunHeader.Extra.STARTS).gatherPairs(groups, count, firstRows, endRows);
     }
     for (int i = 0; rowsPerGroup > 0 && i < count; i++) {
       firstRows[i] = (long) groups[i] * rowsPerGroup;
@@ -189,7 +162,7 @@ final class Run implements TableFile {
 
   @Override
   public void gather(int column, int[] positions, int count, long[] out) {
-    forProbes(column, count).gather(positions, count, out);
+    series(column).gather(positions, count, out);
     translate(column, out, 0, count);
   }
 

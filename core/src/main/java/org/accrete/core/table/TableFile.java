@@ -1,5 +1,6 @@
 package org.accrete.core.table;
 
+import org.accrete.core.memory.Pager;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
@@ -45,12 +46,12 @@ public sealed interface TableFile permits Run, LegacyFile {
   TableFile reopen();
 
   /**
-   * Another reader, which asks for memory for each column that it has probed often. If it gets so
-   * many bytes it decodes the column into them, and reads it there with no further checks.
+   * Lets this reader borrow memory, into which it unpacks the columns that it probes often. It gives
+   * back what it has, so the last call must be with {@link Pager#NONE}.
    */
-  TableFile unpackingInto(LongFunction<Optional<MemoryBlock>> memory);
+  default void cacheIn(Pager pager) {}
 
-  long bytes();
+long bytes();
 
   int rows();
 

@@ -1,5 +1,6 @@
 package org.accrete.core.table;
 
+import org.accrete.core.memory.Pager;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -136,16 +137,20 @@ class DamagedRunTest {
   @Test
   void anUnpackedColumnIsVerifiedWholeAndOutlivesDamageToTheFile() {
     TableImage image = index(0);
-    Supplier<TableFile> unpacking =
-        () -> image.open(symbols).unpackingInto(bytes -> Optional.of(memory.allocate(bytes)));
-    TableFile file = unpacking.get();
-    int[] firstRow = new int[file.rows()];
+    TableFile file = image.open(symbols);
+LendingPager pager = new LendingPager();
+file.cacheIn(pager);
+int[] firstRow = new int[file.rows()];
     long[] values = new long[file.rows()];
-    file.gather(1, firstRow, firstRow.length, values);
-    flip(image.bytes(), file.bytes() * 4);
+    file.gather(1, firstRow, 1, values);
+assertEquals(0, pager.loans.bytes());
+file.gather(1, firstRow, firstRow.length, values); flip(image.bytes(), file.bytes() * 4);
     assertEquals(image.statistics().digest(), Digest.of(file.read(0, file.rows())));
-    assertThrows(
-        CorruptBlock.class, () -> unpacking.get().gather(1, firstRow, firstRow.length, values));
+    
+pager.loans.recallOne();
+assertThrows( CorruptBlock.class, () -> file.gather(1, firstRow, firstRow.length, values));
+file.cacheIn(Pager.NONE);
+assertEquals(0, pager.loans.bytes());
   }
 
   @Test

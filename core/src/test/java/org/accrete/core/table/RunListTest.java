@@ -1,5 +1,6 @@
 package org.accrete.core.table;
 
+import org.accrete.core.memory.Pager;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -33,11 +34,9 @@ class RunListTest {
         all.stream().filter(_ -> any.random.nextInt(3) == 0).forEach(some::add);
         all.addAll(some);
         TableFile file = any.run(some).open(any.symbols);
-        files.add(
-            any.random.nextBoolean()
-                ? file
-                : file.unpackingInto(bytes -> Optional.of(any.memory.allocate(bytes))));
-      }
+        file.cacheIn(any.random.nextBoolean() ? Pager.NONE : new LendingPager());
+files.add(file);
+}
       rows = any.merged(all, RowMerge.SET);
       runs = RunList.of(seed % 4 == 0 ? fill(1 + rows.size() / 3) : files);
     }

@@ -88,7 +88,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
     plan = fragmentedPlan.plan();
     this.inputs = inputs;
     memory = scratch.memory;
-    probedTables = new ProbedTables(backlogMemory, this::parts);
+    probedTables = new ProbedTables(memory.pager(), this::parts);
     uniqueFixpoint = fragmentedPlan.plan().hasUniqueFixpoint();
     for (Store store : fragmentedPlan.plan().stores()) {
       Optional<IndexKeys> index = fragmentedPlan.keyedProbe(stores.size()).flatMap(this::indexKeys);

@@ -1,5 +1,7 @@
 package org.accrete.storage.local;
 
+import org.accrete.core.memory.MemoryLoans;
+import java.util.Optional;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +28,9 @@ public final class BudgetedMemory implements Memory, Pager {
   private static final long SMALL_BYTES = 2 * RegionBacking.UNIT_BYTES;
   private static final int SMALL_SHARE_DIVISOR = 16;
 
+/** Caches leave this share free, so that a loan is seldom recalled as soon as it is made. */
+private static final int NEVER_LENT_DIVISOR = 16;
+
   /** More addresses than bytes, so that scattered blocks rarely leave no gap for a large one. */
   private static final int ADDRESSES_PER_BYTE = 4;
 
@@ -34,7 +39,8 @@ public final class BudgetedMemory implements Memory, Pager {
   private final SpilledSlabs slabs;
   private final PageCachePressure pressure;
   private final AtomicLong libraryBytes = new AtomicLong();
-  private final AtomicLong peakBytes = new AtomicLong();
+  private final MemoryLoans loans = new MemoryLoans();
+private final AtomicLong peakBytes = new AtomicLong();
 
   public BudgetedMemory(long budgetBytes, FileDisk disk) throws IOException {
     this.budgetBytes = budgetBytes;
@@ -44,9 +50,9 @@ public final class BudgetedMemory implements Memory, Pager {
     pressure = new PageCachePressure(region::releaseFreePages);
   }
 
-  /** In use and in memory. */
+  /** In use and in memory, apart from what caches have borrowed. */
   public long usedBytes() {
-    return region.bytesInMemory() + libraryBytes.get();
+    return Math.max(0, region.bytesInMemory() - loans.bytes()) + libraryBytes.get();
   }
 
   /** In use and backed by a file. */
@@ -61,9 +67,10 @@ public final class BudgetedMemory implements Memory, Pager {
 
   @Override
   public MemoryBlock allocate(long bytes) {
-    long address =
-        bytes < SMALL_BYTES ? fromLibraryIfRoom(bytes) : region.allocate(bytes, capacityBytes());
-    MemoryBlock block =
+    long address;
+do { address = bytes < SMALL_BYTES ? fromLibraryIfRoom(bytes) : region.allocate(bytes, capacityBytes());
+} while (address == 0 && loans.recallOne());
+MemoryBlock block =
         address == 0 ? spill(bytes, this::allocateChecksums) : block(address, bytes);
     peakBytes.accumulateAndGet(usedBytes() + spilledBytes(), Math::max);
     return block;
@@ -99,11 +106,20 @@ public final class BudgetedMemory implements Memory, Pager {
   }
 
   @Override
-  public boolean isKnownToBeAmple() {
-    return usedBytes() < budgetBytes / 3;
+  public Optional<MemoryBlock> borrow(long bytes, Runnable recall) {
+    long size = Math.max(bytes, SMALL_BYTES);
+    long limit = capacityBytes() - capacityBytes() / NEVER_LENT_DIVISOR;
+    long address = spilledBytes() == 0 && region.bytesInMemory() + size <= limit ? region.allocate(size, capacityBytes()) : 0;
+    return address == 0 ? Optional.empty() : Optional.of(loans.lend(block(address, size), recall));
   }
 
   @Override
+  public void giveBack(MemoryBlock borrowed) {
+    free(borrowed);
+    loans.repaid(borrowed);
+  }
+
+@Override
   public long capacityBytes() {
     return budgetBytes - Math.max(libraryBytes.get(), smallShareBytes());
   }

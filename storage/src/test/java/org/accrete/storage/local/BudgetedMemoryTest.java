@@ -62,7 +62,22 @@ class BudgetedMemoryTest {
   }
 
   @Test
-  void memoryIsShortAfterLastingRefaultsOrWhenSpillsOutgrowTheCache() {
+  void aLoanCountsAsUnusedAndIsRecalledBeforeAnythingSpills() throws IOException {
+    BudgetedMemory memory = new BudgetedMemory(BUDGET, new FileDisk(folder));
+    List<MemoryBlock> cache = new ArrayList<>();
+    cache.add(memory.borrow(BUDGET / 2, () -> memory.giveBack(cache.removeLast())).orElseThrow());
+    assertEquals(0, memory.usedBytes());
+    assertTrue(memory.borrow(BUDGET / 2, () -> {}).isEmpty());
+
+    memory.allocate(BUDGET / 4);
+    assertEquals(1, cache.size());
+    memory.allocate(BUDGET / 2);
+
+    assertEquals(List.of(), cache);
+    assertEquals(0, memory.spilledBytes());
+  }
+
+@Test void memoryIsShortAfterLastingRefaultsOrWhenSpillsOutgrowTheCache() {
     PageCachePressure pressure = new PageCachePressure(() -> 0);
     assertFalse(pressure.judge(1000, 0, 0, BUDGET));
     assertFalse(pressure.judge(1000, 0, BUDGET / 16, BUDGET));

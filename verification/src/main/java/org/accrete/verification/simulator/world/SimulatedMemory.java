@@ -1,5 +1,7 @@
 package org.accrete.verification.simulator.world;
 
+import org.accrete.core.memory.MemoryLoans;
+import java.util.Optional;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.io.IOException;
@@ -17,11 +19,15 @@ import org.accrete.verification.programs.SeededRandom;
 
 /** One process's memory. Freeing twice throws, and so does using what was freed. */
 public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
-  private final Map<MemoryBlock, Arena> allocations = new LinkedHashMap<>();
+  private static final int ALLOCATIONS_PER_RECALL = 32;
+
+private final MemoryLoans loans = new MemoryLoans();
+private final Map<MemoryBlock, Arena> allocations = new LinkedHashMap<>();
   private final Consumer<String> tally;
   private long budgetBytes;
   private long allocatedBytes;
-  private int refusals;
+  private long allocationCount;
+private int refusals;
   private boolean spillsRefused;
   private boolean spills;
 
@@ -32,7 +38,6 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
   }
 
   @Override
-  @SuppressWarnings("MustBeClosedChecker") // By free, or else by close.
   public MemoryBlock allocate(long bytes) {
     if (refusals > 0) {
       refusals--;
@@ -40,7 +45,30 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
     } else if (spillsRefused) {
       throw new MemoryExhausted("it cannot spill", new IOException("No space left on device"));
     }
-    Arena arena = Arena.ofConfined();
+    if (++allocationCount % ALLOCATIONS_PER_RECALL == 0) {
+      loans.recallOne();
+    }
+    return reserve(bytes);
+  }
+
+  @Override
+  public Optional<MemoryBlock> borrow(long bytes, Runnable recall) {
+    if (budgetBytes < Long.MAX_VALUE) {
+      return Optional.empty();
+    }
+    tally.accept("runs cached in memory");
+    return Optional.of(loans.lend(reserve(bytes), recall));
+  }
+
+  @Override
+  public void giveBack(MemoryBlock borrowed) {
+    free(borrowed);
+    loans.repaid(borrowed);
+  }
+
+  @SuppressWarnings("MustBeClosedChecker") // By free, or else by close.
+  private MemoryBlock reserve(long bytes) {
+Arena arena = Arena.ofConfined();
     long lines = Math.max(1, Math.ceilDiv(bytes, MemoryBlock.LINE_BYTES));
     MemoryBlock block =
         new MemoryBlock(
