@@ -58,7 +58,14 @@ public record KeyedProbe(Table table, List<Integer> storeColumns) {
                     || step instanceof Step.ProbeStore);
   }
 
-  private static Stream<Pipeline> firedBy(StagePlan plan, int store) {
+  /** Whether the step is this probe, of facts that come from the source. */
+  public boolean matches(Step step, Source source) {
+    return step instanceof Step.Probe probe
+        && probe.table() == table.id()
+        && columnsOf(probe.key(), source).equals(storeColumns);
+  }
+
+private static Stream<Pipeline> firedBy(StagePlan plan, int store) {
     return plan.pipelines().stream()
         .filter(each -> each.source() instanceof Source.Fired fired && fired.store() == store);
   }

@@ -47,6 +47,8 @@ public final class OperatorChain {
   /** How many of the first steps can be resumed from a cursor. */
   private final int resumable;
 
+private final boolean beginsWithKeyedProbe;
+
   private @Nullable PartitionContext partition;
 
   /** {@code beforeGrowth} hears roughly how much heap each operator is about to take. */
@@ -86,7 +88,8 @@ public final class OperatorChain {
     deferred = new DeferredColumns(fragment, vectorRows);
     entry = new RowVector(fragment.pipeline().registers().size(), vectorRows);
     resumable = fragment.resumableSteps(plan.stores());
-    joins = new boolean[length];
+    beginsWithKeyedProbe = fragment.beginsWithKeyedProbe(plan);
+joins = new boolean[length];
     List<VectorOperator> operators = new ArrayList<>();
     List<RowVector> outputs = new ArrayList<>();
     for (int at = 0; at < length; at++) {
@@ -106,6 +109,7 @@ public final class OperatorChain {
   /** Takes the facts that were last taken from the source, which may have left columns out. */
   public void start(long[][] columns, int count, PartitionContext where, PendingFacts source) {
     deferred.begin(source);
+entry.keyedSource = beginsWithKeyedProbe ? source : null;
     start(columns, count, where);
   }
 

@@ -1,5 +1,8 @@
 package org.accrete.runtime.operator;
 
+import org.accrete.core.plan.KeyedProbe;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.StagePlan;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.stream.IntStream;
@@ -56,7 +59,23 @@ public record PlanFragment(
             .allMatch(at -> entry.contains(new Binding(key.get(at), step.key().get(at))));
   }
 
-  static List<Binding> inOrder(List<Integer> registers) {
+  /** Whether it begins by probing the index beside which its facts lie, so that their groups are known. */
+  boolean beginsWithKeyedProbe(StagePlan plan) {
+    return isFirst
+        && !steps.isEmpty()
+        && pipeline.source() instanceof Source.Fired fired
+        && KeyedProbe.of(plan, fired.store())
+            .filter(probe -> probe.matches(steps.getFirst(), fired))
+            .isPresent();
+  }
+
+  /** Whether any of the first columns of its entry is read after its first step. */
+  boolean carriesAnyOf(int columns) {
+    return entry.stream()
+        .anyMatch(each -> each.column() < columns && liveAfter.getFirst().contains(each.register()));
+  }
+
+static List<Binding> inOrder(List<Integer> registers) {
     return IntStream.range(0, registers.size())
         .mapToObj(column -> new Binding(column, registers.get(column)))
         .toList();

@@ -1,5 +1,7 @@
 package org.accrete.runtime.operator;
 
+import org.accrete.runtime.state.PendingFacts;
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.Collection;
 
@@ -10,6 +12,9 @@ final class RowVector {
   final long[][] registers;
   final int capacity;
   int rows;
+
+/** Present if the rows are its facts, and it may know their groups in the index that is next probed. */
+@Nullable PendingFacts keyedSource;
 
   RowVector(int registerCount, int capacity) {
     this.registers = new long[registerCount][];

@@ -1,5 +1,6 @@
 package org.accrete.runtime.partition;
 
+import org.accrete.runtime.state.FiringQueue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -38,6 +38,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   private long toSweep;
   private int sweptPlaces;
   private boolean takenBySweep;
+private int firstColumn;
 
   /** No fact was fired later. After a restore it is unknown. */
   private int latest;
@@ -162,7 +163,7 @@ pending++;
       takeBest(limit);
     }
     firing += takenCount;
-    for (int column = 0; column < facts.width(); column++) {
+    for (int column = takenCount > 1 ? firstColumn : 0; column < facts.width(); column++) {
       facts.gather(column, taken, takenCount, columns[column]);
     }
     if (!takenBySweep && ranking != null) {
@@ -213,8 +214,24 @@ sweptPlaces += places;
     toSweep -= takenCount;
   }
 
+  /**
+   * From now on {@link #takenGroups} stands in for the keys. A fact that fires alone keeps its key,
+   * by which {@link FiringMarks} know it.
+   */
+  public void leaveOutKeys() {
+    firstColumn = facts.indexedKeys() > 0 ? facts.keyWidth() : 0;
+  }
+
   @Override
-  public boolean takenOnlyForRestored() {
+  public boolean takenGroups(int[] groups) {
+    int last = facts.indexedKeys() - 1;
+    for (int i = 0; i < takenCount; i++) {
+      groups[i] = taken[i] | ((last - taken[i]) >> 31);
+    }
+    return last >= 0;
+  }
+
+@Override public boolean takenOnlyForRestored() {
     return takenBySweep;
   }
 

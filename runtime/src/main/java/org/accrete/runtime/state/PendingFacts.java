@@ -53,7 +53,15 @@ public interface PendingFacts {
     return false;
   }
 
-  /** As {@link FactSource#readDeferred}, for the facts that were last taken. */
+  /**
+   * Gives the groups that the facts last taken have in the index beside which they lie, as a search
+   * for their keys would. Returns false if they lie beside none.
+   */
+  default boolean takenGroups(int[] groups) {
+    return false;
+  }
+
+/** As {@link FactSource#readDeferred}, for the facts that were last taken. */
   default void readDeferred(int column, long[] values) {
     throw new IllegalStateException("no column was deferred");
   }
