@@ -19,7 +19,7 @@ public final class Graphs {
     return edges;
   }
 
-  static List<List<Value>> any(SeededRandom random, List<Value> vertices) {
+  public static List<List<Value>> any(SeededRandom random, List<Value> vertices) {
     int size = vertices.size();
     int reach = random.oneOf(1, 3, 8, size);
     List<List<Value>> edges = tree(random, vertices, reach);
