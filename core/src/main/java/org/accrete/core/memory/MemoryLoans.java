@@ -25,7 +25,10 @@ public final class MemoryLoans {
     bytes -= block.size();
   }
 
-  /** Recalls the latest, and says whether there was one. The borrower's lock comes before this one's. */
+  /**
+   * Recalls the latest, and says whether there was one. The borrower's lock comes before this
+   * one's.
+   */
   public boolean recallOne() {
     Optional<Runnable> recall = latest();
     recall.ifPresent(Runnable::run);

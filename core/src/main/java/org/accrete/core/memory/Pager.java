@@ -3,6 +3,7 @@ package org.accrete.core.memory;
 import java.lang.foreign.MemorySegment;
 
 import java.util.Optional;
+
 /**
  * Moves a {@link Memory}'s blocks between memory and disk. A block keeps its address and contents,
  * and can be used wherever it is, so only speed depends on these calls. Safe for any thread.
@@ -43,9 +44,9 @@ public interface Pager {
   }
 
   /**
-   * Lends spare memory to a cache, if there is enough. The block never spills, and counts towards no
-   * quota. Before anything else would spill, {@code recall} is run on any thread, and must {@link
-   * #giveBack} the block.
+   * Lends spare memory to a cache, if there is enough. The block never spills, and counts towards
+   * no quota. Before anything else would spill, {@code recall} is run on any thread, and must
+   * {@link #giveBack} the block.
    */
   default Optional<MemoryBlock> borrow(long bytes, Runnable recall) {
     return Optional.empty();
@@ -53,7 +54,7 @@ public interface Pager {
 
   default void giveBack(MemoryBlock borrowed) {}
 
-/** Whether the block is on disk, and could be paged in. */
+  /** Whether the block is on disk, and could be paged in. */
   default boolean isSpilled(MemoryBlock block) {
     return false;
   }

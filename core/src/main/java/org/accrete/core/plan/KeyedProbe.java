@@ -65,7 +65,7 @@ public record KeyedProbe(Table table, List<Integer> storeColumns) {
         && columnsOf(probe.key(), source).equals(storeColumns);
   }
 
-private static Stream<Pipeline> firedBy(StagePlan plan, int store) {
+  private static Stream<Pipeline> firedBy(StagePlan plan, int store) {
     return plan.pipelines().stream()
         .filter(each -> each.source() instanceof Source.Fired fired && fired.store() == store);
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CachedSeries implements Series {
   /** Unpacking so many values takes as long as it then saves in reading one. */
-  private static final int UNPACKED_PER_PROBE = Integer.getInteger("upp", 8);
+  private static final int UNPACKED_PER_PROBE = 8;
 
   /** While the copy is being made, each value that is probed adds so many to it. */
   private static final int ADDED_PER_PROBE = 256;
@@ -72,7 +72,9 @@ final class CachedSeries implements Series {
     probes += count;
     if (copy == null && probes * UNPACKED_PER_PROBE > packed.size()) {
       probes = 0;
-      copy = UnpackedSeries.begin(packed, signed, bytes -> pager.borrow(bytes, this::release)).orElse(null);
+      copy =
+          UnpackedSeries.begin(packed, signed, bytes -> pager.borrow(bytes, this::release))
+              .orElse(null);
     }
     return copy != null && copy.extend((long) count * ADDED_PER_PROBE) ? copy : packed;
   }

@@ -69,8 +69,7 @@ final class KeySearch {
       Arrays.fill(scratch.differences, 0, count, 0);
     } else {
       SelectionVectors.gather(keys[lead], scratch.sought, count, scratch.differences);
-      run.series(key[lead])
-          .seek(scratch.candidates, scratch.ends, count, scratch.differences);
+      run.series(key[lead]).seek(scratch.candidates, scratch.ends, count, scratch.differences);
     }
     for (int k = 0; k < key.length; k++) {
       if (k != lead) {

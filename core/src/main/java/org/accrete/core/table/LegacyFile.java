@@ -4,11 +4,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.LongFunction;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
-import org.accrete.core.memory.MemoryBlock;
 import org.jspecify.annotations.Nullable;
 
 /**

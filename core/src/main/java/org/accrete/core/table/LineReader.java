@@ -32,7 +32,7 @@ final class LineReader {
           .toArray();
 
   /** Tells the compiler that an address is small, so that it drops its own checks of bounds. */
-  private static final long ADDRESS_MASK = Long.MAX_VALUE >>> 1;
+  static final long ADDRESS_MASK = Long.MAX_VALUE >>> 1;
 
   private final Part part;
   private final MemorySegment file;

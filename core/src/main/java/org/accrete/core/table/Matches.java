@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * keys keep their order, on which aggregates rely. One key's rows come run by run.
  */
 public final class Matches {
+  private static final int SHORT_GROUP = 4;
+
   private final int inputCapacity;
 
   /** For each run, where each key's rows are. */
@@ -158,7 +160,7 @@ public final class Matches {
       runOfRow = new int[rows.length];
     }
     rowCount = 0;
-    while (input < keyCount && takeRest(ranges.get(run))) {
+    while (takeShortGroups() && takeRest(ranges.get(run))) {
       produced = 0;
       if (++run == runCount) {
         run = 0;
@@ -169,6 +171,33 @@ public final class Matches {
     if (runCount > 1 && rowsByRun().stream().anyMatch(some -> list.repeats().mayRepeat(some.run))) {
       dropRepeats();
     }
+  }
+
+  /**
+   * Produces keys for as long as each has only a few rows, with no branch on how few. Says whether
+   * any key is left.
+   */
+  private boolean takeShortGroups() {
+    if (runCount == 1 && produced == 0) {
+      GroupRanges inRun = ranges.getFirst();
+      int key = input;
+      int end = rowCount;
+      for (; key < keyCount && end + SHORT_GROUP <= rows.length; key++) {
+        int start = inRun.start(key);
+        int size = inRun.end(key) - start;
+        if (size > SHORT_GROUP) {
+          break;
+        }
+        for (int i = 0; i < SHORT_GROUP; i++) {
+          rows[end + i] = start + i;
+          keyOfRow[end + i] = key;
+        }
+        end += size;
+      }
+      input = key;
+      rowCount = end;
+    }
+    return input < keyCount;
   }
 
   /** Produces the current key's rows in the current run, and says whether all had room. */

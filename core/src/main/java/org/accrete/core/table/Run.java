@@ -1,13 +1,10 @@
 package org.accrete.core.table;
 
-import org.accrete.core.memory.Pager;
 import java.util.Arrays;
-import java.util.Optional;
-import java.util.function.LongFunction;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
-import org.accrete.core.memory.MemoryBlock;
+import org.accrete.core.memory.Pager;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a file that a {@link RunWriter} wrote. See {@link RunHeader} for its layout. */
@@ -19,7 +16,7 @@ final class Run implements TableFile {
   private final PackedSeries[] packed;
 
   private final CachedSeries[] series;
-private final SymbolListReader listed;
+  private final SymbolListReader listed;
   private final KeyRepeater repeater;
   private final boolean[] isKey;
   private final boolean keyed;
@@ -36,8 +33,11 @@ private final SymbolListReader listed;
     header = RunHeader.read(body);
     packed = header.series(body);
     series = new CachedSeries[packed.length];
-Arrays.setAll(series, at -> new CachedSeries(packed[at], at >= schema().width() || types().get(at) == Type.NUMBER));
-listed =
+    Arrays.setAll(
+        series,
+        at ->
+            new CachedSeries(packed[at], at >= schema().width() || types().get(at) == Type.NUMBER));
+    listed =
         new SymbolListReader(
             extra(RunHeader.Extra.SYMBOL_STARTS), extra(RunHeader.Extra.TEXT), symbols);
     repeater = new KeyRepeater(this, extra(RunHeader.Extra.STARTS));
@@ -69,7 +69,7 @@ listed =
     Arrays.stream(series).forEach(each -> each.cacheIn(pager));
   }
 
-@Override
+  @Override
   public long bytes() {
     return part.bytes();
   }

@@ -1,15 +1,21 @@
 package org.accrete.core.table;
 
-import org.accrete.core.memory.NativeAccess;
-import org.accrete.core.columns.ColumnCodec;
-import java.util.function.LongFunction;
-import java.util.Optional;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.memory.MemoryBlock;
+import org.accrete.core.memory.NativeAccess;
 import org.accrete.core.memory.RowList;
 
-/** A series that is verified and decoded once, into memory, in as few whole bytes as its range needs. */
+/**
+ * A series that is verified and decoded once, into memory, in as few whole bytes as its range
+ * needs.
+ */
 final class UnpackedSeries implements Series {
+  /** A search may read a whole word at each of the two places after the last. */
+  private static final int SPARE_BYTES = 2 * Long.BYTES;
+
   final MemoryBlock block;
   private final PackedSeries packed;
   private final long address;
@@ -19,7 +25,7 @@ final class UnpackedSeries implements Series {
   private final long mask;
   private int filled;
 
-/** Holds the result of reads that only warm the cache, so that they are not elided. */
+  /** Holds the result of reads that only warm the cache, so that they are not elided. */
   @SuppressWarnings("unused")
   private long touched;
 
@@ -34,10 +40,12 @@ final class UnpackedSeries implements Series {
   }
 
   /** An empty copy, if there is room for it in memory that never spills. */
-  static Optional<UnpackedSeries> begin(PackedSeries packed, boolean signed, LongFunction<Optional<MemoryBlock>> room) {
+  static Optional<UnpackedSeries> begin(
+      PackedSeries packed, boolean signed, LongFunction<Optional<MemoryBlock>> room) {
     Statistics.ColumnBounds bounds = packed.bounds(0, packed.size());
     int width = signed ? ColumnCodec.width(bounds.greatest() - bounds.least()) : Long.BYTES;
-    return room.apply(packed.size() * width + Long.BYTES).map(block -> new UnpackedSeries(packed, bounds.least(), width, block));
+    return room.apply(packed.size() * width + SPARE_BYTES)
+        .map(block -> new UnpackedSeries(packed, bounds.least(), width, block));
   }
 
   /** Unpacks so many more values, and says whether it has all. Only then may it be read. */
@@ -63,54 +71,68 @@ final class UnpackedSeries implements Series {
 
   @Override
   public void read(long from, int count, long[] out, int at) {
+    long start = address + Objects.checkFromIndexSize(from, count, size) * width;
     for (int i = 0; i < count; i++) {
-      out[at + i] = get(from + i);
+      out[at + i] = base + (NativeAccess.getLong(start + (long) i * width) & mask);
     }
   }
 
   @Override
-  public long get(long position) {
-    return base + (NativeAccess.getLong(address + Objects.checkIndex(position, size) * width) & mask);
-  }
-
-@Override
   public void gather(int[] positions, int count, long[] out) {
     for (int i = 0; i < count; i++) {
-      out[i] = get(positions[i]);
+      out[i] = NativeAccess.getLong(addressOf(Objects.checkIndex(positions[i], size)));
+    }
+    for (int i = 0; i < count; i++) {
+      out[i] = base + (out[i] & mask);
     }
   }
 
+  /** The index's values are ints, so one word holds both. */
   @Override
   public void gatherPairs(int[] positions, int count, long[] firsts, long[] seconds) {
     for (int i = 0; i < count; i++) {
-      firsts[i] = get(positions[i]);
-      seconds[i] = get(positions[i] + 1L);
+      firsts[i] = NativeAccess.getLong(addressOf(Objects.checkIndex(positions[i], size - 1)));
+    }
+    for (int i = 0; i < count; i++) {
+      seconds[i] = base + (firsts[i] >>> (width * Byte.SIZE) & mask);
+      firsts[i] = base + (firsts[i] & mask);
     }
   }
 
   /** It tries four values without a branch. */
   @Override
   public void seek(int[] positions, int[] ends, int count, long[] wanted) {
-    touched = touch(positions, count);
+    touched = touch(positions, ends, count);
     for (int i = 0; i < count; i++) {
+      int first = positions[i];
       int last = ends[i] - 1;
-      int position =
-          next(next(next(positions[i], last, wanted[i]), last, wanted[i]), last, wanted[i]);
-      positions[i] = position;
-      wanted[i] ^= get(position);
+      long sought = wanted[i] - base;
+      int pastFirst = differs(NativeAccess.getLong(addressOf(first)), sought);
+      int pastSecond = pastFirst & differs(NativeAccess.getLong(addressOf(first + 1)), sought);
+      int pastThird = pastSecond & differs(NativeAccess.getLong(addressOf(first + 2)), sought);
+      positions[i] = Math.min(last, first + pastFirst + pastSecond + pastThird);
+      wanted[i] = (NativeAccess.getLong(addressOf(positions[i])) & mask) ^ sought;
     }
   }
 
-  private int next(int position, int last, long wanted) {
-    long difference = get(position) ^ wanted;
-    return position + (int) (((difference | -difference) & (position - last)) >>> 63);
+  private int differs(long word, long sought) {
+    long difference = (word & mask) ^ sought;
+    return (int) ((difference | -difference) >>> 63);
   }
 
-  private long touch(int[] positions, int count) {
+  /** Also checks the bounds. */
+  private long touch(int[] positions, int[] ends, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += get(positions[i]);
+      sum +=
+          NativeAccess.getLong(addressOf(Objects.checkIndex(positions[i], size)))
+              + NativeAccess.getLong(addressOf(Objects.checkIndex(ends[i] - 1, size)));
     }
     return sum;
+  }
+
+  /** Each loop reads for itself, since a method that did would be too large to be inlined. */
+  private long addressOf(int position) {
+    return (address + (long) position * width) & LineReader.ADDRESS_MASK;
   }
 }

@@ -1,6 +1,5 @@
 package org.accrete.core.table;
 
-import org.accrete.core.memory.Pager;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -11,9 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.Digest;
@@ -23,6 +20,7 @@ import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.memory.Pager;
 import org.junit.jupiter.api.Test;
 
 class DamagedRunTest {
@@ -138,19 +136,20 @@ class DamagedRunTest {
   void anUnpackedColumnIsVerifiedWholeAndOutlivesDamageToTheFile() {
     TableImage image = index(0);
     TableFile file = image.open(symbols);
-LendingPager pager = new LendingPager();
-file.cacheIn(pager);
-int[] firstRow = new int[file.rows()];
+    LendingPager pager = new LendingPager();
+    file.cacheIn(pager);
+    int[] firstRow = new int[file.rows()];
     long[] values = new long[file.rows()];
     file.gather(1, firstRow, 1, values);
-assertEquals(0, pager.loans.bytes());
-file.gather(1, firstRow, firstRow.length, values); flip(image.bytes(), file.bytes() * 4);
+    assertEquals(0, pager.loans.bytes());
+    file.gather(1, firstRow, firstRow.length, values);
+    flip(image.bytes(), file.bytes() * 4);
     assertEquals(image.statistics().digest(), Digest.of(file.read(0, file.rows())));
-    
-pager.loans.recallOne();
-assertThrows( CorruptBlock.class, () -> file.gather(1, firstRow, firstRow.length, values));
-file.cacheIn(Pager.NONE);
-assertEquals(0, pager.loans.bytes());
+
+    pager.loans.recallOne();
+    assertThrows(CorruptBlock.class, () -> file.gather(1, firstRow, firstRow.length, values));
+    file.cacheIn(Pager.NONE);
+    assertEquals(0, pager.loans.bytes());
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.accrete.core.table;
 
-import org.accrete.core.memory.Pager;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,11 +10,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.columns.ByteSink;
+import org.accrete.core.memory.Pager;
 import org.junit.jupiter.api.Test;
 
 class RunListTest {
@@ -35,8 +34,8 @@ class RunListTest {
         all.addAll(some);
         TableFile file = any.run(some).open(any.symbols);
         file.cacheIn(any.random.nextBoolean() ? Pager.NONE : new LendingPager());
-files.add(file);
-}
+        files.add(file);
+      }
       rows = any.merged(all, RowMerge.SET);
       runs = RunList.of(seed % 4 == 0 ? fill(1 + rows.size() / 3) : files);
     }

@@ -14,7 +14,9 @@ public final class BatchCoalescer {
   private static final Comparator<Batch> BY_DESTINATION =
       Comparator.comparingLong(batch -> (long) batch.partition() << Integer.SIZE | batch.channel());
 
-  /** Takes at most a vector of rows, which all have the partition and channel of the given batch. */
+  /**
+   * Takes at most a vector of rows, which all have the partition and channel of the given batch.
+   */
   public interface Sink {
     void merge(Batch like, long[][] columns, int count);
   }
@@ -50,7 +52,8 @@ public final class BatchCoalescer {
           && rows + waiting.get(end).rows() <= vectorRows) {
         rows += waiting.get(end++).rows();
       }
-      sink.merge(like, end == first + 1 ? unpack.apply(like) : join(waiting.subList(first, end)), rows);
+      sink.merge(
+          like, end == first + 1 ? unpack.apply(like) : join(waiting.subList(first, end)), rows);
     }
     waiting.clear();
   }

@@ -206,16 +206,19 @@ public final class FragmentedPlan {
     return keyedProbes.get(store);
   }
 
-  /** Whether the rules that a store's facts start use their keys only for the {@link #keyedProbe}. */
+  /**
+   * Whether the rules that a store's facts start use their keys only for the {@link #keyedProbe}.
+   */
   public boolean firesWithoutKeys(int store) {
     int keyWidth = keyedProbe(store).map(probe -> probe.storeColumns().size()).orElse(0);
-    return keyWidth > 0 && firingSources.stream()
-        .filter(each -> firesStore(each.source(), store))
-        .flatMap(each -> each.fragments().stream())
-        .allMatch(each -> each.beginsWithKeyedProbe(plan) && !each.carriesAnyOf(keyWidth));
+    return keyWidth > 0
+        && firingSources.stream()
+            .filter(each -> firesStore(each.source(), store))
+            .flatMap(each -> each.fragments().stream())
+            .allMatch(each -> each.beginsWithKeyedProbe(plan) && !each.carriesAnyOf(keyWidth));
   }
 
-private FiringSource firingSourceOf(Source source) {
+  private FiringSource firingSourceOf(Source source) {
     for (FiringSource firingSource : firingSources) {
       if (source instanceof Source.Fired fired
           && firesStore(firingSource.source(), fired.store())) {

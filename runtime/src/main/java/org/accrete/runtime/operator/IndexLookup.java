@@ -98,8 +98,10 @@ final class IndexLookup {
   /** Runs, and starts on the rows of the keys that were found. */
   void open(PartitionContext partition, Matches matches) {
     if (vector.keyedSource != null && vector.keyedSource.takenGroups(groups)) {
-matches.openGroups(partition.index(table), groups, vector.rows);
-} else {matches.open(run(partition), keys, groups, vector.rows);}
+      matches.openGroups(partition.index(table), groups, vector.rows);
+    } else {
+      matches.open(run(partition), keys, groups, vector.rows);
+    }
   }
 
   /** See {@link RunList#addGroupSizes}. */

@@ -47,7 +47,7 @@ public final class OperatorChain {
   /** How many of the first steps can be resumed from a cursor. */
   private final int resumable;
 
-private final boolean beginsWithKeyedProbe;
+  private final boolean beginsWithKeyedProbe;
 
   private @Nullable PartitionContext partition;
 
@@ -89,7 +89,7 @@ private final boolean beginsWithKeyedProbe;
     entry = new RowVector(fragment.pipeline().registers().size(), vectorRows);
     resumable = fragment.resumableSteps(plan.stores());
     beginsWithKeyedProbe = fragment.beginsWithKeyedProbe(plan);
-joins = new boolean[length];
+    joins = new boolean[length];
     List<VectorOperator> operators = new ArrayList<>();
     List<RowVector> outputs = new ArrayList<>();
     for (int at = 0; at < length; at++) {
@@ -109,7 +109,7 @@ joins = new boolean[length];
   /** Takes the facts that were last taken from the source, which may have left columns out. */
   public void start(long[][] columns, int count, PartitionContext where, PendingFacts source) {
     deferred.begin(source);
-entry.keyedSource = beginsWithKeyedProbe ? source : null;
+    entry.keyedSource = beginsWithKeyedProbe ? source : null;
     start(columns, count, where);
   }
 

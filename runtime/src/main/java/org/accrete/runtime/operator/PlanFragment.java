@@ -1,12 +1,10 @@
 package org.accrete.runtime.operator;
 
-import org.accrete.core.plan.KeyedProbe;
-import org.accrete.core.plan.Source;
-import org.accrete.core.plan.StagePlan;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.stream.IntStream;
 import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.KeyedProbe;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
@@ -59,7 +57,10 @@ public record PlanFragment(
             .allMatch(at -> entry.contains(new Binding(key.get(at), step.key().get(at))));
   }
 
-  /** Whether it begins by probing the index beside which its facts lie, so that their groups are known. */
+  /**
+   * Whether it begins by probing the index beside which its facts lie, so that their groups are
+   * known.
+   */
   boolean beginsWithKeyedProbe(StagePlan plan) {
     return isFirst
         && !steps.isEmpty()
@@ -72,10 +73,11 @@ public record PlanFragment(
   /** Whether any of the first columns of its entry is read after its first step. */
   boolean carriesAnyOf(int columns) {
     return entry.stream()
-        .anyMatch(each -> each.column() < columns && liveAfter.getFirst().contains(each.register()));
+        .anyMatch(
+            each -> each.column() < columns && liveAfter.getFirst().contains(each.register()));
   }
 
-static List<Binding> inOrder(List<Integer> registers) {
+  static List<Binding> inOrder(List<Integer> registers) {
     return IntStream.range(0, registers.size())
         .mapToObj(column -> new Binding(column, registers.get(column)))
         .toList();

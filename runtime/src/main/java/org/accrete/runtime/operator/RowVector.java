@@ -1,9 +1,9 @@
 package org.accrete.runtime.operator;
 
-import org.accrete.runtime.state.PendingFacts;
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.Collection;
+import org.accrete.runtime.state.PendingFacts;
+import org.jspecify.annotations.Nullable;
 
 /** Some rows on their way through a fragment: {@code registers[r][0..rows)}, for the live r. */
 final class RowVector {
@@ -13,8 +13,11 @@ final class RowVector {
   final int capacity;
   int rows;
 
-/** Present if the rows are its facts, and it may know their groups in the index that is next probed. */
-@Nullable PendingFacts keyedSource;
+  /**
+   * Present if the rows are its facts, and it may know their groups in the index that is next
+   * probed.
+   */
+  @Nullable PendingFacts keyedSource;
 
   RowVector(int registerCount, int capacity) {
     this.registers = new long[registerCount][];

@@ -1,8 +1,8 @@
 package org.accrete.runtime.state;
 
-import org.accrete.core.columns.SelectionVectors;
-import java.util.function.IntConsumer;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.Rows;
 
@@ -49,7 +49,7 @@ final class BestFirstQueue implements AutoCloseable {
       greatest = high;
     }
 
-/** Forgets the entries, which can still be read until as many have been added again. */
+    /** Forgets the entries, which can still be read until as many have been added again. */
     int reset() {
       int size = entries.size();
       entries.truncate(0);
@@ -65,18 +65,20 @@ final class BestFirstQueue implements AutoCloseable {
   private final Bucket[] buckets = new Bucket[MAX_BUCKETS];
 
   private final long[] ceilings = new long[MAX_BUCKETS];
-  
-/** Entries that are on their way to a bucket. It grows to a vector only if the queue is used much. */
-private long[][] incoming = new long[2][0];
 
-private long[][] outgoing = new long[2][0];
-private int incomingCount;
-private final int vectorRows;
-private int best;
+  /**
+   * Entries that are on their way to a bucket. It grows to a vector only if the queue is used much.
+   */
+  private long[][] incoming = new long[2][0];
+
+  private long[][] outgoing = new long[2][0];
+  private int incomingCount;
+  private final int vectorRows;
+  private int best;
   private long size;
 
   BestFirstQueue(Memory memory, int vectorRows) {
-this.vectorRows = vectorRows;
+    this.vectorRows = vectorRows;
     this.memory = memory;
     buckets[0] = new Bucket(memory);
     ceilings[0] = Long.MAX_VALUE;
@@ -142,15 +144,15 @@ this.vectorRows = vectorRows;
     for (int first = 0, end = bucket.reset(), count; first < end; first += count) {
       count = Math.min(incoming[RANK].length, end - first);
       int refilled = bucket.entries.extend(end - bucket.entries.size());
-bucket.entries.read(first, count, incoming);
-bucket.entries.truncate(refilled);
+      bucket.entries.read(first, count, incoming);
+      bucket.entries.truncate(refilled);
       piece.accept(count);
     }
   }
 
-/** No entry has a lower rank. */
+  /** No entry has a lower rank. */
   long leastRank() {
-settle();
+    settle();
     dropEmptyBuckets();
     return buckets[best].least;
   }
@@ -160,7 +162,7 @@ settle();
    * the horizon, and says how many.
    */
   int take(int limit, long horizon, long[] facts) {
-settle();
+    settle();
     dropEmptyBuckets();
     while (needsSplitting(buckets[best], limit)) {
       split(sampledPivot(buckets[best].entries));
@@ -175,7 +177,7 @@ settle();
     int count = Math.min(limit, entries.size());
     int first = entries.size() - count;
     entries.read(FACT, first, count, facts);
-entries.truncate(first);
+    entries.truncate(first);
     if (first == 0) {
       buckets[best].reset();
     }
@@ -204,7 +206,7 @@ entries.truncate(first);
     return kept;
   }
 
-private static boolean needsSplitting(Bucket bucket, int limit) {
+  private static boolean needsSplitting(Bucket bucket, int limit) {
     return bucket.entries.size() > Math.max(limit, SMALL_BUCKET) && bucket.least < bucket.greatest;
   }
 
@@ -226,7 +228,7 @@ private static boolean needsSplitting(Bucket bucket, int limit) {
     }
     ceilings[best] = pivot;
     drain(worse, count -> distribute(count, best - 1));
-dropEmptyBuckets();
+    dropEmptyBuckets();
   }
 
   /** Frees a bucket, which is needed when ever better ranks keep arriving. */
@@ -237,8 +239,8 @@ dropEmptyBuckets();
     }
     Bucket emptied = buckets[worse + 1];
     Bucket joined = buckets[worse];
-drain(emptied, count -> joined.add(incoming, count));
-System.arraycopy(buckets, worse + 2, buckets, worse + 1, best - worse - 1);
+    drain(emptied, count -> joined.add(incoming, count));
+    System.arraycopy(buckets, worse + 2, buckets, worse + 1, best - worse - 1);
     System.arraycopy(ceilings, worse + 2, ceilings, worse + 1, best - worse - 1);
     buckets[best--] = emptied;
   }
@@ -263,6 +265,8 @@ System.arraycopy(buckets, worse + 2, buckets, worse + 1, best - worse - 1);
       buckets[i].reset();
       buckets[i].entries.close();
     }
-    best = 0; size = 0; incomingCount = 0;
+    best = 0;
+    size = 0;
+    incomingCount = 0;
   }
 }

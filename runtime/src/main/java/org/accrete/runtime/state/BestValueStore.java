@@ -76,7 +76,7 @@ final class BestValueStore extends KeyedStore {
     }
   }
 
-/** Most values improve nothing, and are ruled out here without a branch. */
+  /** Most values improve nothing, and are ruled out here without a branch. */
   private int choosePromising(long[] values, int count) {
     long[] held = scratch.values;
     facts.gather(valueColumn, scratch.rows, count, held);
@@ -135,7 +135,11 @@ final class BestValueStore extends KeyedStore {
   }
 
   private void improve(int row, long value) {
-    if (fires) { firingQueue.improve(row, value); } else { set(row, value); }
+    if (fires) {
+      firingQueue.improve(row, value);
+    } else {
+      set(row, value);
+    }
   }
 
   /**

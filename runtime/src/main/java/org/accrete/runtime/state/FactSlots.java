@@ -17,8 +17,6 @@ import org.accrete.core.memory.NativeArray;
 final class FactSlots implements AutoCloseable {
   private static final int KEYS_PER_HASHED_SLOT = 16;
 
-  
-
   private final Memory memory;
   private final int keys;
   private final int capacity;
@@ -136,7 +134,7 @@ final class FactSlots implements AutoCloseable {
   /**
    * Gives the key a slot with the value 0 and the stamp 1, unless it has one. Says if it is new.
    */
-  boolean add(int key) {
+  private boolean add(int key) {
     int slot = slotOf(key);
     if (isUsed(slot)) {
       return false;
@@ -146,6 +144,30 @@ final class FactSlots implements AutoCloseable {
     setStamp(slot, 1);
     size++;
     return true;
+  }
+
+  /**
+   * As {@link #add} for each number that is a key's. Appends the places of the new ones to {@code
+   * chosen}, and returns where they end.
+   */
+  int addAll(int[] numbers, int count, int[] chosen, int start) {
+    int end = start;
+    for (int i = 0; !dense && i < count; i++) {
+      if (numbers[i] < keys && add(numbers[i])) {
+        chosen[end++] = i;
+      }
+    }
+    for (int i = 0; dense && i < count; i++) {
+      if (numbers[i] < keys) {
+        int stamp = stamp(numbers[i]);
+        int isNew = ~(stamp | -stamp) >>> 31;
+        setStamp(numbers[i], stamp | isNew);
+        chosen[end] = i;
+        end += isNew;
+        size += isNew;
+      }
+    }
+    return end;
   }
 
   long value(int slot) {
@@ -177,8 +199,11 @@ final class FactSlots implements AutoCloseable {
   int list(int fromSlot, int toSlot, int[] out, int start) {
     int end = start;
     for (int slot = fromSlot; slot < toSlot; slot++) {
-      out[end] = keyOf(slot);
+      out[end] = slot;
       end += (int) (-(slots.get(slot) >>> Integer.SIZE) >>> 63);
+    }
+    for (int i = start; !dense && i < end; i++) {
+      out[i] = keyOf(out[i]);
     }
     return end;
   }

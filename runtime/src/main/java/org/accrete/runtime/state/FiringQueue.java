@@ -38,7 +38,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   private long toSweep;
   private int sweptPlaces;
   private boolean takenBySweep;
-private int firstColumn;
+  private int firstColumn;
 
   /** No fact was fired later. After a restore it is unknown. */
   private int latest;
@@ -76,7 +76,7 @@ private int firstColumn;
     }
   }
 
-/**
+  /**
    * From now on, the facts whose keys came first fire first. That is roughly the order in which
    * they depend on each other, so a correction catches up with the values that it overtakes.
    */
@@ -117,13 +117,14 @@ private int firstColumn;
   /** The fact had this stamp, and is now marked as pending. */
   private void enqueue(int fact, int stamp, long rank) {
     if (stamp != PENDING) {
-pending++;
+      pending++;
       firing -= isFiring(stamp) ? 1 : 0;
       toSweep -= stamp == TO_SWEEP ? 1 : 0;
     } else if (ranking == null || byAge) {
       return;
     }
-    queue.add(byAge ? age(fact) : rank, fact); if (!byAge && queue.size() > 4 * pending + scratch.vectorRows) {
+    queue.add(byAge ? age(fact) : rank, fact);
+    if (!byAge && queue.size() > 4 * pending + scratch.vectorRows) {
       queue.removeStale(this::isStale);
     }
   }
@@ -198,7 +199,7 @@ pending++;
     furthest = greatest;
   }
 
-/**
+  /**
    * Facts change places as their table grows, so the sweep goes round until it has met them all.
    */
   private void sweep(int limit) {
@@ -206,10 +207,12 @@ pending++;
     while (takenCount < toSweep && takenCount < limit - limit / 8) {
       sweptPlaces = sweptPlaces < facts.places() ? sweptPlaces : 0;
       int places = Math.min(limit - takenCount, facts.places() - sweptPlaces);
-      int count = facts.restamp(listed, facts.list(sweptPlaces, places, listed), TO_SWEEP, FIRING | FOR_RESTORED);
-System.arraycopy(listed, 0, taken, takenCount, count);
-takenCount += count;
-sweptPlaces += places;
+      int count =
+          facts.restamp(
+              listed, facts.list(sweptPlaces, places, listed), TO_SWEEP, FIRING | FOR_RESTORED);
+      System.arraycopy(listed, 0, taken, takenCount, count);
+      takenCount += count;
+      sweptPlaces += places;
     }
     toSweep -= takenCount;
   }
@@ -231,7 +234,8 @@ sweptPlaces += places;
     return last >= 0;
   }
 
-@Override public boolean takenOnlyForRestored() {
+  @Override
+  public boolean takenOnlyForRestored() {
     return takenBySweep;
   }
 
@@ -253,7 +257,11 @@ sweptPlaces += places;
 
   /** Only between firings, when a fact that is marked as firing can only have been deferred. */
   public void resume(int fact) {
-    synchronized (facts) { if (isFiring(facts.stamp(fact))) { improved(fact); } }
+    synchronized (facts) {
+      if (isFiring(facts.stamp(fact))) {
+        improved(fact);
+      }
+    }
   }
 
   @Override
@@ -271,7 +279,7 @@ sweptPlaces += places;
     facts.changed(taken, stamped);
     firing -= stamped;
     takenCount = 0;
-latest = Math.max(latest, generation);
+    latest = Math.max(latest, generation);
   }
 
   @Override
@@ -295,7 +303,11 @@ latest = Math.max(latest, generation);
     int[] listed = scratch.chosen;
     for (int from = 0; from < facts.places(); from += listed.length) {
       int count = facts.list(from, Math.min(listed.length, facts.places() - from), listed);
-      synchronized (facts) { for (int i = 0; i < count; i++) { again += rewindFact(listed[i], point, ahead) ? 1 : 0; } }
+      synchronized (facts) {
+        for (int i = 0; i < count; i++) {
+          again += rewindFact(listed[i], point, ahead) ? 1 : 0;
+        }
+      }
     }
     return again;
   }
@@ -335,7 +347,7 @@ latest = Math.max(latest, generation);
     return facts.indexedKeys() > 0 ? arrivals++ : fact;
   }
 
-private long rankOf(long value) {
+  private long rankOf(long value) {
     return ranking == null ? 0 : ranking.applyAsLong(value);
   }
 

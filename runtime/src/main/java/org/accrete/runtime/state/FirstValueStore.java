@@ -40,10 +40,7 @@ public final class FirstValueStore extends KeyedStore {
     long[] offered = columns[facts.keyWidth()];
     int added = facts.findOrAdd(columns, count, found);
     for (int i = 0; i < added; i++) {
-      int fact = found[chosen[i]];
-      facts.setValue(fact, offered[chosen[i]]);
-      facts.changed(fact);
-      firingQueue.improved(fact);
+      firingQueue.improve(found[chosen[i]], offered[chosen[i]]);
     }
     if (added == count) {
       return;

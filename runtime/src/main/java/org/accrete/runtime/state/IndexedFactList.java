@@ -11,7 +11,8 @@ final class IndexedFactList implements RowList {
   private final IndexKeys keys;
   private final int keyWidth;
   private final FactSlots slots;
-  private final Rows hashed; private final Object stampLock;
+  private final Rows hashed;
+  private final Object stampLock;
   private @Nullable IndexKeys reader;
 
   /** The indexed facts that were last read, how many come before them, and the slot after them. */
@@ -20,7 +21,8 @@ final class IndexedFactList implements RowList {
   private int before;
   private int nextSlot;
 
-  IndexedFactList(IndexKeys keys, int keyWidth, FactSlots slots, Rows hashed, Object stampLock) {this.stampLock = stampLock;
+  IndexedFactList(IndexKeys keys, int keyWidth, FactSlots slots, Rows hashed, Object stampLock) {
+    this.stampLock = stampLock;
     this.keys = keys;
     this.keyWidth = keyWidth;
     this.slots = slots;
@@ -47,7 +49,10 @@ final class IndexedFactList implements RowList {
   public void read(int column, int firstRow, int count, long[] out) {
     int fromHashed = Math.clamp(hashed.size() - firstRow, 0, count);
     if (fromHashed < count) {
-      synchronized (stampLock) {seek(firstRow + fromHashed - hashed.size(), count - fromHashed); readBlock(column, out);}
+      synchronized (stampLock) {
+        seek(firstRow + fromHashed - hashed.size(), count - fromHashed);
+        readBlock(column, out);
+      }
       System.arraycopy(out, 0, out, fromHashed, block.length);
     }
     if (fromHashed > 0) {

@@ -92,17 +92,8 @@ final class KeyedFacts implements AutoCloseable {
    */
   int addIndexed(int[] facts, int count, int start) {
     makeRoom(count);
-    int[] groups = groupsOrZero(facts, count);
-    FactSlots beside = slots;
-    beside.prefetch(groups, count);
-    int[] chosen = scratch.chosen;
-    int end = start;
-    for (int i = 0; i < count; i++) {
-      if (facts[i] < indexed && beside.add(facts[i])) {
-        chosen[end++] = i;
-      }
-    }
-    return end - start;
+    slots.prefetch(groupsOrZero(facts, count), count);
+    return slots.addAll(facts, count, scratch.chosen, start) - start;
   }
 
   private int addUnindexed(long[][] keys, int count, int[] found) {
@@ -226,8 +217,8 @@ final class KeyedFacts implements AutoCloseable {
     } else {
       reserveSubset(count);
       for (int i = 0; i < count; i++) {
-subset[i] = i;
-}
+        subset[i] = i;
+      }
       prefetchStamps(facts, subset, count);
     }
   }
@@ -255,7 +246,10 @@ subset[i] = i;
     return kept;
   }
 
-  /** Gives a stamped fact a new value and stamp, which the next checkpoint saves. Returns the old stamp. */
+  /**
+   * Gives a stamped fact a new value and stamp, which the next checkpoint saves. Returns the old
+   * stamp.
+   */
   int replace(int fact, long value, int stamp) {
     if (fact >= indexed) {
       int old = rowStamps.getInt(fact - indexed);
@@ -275,7 +269,7 @@ subset[i] = i;
     return old;
   }
 
-/** Each fact has one of so many places, until a fact is added. Many places may be empty. */
+  /** Each fact has one of so many places, until a fact is added. Many places may be empty. */
   int places() {
     return slots.capacity() + rows.size();
   }
@@ -314,7 +308,7 @@ subset[i] = i;
     }
   }
 
-void allChanged() {
+  void allChanged() {
     markAllSlots();
     for (int row = 0; row < rows.size(); row++) {
       dirtyRows.mark(row);

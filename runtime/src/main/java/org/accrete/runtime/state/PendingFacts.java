@@ -61,7 +61,7 @@ public interface PendingFacts {
     return false;
   }
 
-/** As {@link FactSource#readDeferred}, for the facts that were last taken. */
+  /** As {@link FactSource#readDeferred}, for the facts that were last taken. */
   default void readDeferred(int column, long[] values) {
     throw new IllegalStateException("no column was deferred");
   }

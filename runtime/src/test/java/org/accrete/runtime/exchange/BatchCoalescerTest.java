@@ -16,9 +16,17 @@ class BatchCoalescerTest {
     BatchCoalescer coalescer =
         new BatchCoalescer(
             8,
-            batch -> new long[][] {LongStream.range(0, 8).map(row -> batch.generation() + row).toArray()},
+            batch ->
+                new long[][] {
+                  LongStream.range(0, 8).map(row -> batch.generation() + row).toArray()
+                },
             (like, columns, count) ->
-                merged.add(like.partition() + "." + like.channel() + " " + Arrays.toString(Arrays.copyOf(columns[0], count))));
+                merged.add(
+                    like.partition()
+                        + "."
+                        + like.channel()
+                        + " "
+                        + Arrays.toString(Arrays.copyOf(columns[0], count))));
 
     coalescer.add(batch(1, 1, 70, 1));
     for (int first = 10; first <= 50; first += 10) {
@@ -30,7 +38,12 @@ class BatchCoalescerTest {
     coalescer.flush();
 
     assertEquals(
-        List.of("1.0 [80, 81, 82]", "0.0 [60]", "1.0 [10, 11, 20, 21, 30, 31, 40, 41]", "1.0 [50, 51]", "1.1 [70]"),
+        List.of(
+            "1.0 [80, 81, 82]",
+            "0.0 [60]",
+            "1.0 [10, 11, 20, 21, 30, 31, 40, 41]",
+            "1.0 [50, 51]",
+            "1.1 [70]"),
         merged);
   }
 

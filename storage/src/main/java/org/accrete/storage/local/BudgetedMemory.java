@@ -1,15 +1,15 @@
 package org.accrete.storage.local;
 
-import org.accrete.core.memory.MemoryLoans;
-import java.util.Optional;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import org.accrete.core.memory.CorruptSpill;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.core.memory.MemoryLoans;
 import org.accrete.core.memory.Pager;
 
 /**
@@ -28,8 +28,8 @@ public final class BudgetedMemory implements Memory, Pager {
   private static final long SMALL_BYTES = 2 * RegionBacking.UNIT_BYTES;
   private static final int SMALL_SHARE_DIVISOR = 16;
 
-/** Caches leave this share free, so that a loan is seldom recalled as soon as it is made. */
-private static final int NEVER_LENT_DIVISOR = 16;
+  /** Caches leave this share free, so that a loan is seldom recalled as soon as it is made. */
+  private static final int NEVER_LENT_DIVISOR = 16;
 
   /** More addresses than bytes, so that scattered blocks rarely leave no gap for a large one. */
   private static final int ADDRESSES_PER_BYTE = 4;
@@ -40,7 +40,7 @@ private static final int NEVER_LENT_DIVISOR = 16;
   private final PageCachePressure pressure;
   private final AtomicLong libraryBytes = new AtomicLong();
   private final MemoryLoans loans = new MemoryLoans();
-private final AtomicLong peakBytes = new AtomicLong();
+  private final AtomicLong peakBytes = new AtomicLong();
 
   public BudgetedMemory(long budgetBytes, FileDisk disk) throws IOException {
     this.budgetBytes = budgetBytes;
@@ -68,9 +68,11 @@ private final AtomicLong peakBytes = new AtomicLong();
   @Override
   public MemoryBlock allocate(long bytes) {
     long address;
-do { address = bytes < SMALL_BYTES ? fromLibraryIfRoom(bytes) : region.allocate(bytes, capacityBytes());
-} while (address == 0 && loans.recallOne());
-MemoryBlock block =
+    do {
+      address =
+          bytes < SMALL_BYTES ? fromLibraryIfRoom(bytes) : region.allocate(bytes, capacityBytes());
+    } while (address == 0 && loans.recallOne());
+    MemoryBlock block =
         address == 0 ? spill(bytes, this::allocateChecksums) : block(address, bytes);
     peakBytes.accumulateAndGet(usedBytes() + spilledBytes(), Math::max);
     return block;
@@ -109,7 +111,10 @@ MemoryBlock block =
   public Optional<MemoryBlock> borrow(long bytes, Runnable recall) {
     long size = Math.max(bytes, SMALL_BYTES);
     long limit = capacityBytes() - capacityBytes() / NEVER_LENT_DIVISOR;
-    long address = spilledBytes() == 0 && region.bytesInMemory() + size <= limit ? region.allocate(size, capacityBytes()) : 0;
+    long address =
+        spilledBytes() == 0 && region.bytesInMemory() + size <= limit
+            ? region.allocate(size, capacityBytes())
+            : 0;
     return address == 0 ? Optional.empty() : Optional.of(loans.lend(block(address, size), recall));
   }
 
@@ -119,7 +124,7 @@ MemoryBlock block =
     loans.repaid(borrowed);
   }
 
-@Override
+  @Override
   public long capacityBytes() {
     return budgetBytes - Math.max(libraryBytes.get(), smallShareBytes());
   }

@@ -77,7 +77,8 @@ class BudgetedMemoryTest {
     assertEquals(0, memory.spilledBytes());
   }
 
-@Test void memoryIsShortAfterLastingRefaultsOrWhenSpillsOutgrowTheCache() {
+  @Test
+  void memoryIsShortAfterLastingRefaultsOrWhenSpillsOutgrowTheCache() {
     PageCachePressure pressure = new PageCachePressure(() -> 0);
     assertFalse(pressure.judge(1000, 0, 0, BUDGET));
     assertFalse(pressure.judge(1000, 0, BUDGET / 16, BUDGET));

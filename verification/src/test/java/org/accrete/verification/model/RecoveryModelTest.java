@@ -28,7 +28,16 @@ class RecoveryModelTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"ONE_WAVE", "NO_HISTORY", "NO_REFIRE", "NO_DRAIN", "MARKS_STAY", "SWEEPS_ALL", "BEHIND_FOR_ONE"})
+  @ValueSource(
+      strings = {
+        "ONE_WAVE",
+        "NO_HISTORY",
+        "NO_REFIRE",
+        "NO_DRAIN",
+        "MARKS_STAY",
+        "SWEEPS_ALL",
+        "BEHIND_FOR_ONE"
+      })
   void eachSafeguardIsNeeded(String flaw) throws Exception {
     String verdict = search("recovery.pml", flaw);
     assertTrue(verdict.contains("assertion violated (((fact"), verdict);

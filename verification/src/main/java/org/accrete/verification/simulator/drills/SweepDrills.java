@@ -1,31 +1,33 @@
 package org.accrete.verification.simulator.drills;
 
-import java.util.Queue;
-import java.util.PriorityQueue;
-import java.util.HashMap;
 import static org.accrete.verification.simulator.world.Timeline.MICROSECOND;
-import java.util.Comparator;
-import java.util.ArrayList;
-import org.accrete.verification.reference.Value;
-import org.accrete.verification.reference.Outcome;
-import org.accrete.verification.programs.SeededRandom;
-import org.accrete.verification.programs.Graphs;
-import org.accrete.compiler.Compiler;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Set;
-import org.accrete.core.env.Network.Traffic;
-import org.accrete.control.api.QueryReport;
-import java.util.Map;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
-import org.accrete.verification.simulator.world.LatencyModel;
-import org.accrete.verification.simulator.FaultType;
-import org.accrete.verification.simulator.DrillSettings;
-import org.accrete.verification.simulator.DrillCluster;
-import org.accrete.verification.programs.Example;
-import org.accrete.core.env.NodeId;
-import java.util.List;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.accrete.compiler.Compiler;
+import org.accrete.control.api.QueryReport;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.Graphs;
+import org.accrete.verification.programs.SeededRandom;
+import org.accrete.verification.reference.Outcome;
+import org.accrete.verification.reference.Value;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
+import org.accrete.verification.simulator.FaultType;
+import org.accrete.verification.simulator.world.LatencyModel;
+
 /** Recursions whose state lies beside an index: what a loss costs them, and what slow hops do. */
 final class SweepDrills {
   private static final String DISTANCE =
@@ -66,8 +68,9 @@ final class SweepDrills {
           new Drill("SWEEPS", DrillSettings.slow(6).withVectorsOf(4), SweepDrills::amongFaults),
           new Drill("SWEEP_OF_A_DEEP_TREE", withHopsOf(25), SweepDrills::ofADeepTree),
           new Drill("CHECKPOINTS_BESIDE_AN_INDEX", DrillSettings.slow(5), SweepDrills::atAnyAge),
-          new Drill("HOPS_OF_5_MS", withHopsOf(5), cluster -> overManyRoutes(cluster, 5)),
-          new Drill("HOPS_OF_25_MS", withHopsOf(25), cluster -> overManyRoutes(cluster, 25)));
+          new Drill("HOPS_OF_5_MS", withHopsOf(5), cluster -> overManyRoutes(cluster, 5, 140, 3)),
+          new Drill(
+              "HOPS_OF_25_MS", withHopsOf(25), cluster -> overManyRoutes(cluster, 25, 260, 1.5)));
 
   private SweepDrills() {}
 
@@ -75,14 +78,24 @@ final class SweepDrills {
   private static DrillSettings withHopsOf(long millis) {
     long hop = millis * MILLISECOND;
     return DrillSettings.of(8)
-        .at(new LatencyModel(20 * MICROSECOND, 20 * MICROSECOND, MILLISECOND, MILLISECOND, hop, hop, MILLISECOND, 0));
+        .at(
+            new LatencyModel(
+                20 * MICROSECOND,
+                20 * MICROSECOND,
+                MILLISECOND,
+                MILLISECOND,
+                hop,
+                hop,
+                MILLISECOND,
+                0));
   }
 
   /** Later faults may come during the sweep or the seal, and the third one starts checkpoints. */
   static void amongFaults(DrillCluster cluster) {
     SeededRandom random = cluster.random();
     List<Value> vertices = IntStream.range(0, 400).mapToObj(Value::of).toList();
-    long first = cluster.submit(DrillPrograms.over(Graphs.any(random, vertices), random.pick(PROGRAMS)));
+    long first =
+        cluster.submit(DrillPrograms.over(Graphs.any(random, vertices), random.pick(PROGRAMS)));
     long nanos = (long) (cluster.finish(first).stages().getLast().seconds() * SECOND);
     long query = cluster.submitAgain(first);
     cluster.advance(nanos * random.between(5, 100) / 100);
@@ -90,7 +103,10 @@ final class SweepDrills {
       if (random.chance(0.3)) {
         cluster.takeSnapshot(query);
       }
-      cluster.inject(random.oneOf(FaultType.KILL, FaultType.POWER_CUT, FaultType.ELECTION), victim, random.logUniform(SECOND / 10, 30 * SECOND));
+      cluster.inject(
+          random.oneOf(FaultType.KILL, FaultType.POWER_CUT, FaultType.ELECTION),
+          victim,
+          random.logUniform(SECOND / 10, 30 * SECOND));
       cluster.advance(random.logUniform(SECOND / 10, 3 * SECOND));
     }
     cluster.finish(query);
@@ -99,16 +115,22 @@ final class SweepDrills {
   /** Nothing has been saved, and yet no hop is waited for twice, and few rows are sent twice. */
   static void ofADeepTree(DrillCluster cluster) {
     long[] checkpointFrames = {0};
-    long first = cluster.submitClustered(distances(DrillPrograms.tree(cluster.random(), 20_000, 120)), "from");
-    cluster.network().watch(frame -> checkpointFrames[0] += frame.traffic() == Traffic.CHECKPOINTS ? 1 : 0);
+    long first =
+        cluster.submitClustered(
+            distances(DrillPrograms.tree(cluster.random(), 20_000, 120)), "from");
+    cluster
+        .network()
+        .watch(frame -> checkpointFrames[0] += frame.traffic() == Traffic.CHECKPOINTS ? 1 : 0);
     QueryReport calm = cluster.finish(first);
     long query = cluster.submitAgain(first);
     cluster.advance((long) (calm.seconds() * SECOND) * cluster.random().between(60, 95) / 100);
     cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), 600 * SECOND);
     QueryReport ended = cluster.finish(query);
     cluster.assertAtMost("checkpoint frames", checkpointFrames[0], 0);
-    cluster.assertAtMost("percent of the time without a crash", 100 * ended.seconds() / calm.seconds(), 125);
-    cluster.assertAtMost("percent of the rows merged without a crash", 100.0 * merged(ended) / merged(calm), 140);
+    cluster.assertAtMost(
+        "percent of the time without a crash", 100 * ended.seconds() / calm.seconds(), 125);
+    cluster.assertAtMost(
+        "percent of the rows merged without a crash", 100.0 * merged(ended) / merged(calm), 140);
   }
 
   private static long merged(QueryReport report) {
@@ -123,21 +145,27 @@ final class SweepDrills {
     long query = cluster.submitAgain(first);
     cluster.advance(cluster.random().logUniform(15 * SECOND, (long) (seconds * SECOND)));
     cluster.inject(FaultType.POWER_CUT, cluster.random().pick(cluster.nodes()), 5 * SECOND);
-    cluster.assertAtMost("seconds that the crash cost", cluster.finish(query).seconds() - seconds, 60);
+    cluster.assertAtMost(
+        "seconds that the crash cost", cluster.finish(query).seconds() - seconds, 60);
   }
 
   /** Firing best first wastes fewer joins but waits for more hops, so both are bounded. */
-  static void overManyRoutes(DrillCluster cluster, long hopMillis) {
+  static void overManyRoutes(
+      DrillCluster cluster, long hopMillis, int mostJoins, double mostLatencies) {
     int depth = 150;
     List<List<Value>> edges = layers(cluster.random(), depth, 400);
     QueryReport report = cluster.finish(cluster.submitClustered(distances(edges), "from"));
     QueryReport.Stage stage = report.stages().getLast();
-    cluster.assertAtMost("joins for 100 edges", 100.0 * report.tuplesJoined() / edges.size(), 20000);
-    cluster.assertAtMost("hops for each layer", (double) stage.usage().hops() / depth, 1000);
-    cluster.assertAtMost("latencies for each layer", 1000 * stage.seconds() / hopMillis / depth, 0);
+    cluster.assertAtMost(
+        "joins for 100 edges", 100.0 * report.tuplesJoined() / edges.size(), mostJoins);
+    cluster.assertAtMost("hops for each layer", (double) stage.usage().hops() / depth, 1.5);
+    cluster.assertAtMost(
+        "latencies for each layer", 1000 * stage.seconds() / hopMillis / depth, mostLatencies);
   }
 
-  /** Vertex 0 leads to the first layer. Each other edge stays in its layer, or goes one or two on. */
+  /**
+   * Vertex 0 leads to the first layer. Each other edge stays in its layer, or goes one or two on.
+   */
   private static List<List<Value>> layers(SeededRandom random, int depth, int width) {
     List<List<Value>> edges = new ArrayList<>();
     for (int to = 0; to < depth * width; to++) {
@@ -150,9 +178,12 @@ final class SweepDrills {
     return edges;
   }
 
-  /** The graph is too large for the reference evaluator, so Dijkstra's algorithm gives the answer. */
+  /**
+   * The graph is too large for the reference evaluator, so Dijkstra's algorithm gives the answer.
+   */
   private static Example distances(List<List<Value>> edges) {
-    Map<Value, List<List<Value>>> byOrigin = edges.stream().collect(Collectors.groupingBy(List::getFirst));
+    Map<Value, List<List<Value>>> byOrigin =
+        edges.stream().collect(Collectors.groupingBy(List::getFirst));
     Map<Value, List<Value>> settled = new HashMap<>();
     Queue<List<Value>> queue = new PriorityQueue<>(Comparator.comparingLong(SweepDrills::length));
     for (List<Value> next = List.of(Value.of(0), Value.of(0)); next != null; next = queue.poll()) {

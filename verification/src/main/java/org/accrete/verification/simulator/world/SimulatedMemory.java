@@ -1,7 +1,5 @@
 package org.accrete.verification.simulator.world;
 
-import org.accrete.core.memory.MemoryLoans;
-import java.util.Optional;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.io.IOException;
@@ -9,10 +7,12 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.core.memory.MemoryLoans;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.Pager;
 import org.accrete.verification.programs.SeededRandom;
@@ -21,13 +21,13 @@ import org.accrete.verification.programs.SeededRandom;
 public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
   private static final int ALLOCATIONS_PER_RECALL = 32;
 
-private final MemoryLoans loans = new MemoryLoans();
-private final Map<MemoryBlock, Arena> allocations = new LinkedHashMap<>();
+  private final MemoryLoans loans = new MemoryLoans();
+  private final Map<MemoryBlock, Arena> allocations = new LinkedHashMap<>();
   private final Consumer<String> tally;
   private long budgetBytes;
   private long allocatedBytes;
   private long allocationCount;
-private int refusals;
+  private int refusals;
   private boolean spillsRefused;
   private boolean spills;
 
@@ -68,7 +68,7 @@ private int refusals;
 
   @SuppressWarnings("MustBeClosedChecker") // By free, or else by close.
   private MemoryBlock reserve(long bytes) {
-Arena arena = Arena.ofConfined();
+    Arena arena = Arena.ofConfined();
     long lines = Math.max(1, Math.ceilDiv(bytes, MemoryBlock.LINE_BYTES));
     MemoryBlock block =
         new MemoryBlock(
