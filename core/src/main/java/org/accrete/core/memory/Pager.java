@@ -1,7 +1,6 @@
 package org.accrete.core.memory;
 
 import java.lang.foreign.MemorySegment;
-
 import java.util.Optional;
 
 /**

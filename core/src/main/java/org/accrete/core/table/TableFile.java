@@ -1,16 +1,13 @@
 package org.accrete.core.table;
 
-import org.accrete.core.memory.Pager;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
-import org.accrete.core.memory.MemoryBlock;
+import org.accrete.core.memory.Pager;
 
 /**
  * Reads one part of a table where it lies, touching only the columns and keys asked for. For one
@@ -46,12 +43,12 @@ public sealed interface TableFile permits Run, LegacyFile {
   TableFile reopen();
 
   /**
-   * Lets this reader borrow memory, into which it unpacks the columns that it probes often. It gives
-   * back what it has, so the last call must be with {@link Pager#NONE}.
+   * Lets this reader borrow memory, into which it unpacks the columns that it probes often. It
+   * gives back what it has, so the last call must be with {@link Pager#NONE}.
    */
   default void cacheIn(Pager pager) {}
 
-long bytes();
+  long bytes();
 
   int rows();
 

@@ -2,6 +2,7 @@ package org.accrete.runtime.output;
 
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
@@ -11,10 +12,12 @@ import org.accrete.core.table.HashRange;
 import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RowMerge;
 import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunMerger;
 import org.accrete.core.table.RunSchema;
 import org.accrete.core.table.RunWriter;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.table.WrittenRun;
+import org.accrete.runtime.state.IndexedFactList;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.accrete.runtime.state.StoreState;
 
@@ -33,14 +36,25 @@ public record PartBuilder(RunContext context) {
         && seal.role() instanceof Seal.Visible) {
       return write(RowCursor.of(facts), RunWriter.unordered(store.readTypes(), context, output));
     }
-    try (ExternalSort sort =
-        new ExternalSort(new RunSchema(store.readTypes(), seal.key()), context)) {
-      return sealOrdered(
-          store,
-          sort.of(RowCursor.of(facts), distinct ? RowMerge.ALL : RowMerge.SET),
-          partition,
-          output);
+    RunSchema schema = new RunSchema(store.readTypes(), seal.key());
+    try (ExternalSort sort = new ExternalSort(schema, context)) {
+      RowCursor ordered =
+          distinct ? inOrder(facts, schema, sort) : sort.of(RowCursor.of(facts), RowMerge.SET);
+      return sealOrdered(store, ordered, partition, output);
     }
+  }
+
+  /** Facts that lie beside an index are in its order, so only the others need be sorted. */
+  private RowCursor inOrder(RowList facts, RunSchema schema, ExternalSort sort) {
+    if (facts instanceof IndexedFactList list) {
+      Optional<RowList> ordered = list.indexedInOrderOf(schema.key());
+      if (ordered.isPresent()) {
+        RowCursor others = sort.of(RowCursor.of(list.hashed()), RowMerge.ALL);
+        return RunMerger.merge(
+            List.of(RowCursor.of(ordered.get()), others), schema, RowMerge.ALL, context);
+      }
+    }
+    return sort.of(RowCursor.of(facts), RowMerge.ALL);
   }
 
   /** For rows that are distinct, and in the order of the seal's key. */

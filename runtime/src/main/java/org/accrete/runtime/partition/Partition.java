@@ -1,6 +1,5 @@
 package org.accrete.runtime.partition;
 
-import org.accrete.runtime.state.FiringQueue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Source;
@@ -164,15 +165,13 @@ public final class DeltaScheduler {
             HubDetector.of(fragmentedPlan.plan(), firingSource, types, vectorRows)
                 .map(detector -> new HotKeyDebouncer(detector, partitions.size(), clock))
                 .orElse(null);
+        if (fragmentedPlan.firesWithoutKeys(fromStore.store())) {
+          queuesOf(number).forEach(FiringQueue::leaveOutKeys);
+        }
         if (ComputedValues.feed(fragmentedPlan.plan(), fromStore.store())) {
-          partitions.forEach(
-              partition -> windowedQueues.add((FiringQueue) partition.firingSources().get(number)));
+          queuesOf(number).forEach(windowedQueues::add);
         } else if (fragmentedPlan.isShallow()) {
-          for (Partition partition : partitions) {
-            if (partition.firingSources().get(number) instanceof FiringQueue queue) {
-              queue.orderByAge();
-            }
-          }
+          queuesOf(number).forEach(FiringQueue::orderByAge);
         }
       } else {
         int width = source.bindings().stream().mapToInt(Binding::column).max().orElse(-1) + 1;
@@ -183,6 +182,13 @@ public final class DeltaScheduler {
         }
       }
     }
+  }
+
+  private Stream<FiringQueue> queuesOf(int source) {
+    return partitions.stream()
+        .map(partition -> partition.firingSources().get(source))
+        .filter(FiringQueue.class::isInstance)
+        .map(FiringQueue.class::cast);
   }
 
   private long[][] vectors(int width) {

@@ -44,6 +44,11 @@ public final class IndexKeys {
         probe.table().key().get(probe.storeColumns().indexOf(column)), numbers, count, out);
   }
 
+  /** Whether the numbers are in the order of a run whose key is these columns of the store. */
+  boolean areInOrderOf(List<Integer> key) {
+    return index.runs().size() == 1 && probe.storeColumns().equals(key);
+  }
+
   /** The same keys, for another thread. */
   IndexKeys reopen() {
     return new IndexKeys(index.reopen(), probe);

@@ -1,5 +1,7 @@
 package org.accrete.runtime.state;
 
+import java.util.List;
+import java.util.Optional;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.jspecify.annotations.Nullable;
@@ -7,11 +9,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The hashed facts of {@link KeyedFacts}, and then the indexed ones. It is quick to read in order.
  */
-final class IndexedFactList implements RowList {
+public final class IndexedFactList implements RowList {
   private final IndexKeys keys;
   private final int keyWidth;
   private final FactSlots slots;
   private final Rows hashed;
+  private final int hashedRows;
   private final Object stampLock;
   private @Nullable IndexKeys reader;
 
@@ -21,7 +24,14 @@ final class IndexedFactList implements RowList {
   private int before;
   private int nextSlot;
 
-  IndexedFactList(IndexKeys keys, int keyWidth, FactSlots slots, Rows hashed, Object stampLock) {
+  IndexedFactList(
+      IndexKeys keys,
+      int keyWidth,
+      FactSlots slots,
+      Rows hashed,
+      int hashedRows,
+      Object stampLock) {
+    this.hashedRows = hashedRows;
     this.stampLock = stampLock;
     this.keys = keys;
     this.keyWidth = keyWidth;
@@ -29,9 +39,21 @@ final class IndexedFactList implements RowList {
     this.hashed = hashed;
   }
 
+  /** The indexed facts, if they already are in the order of a run with this key. */
+  public Optional<RowList> indexedInOrderOf(List<Integer> key) {
+    return slots.isDense() && keys.areInOrderOf(key)
+        ? Optional.of(new IndexedFactList(keys, keyWidth, slots, hashed, 0, stampLock))
+        : Optional.empty();
+  }
+
+  /** The other facts. */
+  public RowList hashed() {
+    return hashed;
+  }
+
   @Override
   public int size() {
-    return hashed.size() + slots.size();
+    return hashedRows + slots.size();
   }
 
   @Override
@@ -47,10 +69,10 @@ final class IndexedFactList implements RowList {
 
   @Override
   public void read(int column, int firstRow, int count, long[] out) {
-    int fromHashed = Math.clamp(hashed.size() - firstRow, 0, count);
+    int fromHashed = Math.clamp(hashedRows - firstRow, 0, count);
     if (fromHashed < count) {
       synchronized (stampLock) {
-        seek(firstRow + fromHashed - hashed.size(), count - fromHashed);
+        seek(firstRow + fromHashed - hashedRows, count - fromHashed);
         readBlock(column, out);
       }
       System.arraycopy(out, 0, out, fromHashed, block.length);

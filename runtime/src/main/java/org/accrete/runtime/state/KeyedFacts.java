@@ -288,7 +288,7 @@ final class KeyedFacts implements AutoCloseable {
   RowList all() {
     return indexed == 0
         ? rows
-        : new IndexedFactList(requireNonNull(indexKeys), keyWidth, slots, rows, this);
+        : new IndexedFactList(requireNonNull(indexKeys), keyWidth, slots, rows, rows.size(), this);
   }
 
   /** The next checkpoint must save the fact. */

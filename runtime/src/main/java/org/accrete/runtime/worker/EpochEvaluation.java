@@ -1,6 +1,5 @@
 package org.accrete.runtime.worker;
 
-import org.accrete.runtime.exchange.BatchCoalescer;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +16,7 @@ import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkCounters;
 import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.Batch;
+import org.accrete.runtime.exchange.BatchCoalescer;
 import org.accrete.runtime.exchange.Channel;
 import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.exchange.Inbox;
@@ -78,7 +78,7 @@ final class EpochEvaluation implements AutoCloseable {
   private final SpillScheduler spillScheduler;
   private final DeltaScheduler deltaScheduler;
   private final List<SliceAggregator> aggregators;
-private final BatchCoalescer coalescer;
+  private final BatchCoalescer coalescer;
   private final List<ExchangeReader> exchangeReaders = new ArrayList<>();
   private final ScratchBuffers scratch;
   private final WorkCounters counters;
@@ -172,8 +172,13 @@ private final BatchCoalescer coalescer;
     partitions.forEach(partition -> byNumber[partition.number()] = partition);
 
     aggregators = slices.beginEpoch(assignment, partitions);
-    coalescer = new BatchCoalescer(limits.vectorRows(), this::unpack, (first, columns, count) -> byNumber[first.partition()].merge(first.channel(), columns, count));
-this.replay = replay;
+    coalescer =
+        new BatchCoalescer(
+            limits.vectorRows(),
+            this::unpack,
+            (first, columns, count) ->
+                byNumber[first.partition()].merge(first.channel(), columns, count));
+    this.replay = replay;
     ranUntilNanos = context.scheduler().nanos();
     outbox.enterGeneration(Generation.first(rewinds.size() - 1));
     deltaScheduler.setHorizon(Long.MIN_VALUE);
@@ -271,7 +276,12 @@ this.replay = replay;
         }
         outbox.consumed(batch);
         counters.merged += batch.rows();
-        work += batch.rows(); } } coalescer.flush(); return work; }
+        work += batch.rows();
+      }
+    }
+    coalescer.flush();
+    return work;
+  }
 
   private int mergeBacklog(Partition partition, int budgetRows) {
     int rows = awaitsFlush ? 0 : partition.mergeBacklog(budgetRows);
