@@ -1,6 +1,8 @@
 package org.accrete.storage.files;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,11 +29,26 @@ final class ParityStripe {
   static byte[] encode(byte[] stripe, int length) {
     byte[] encoded = new byte[encodedBytes(length)];
     ByteBuffer checksums = ByteBuffer.wrap(encoded);
+    long[][] sums = new long[Math.min(PARITY_PAGES, length / PAGE_BYTES)][PAGE_BYTES / Long.BYTES];
+    long[] words = new long[PAGE_BYTES / Long.BYTES];
+    LongBuffer wholePages = wordsOf(stripe, 0);
     for (int page = 0; page < pages(length); page++) {
       checksums.putInt(checksum(stripe, length, page));
-      xor(stripe, page * PAGE_BYTES, encoded, parityStart(length, page), size(length, page));
+      if (size(length, page) == PAGE_BYTES) {
+        wholePages.get(words);
+        xor(words, sums[page % PARITY_PAGES]);
+      }
     }
+    for (int kind = 0; kind < sums.length; kind++) {
+      wordsOf(encoded, parityStart(length, kind)).put(sums[kind]);
+    }
+    int last = length / PAGE_BYTES;
+    xor(stripe, last * PAGE_BYTES, encoded, parityStart(length, last), length % PAGE_BYTES);
     return encoded;
+  }
+
+  private static LongBuffer wordsOf(byte[] bytes, int start) {
+    return ByteBuffer.wrap(bytes).position(start).order(ByteOrder.nativeOrder()).asLongBuffer();
   }
 
   /**
@@ -85,15 +102,15 @@ final class ParityStripe {
     return (int) crc.getValue();
   }
 
-  private static void xor(byte[] from, int fromStart, byte[] into, int intoStart, int count) {
-    ByteBuffer source = ByteBuffer.wrap(from);
-    ByteBuffer target = ByteBuffer.wrap(into);
-    int at = 0;
-    for (; at + Long.BYTES <= count; at += Long.BYTES) {
-      long sum = target.getLong(intoStart + at) ^ source.getLong(fromStart + at);
-      target.putLong(intoStart + at, sum);
+  /** The compiler vectorises only so plain a loop. */
+  private static void xor(long[] from, long[] into) {
+    for (int at = 0; at < into.length; at++) {
+      into[at] ^= from[at];
     }
-    for (; at < count; at++) {
+  }
+
+  private static void xor(byte[] from, int fromStart, byte[] into, int intoStart, int count) {
+    for (int at = 0; at < count; at++) {
       into[intoStart + at] ^= from[fromStart + at];
     }
   }
