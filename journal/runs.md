@@ -47,7 +47,7 @@ So every read is still verified, and the work went into making that cheap.
 A CRC is linear, so a series of sound lines leaves no remainder, whichever lines they are. Values are read from the copy, so nothing can change between the check and the read.
 Adding the lines up without copying them was ruled out: a damaged line that is read twice would cancel. The writer still pays one call for each line.
 
-The part's checksum is a CRC-32C too, and cannot tell one sound line from another. Each frame's salt, a CRC-32, restores that, and keeps mending from accepting a wrong guess.
+The part's checksum is a CRC-32C too, and cannot tell one sound line from another. Each frame's salt, a CRC-32, restores that, and a mended file must match its salts. At first they were checked only before the last pass with parity, which could then have completed a file around a wrong guess.
 
 ## Keys
 

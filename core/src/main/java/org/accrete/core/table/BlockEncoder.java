@@ -45,7 +45,7 @@ final class BlockEncoder {
     long slope = Long.divideUnsigned(rise << shift, count - 1L);
     for (int sample = 1; sample < SAMPLES; sample++) {
       int i = sample * count / SAMPLES;
-      long residual = values[i] - values[0] - (i * slope >> shift);
+      long residual = values[i] - values[0] - ((i * slope) >> shift);
       if (Long.compareUnsigned(Math.abs(residual), range.span() >>> 2) > 0) {
         return level;
       }

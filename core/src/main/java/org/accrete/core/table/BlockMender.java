@@ -16,9 +16,8 @@ import java.util.function.BooleanSupplier;
  * Puts a table file together from damaged copies of it. Each block comes from a copy in which it
  * matches its {@link BlockChecksums checksum}, or else is one flipped bit away from that.
  *
- * <p>The result is only a guess, which the caller must check against the {@link Part}'s checksum.
- * That checksum is independent of the blocks', so a wrong guess would have to pass both. A run is
- * mended line by line instead ({@link LineMender}).
+ * <p>A run is mended line by line instead ({@link LineMender}). The result is only a guess, which
+ * the caller must check against the {@link Part}'s checksum, and then {@link #confirm}.
  */
 public final class BlockMender {
   private static final int BLOCK_BYTES = 1 << BLOCK_BITS;
@@ -83,6 +82,18 @@ public final class BlockMender {
     }
     output.write(part.bytes() - Footer.BYTES, MemorySegment.ofArray(footer.encode()));
     return true;
+  }
+
+  /**
+   * Checks a mended copy that has the part's checksum. That checksum is independent of an older
+   * file's blocks. But it has the polynomial of a run's lines, so only their salts show a wrong
+   * guess.
+   */
+  public static boolean confirm(Part part, Copy mended) {
+    return footerOf(part, mended)
+        .filter(Footer::isOfRun)
+        .map(footer -> new LineMender(footer, List.of(mended)).saltsMatch())
+        .orElse(true);
   }
 
   private static Optional<Footer> footerOf(Part part, Copy copy) {

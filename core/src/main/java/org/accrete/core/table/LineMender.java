@@ -35,11 +35,7 @@ final class LineMender {
       byte[] mended = new byte[count * LINE_BYTES];
       int salt =
           likeliestSalt(frames, read(lines * LINE_BYTES + salts.size(), Integer.BYTES), first);
-      choose(frames, salt, first, true, mended);
-      if (saltOf(mended) != salt) {
-        // The salt checks what no line can: that a flipped bit was the right guess.
-        choose(frames, salt, first, soundLines(mended, salt, first) < count, mended);
-      }
+      choose(frames, salt, first, mended);
       if (saltOf(mended) == salt) {
         Lines.toggleTags(mended, count, Lines.addRemainders(mended, count), first);
       }
@@ -47,6 +43,21 @@ final class LineMender {
       salts.putInt(salt);
     }
     output.write(lines * LINE_BYTES, MemorySegment.ofArray(salts.take()));
+  }
+
+  /** Whether each frame of the first copy gives the salt that is stored there. */
+  boolean saltsMatch() {
+    long lines = Lines.lines(footer.bodyBytes());
+    for (long first = 0, at = lines * LINE_BYTES;
+        first < lines;
+        first += Lines.FRAME_LINES, at += Integer.BYTES) {
+      int count = (int) Math.min(Lines.FRAME_LINES, lines - first);
+      int stored = (int) Lines.INTS.get(read(at, Integer.BYTES).getFirst(), 0);
+      if (saltOf(read(first * LINE_BYTES, count * LINE_BYTES).getFirst()) != stored) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private List<byte[]> read(long position, int length) {
@@ -81,14 +92,13 @@ final class LineMender {
   }
 
   /** A line that nothing mends is left as the last copy has it. */
-  private void choose(List<byte[]> frames, int salt, long first, boolean flipsBits, byte[] mended) {
+  private void choose(List<byte[]> frames, int salt, long first, byte[] mended) {
     for (int line = 0; line < mended.length / LINE_BYTES; line++) {
       int start = line * LINE_BYTES;
       int tag = Lines.tag(salt, first + line);
       BooleanSupplier isSound = () -> isSound(mended, start, tag);
       MemorySegment bytes = MemorySegment.ofArray(mended).asSlice(start, LINE_BYTES);
       if (!tryEach(frames, start, mended, isSound)
-          && flipsBits
           && failedSearches < MOST_FAILED_SEARCHES
           && !tryEach(frames, start, mended, () -> BlockMender.flipOneBit(bytes, isSound))) {
         failedSearches++;

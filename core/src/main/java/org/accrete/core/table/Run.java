@@ -168,7 +168,7 @@ final class Run implements TableFile {
 
   @Override
   public void find(long[][] keys, long[] hashes, int count, int[] groups) {
-    if (keys.length < schema().key().size()) {
+    if (keys.length != schema().key().size()) {
       throw new IllegalArgumentException("table " + part.table() + " has another key");
     } else if (keyed && groups() > 0) {
       search().find(keys, hashes, count, groups);

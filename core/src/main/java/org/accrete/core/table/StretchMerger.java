@@ -40,7 +40,8 @@ final class StretchMerger {
       for (int piece = 0; piece < ends.length; piece++) {
         if (next[piece] == ends[piece]) {
           continue;
-        } else if (least < 0 || order.compare(0, rows, next[piece], rows, next[least]) < 0) {
+        }
+        if (least < 0 || order.compare(0, rows, next[piece], rows, next[least]) < 0) {
           second = least;
           least = piece;
         } else if (second < 0 || order.compare(0, rows, next[piece], rows, next[second]) < 0) {

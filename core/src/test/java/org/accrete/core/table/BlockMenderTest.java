@@ -4,7 +4,7 @@ import static org.accrete.core.table.LegacyFiles.part;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -69,7 +69,9 @@ class BlockMenderTest {
     Lines.toggle(damaged, 0, Lines.remainder(file, 0) ^ Lines.remainder(damaged, 0));
     assertEquals(part(file), part(damaged));
     damaged[9] ^= 1;
-    assertNotEquals(part(file), part(mend(file, damaged)));
+    assertFalse(BlockMender.confirm(part(file), copy(mend(file, damaged))));
+    byte[] large = run(600_000);
+    assertTrue(BlockMender.confirm(part(large), copy(large)));
   }
 
   @Test

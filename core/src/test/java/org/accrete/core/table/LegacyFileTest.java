@@ -30,7 +30,7 @@ class LegacyFileTest {
         LongStream.range(0, ROWS)
             .mapToObj(row ->
                 List.of(
-                    (long) Math.sqrt((double) row) * 1000 - 7000,
+                    ((long) Math.sqrt((double) row)) * 1000 - 7000,
                     any.symbols.intern("snapshot " + row / 100),
                     row))
             .toList();

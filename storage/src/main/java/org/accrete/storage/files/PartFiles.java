@@ -216,6 +216,7 @@ public final class PartFiles {
       ParityFile.mend(part, draft, file, parity, output);
       mended = matches(part, draft(part), disk::read);
     }
+    mended = mended && BlockMender.confirm(part, draft);
     if (!mended) {
       deleteDraft(part);
     }

@@ -29,7 +29,7 @@ final class RunFlaws {
               "A_WRONG_GUESS_MENDS_A_LINE",
               test(
                   "BlockMenderTest", "damageThatIsOneBitFromAnotherSoundLineIsNotTakenForThatLine"),
-              edit("LineMender", "saltOf(mended) != salt", "false")),
+              edit("BlockMender", ".filter(Footer::isOfRun)", ".filter(_ -> false)")),
           new Flaw(
               "A_SKIPPED_BLOCK_HIDES_AN_ERROR",
               test("TableScanTest", "aFilterSkipsNothingIfAnEarlierStepCouldFail"),
