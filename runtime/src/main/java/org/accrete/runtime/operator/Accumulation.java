@@ -1,5 +1,6 @@
 package org.accrete.runtime.operator;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -27,9 +28,9 @@ public record Accumulation(int number, Store store, Table table, List<PlanFragme
     return new Accumulation(store, plan.stores().get(store), plan.input(table), fragments);
   }
 
-  public Reduction reduction() {
-    return store.seal().flatMap(Seal::reduction).orElseThrow();
-  }
+  public Optional<Reduction> reduction() {
+ return store.seal().flatMap(Seal::reduction);
+ }
 
   /** How many columns the rows have that are accumulated. */
   public int width() {

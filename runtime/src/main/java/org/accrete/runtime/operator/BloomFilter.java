@@ -11,8 +11,11 @@ import org.accrete.core.table.TableFile;
  * keys among millions of rows rules nearly all of them out here, with one multiplication each.
  */
 final class BloomFilter {
-  /** With more keys, the bits would not stay in the processor's cache. */
-  static final int MOST_KEYS = 1 << 17;
+  /** More would not stay in the processor's cache. */
+  private static final int MOST_LOG_WORDS = 17;
+
+  /** With more keys, over a fifth of the bits would be set. */
+  static final int MOST_KEYS = 16 << MOST_LOG_WORDS;
 
   private static final int LOG_BITS_PER_KEY = 6;
 
@@ -21,7 +24,7 @@ final class BloomFilter {
 
   /** The table must have one key column, and {@code block} is room to work in. */
   BloomFilter(RunList index, long[] block, PartitionContext partition) {
-    int logWords = KeyColumns.bitsFor(index.groups());
+    int logWords = Math.min(MOST_LOG_WORDS, KeyColumns.bitsFor(index.groups()));
     logBits = logWords + LOG_BITS_PER_KEY;
     words = partition.newWorkArray();
     words.reserve(1 << logWords);

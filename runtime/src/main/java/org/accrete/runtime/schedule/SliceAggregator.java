@@ -113,9 +113,7 @@ public final class SliceAggregator implements AutoCloseable {
     this.scratch = scratch;
     this.limits = limits;
     this.clock = clock;
-    Reduction reduction = accumulation.reduction();
-    outgoing =
-        new long[reduction.groupColumns() + (reduction.hasLimbs() ? 3 : 2)][scratch.vectorRows()];
+    outgoing = new long[accumulation.store().types().size()][scratch.vectorRows()];
     window = new ScanWindow(accumulation.table(), accumulation.columnsRead(), scratch.vectorRows());
     filter =
         new PartitionFilter(

@@ -1,5 +1,7 @@
 package org.accrete.runtime.state;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import java.util.Arrays;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Reduction;
@@ -7,10 +9,11 @@ import org.accrete.runtime.expression.ExactSum;
 
 /**
  * The counts or exact sums of one {@link Slice}'s distinct rows, by group. They are read as the
- * rows of {@link Reduction.Phase#PARTIAL}.
+ * rows of {@link Reduction.Phase#PARTIAL}. Without a reduction, it holds just the distinct rows.
  */
 public final class PartialAggregates implements AutoCloseable {
-  private final Reduction reduction;
+  private final @Nullable Reduction reduction;
+ private final int groupColumns;
   private final int width;
 
   /** Each group's columns, and then its count. */
@@ -32,24 +35,28 @@ public final class PartialAggregates implements AutoCloseable {
   private int summedGroup;
 
   /** For rows of so many columns. */
-  public PartialAggregates(Reduction reduction, int width, ScratchBuffers scratch) {
-    this.reduction = reduction;
+  public PartialAggregates(Optional<Reduction> reduction, int width, ScratchBuffers scratch) {
+ this.reduction = reduction.orElse(null);
+ groupColumns = reduction.map(Reduction::groupColumns).orElse(width);
     this.width = width;
-    groups = new Rows(scratch.memory, reduction.groupColumns() + 1);
-    groupIndex = new RowHashIndex(groups, reduction.groupColumns(), scratch);
-    recent = new RecentRows(width - reduction.groupColumns(), scratch);
+    groups = new Rows(scratch.memory, groupColumns + (reduction.isPresent() ? 1 : 0));
+    groupIndex = new RowHashIndex(groups, groupColumns, scratch);
+    recent = new RecentRows(width - groupColumns, scratch);
     found = new int[scratch.vectorRows];
     fresh = new int[scratch.vectorRows];
     limbs = new Rows(scratch.memory, 3);
     limbIndex = new RowHashIndex(limbs, 2, scratch);
-    limbRows = new int[reduction.hasLimbs() ? scratch.vectorRows : 0];
+    limbRows = new int[reduction.filter(Reduction::hasLimbs).isPresent() ? scratch.vectorRows : 0];
     additions = new long[3][limbRows.length];
   }
 
   /** Adds at most a vector of rows, but none that has come since {@link #forgetRows}. */
   public void add(long[][] columns, int count) {
     groupIndex.findOrAdd(columns, count, found);
-    int distinct = recent.add(found, columns, count, fresh);
+    if (reduction == null) {
+ return;
+ }
+ int distinct = recent.add(found, columns, count, fresh);
     count(distinct);
     if (reduction.hasLimbs()) {
       for (int i = 0; i < distinct; i++) {
@@ -61,7 +68,7 @@ public final class PartialAggregates implements AutoCloseable {
   }
 
   private void count(int distinct) {
-    int column = reduction.groupColumns();
+    int column = groupColumns;
     for (int i = 0; i < distinct; i++) {
       int group = found[fresh[i]];
       groups.set(group, column, groups.get(group, column) + 1);
@@ -105,11 +112,14 @@ public final class PartialAggregates implements AutoCloseable {
 
   /** Reads at most a vector of them, and says how many. */
   public int read(int from, long slice, long[][] into) {
-    int limb = reduction.groupColumns();
+    int limb = groupColumns;
     long[] amounts = into[into.length - 1];
     boolean counts = from < groups.size();
     int count = Math.min(found.length, (counts ? groups.size() : size()) - from);
-    if (counts) {
+    if (reduction == null) {
+ groups.read(from, count, into);
+ return count;
+ } else if (counts) {
       Arrays.setAll(found, i -> from + i);
       groups.read(limb, from, count, amounts);
       Arrays.fill(into[limb], 0, count, ExactSum.COUNT);
@@ -121,7 +131,7 @@ public final class PartialAggregates implements AutoCloseable {
       limbs.read(1, first, count, into[limb]);
       limbs.read(2, first, count, amounts);
     }
-    for (int column = 0; column < reduction.groupColumns(); column++) {
+    for (int column = 0; column < groupColumns; column++) {
       groups.gather(column, found, count, into[column]);
     }
     Arrays.fill(into[into.length - 2], 0, count, slice);

@@ -1,5 +1,6 @@
 package org.accrete.runtime.output;
 
+import java.util.Optional;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -115,7 +116,7 @@ class PartialAggregatesTest {
   private void send(Reduction reduction, long slice, List<Row> rows, BooleanSupplier arrives) {
     ScratchBuffers scratch =
         new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), VECTOR_ROWS);
-    try (PartialAggregates aggregates = new PartialAggregates(reduction, 2, scratch)) {
+    try (PartialAggregates aggregates = new PartialAggregates(Optional.of(reduction), 2, scratch)) {
       for (Row row : Stream.concat(rows.stream(), rows.stream()).toList()) {
         aggregates.add(new long[][] {{row.group()}, {Values.ofFloat(row.value())}}, 1);
       }

@@ -65,6 +65,10 @@ final class InjectedErrorsTest {
               a(x, x, 0) :- seed(x). b(s, y, d + 1) :- a(s, x, d), e(x, y) @xy.
               a(s, x, d) :- b(s, x, d) @sx. o(x, d) :- a(_, x, d).
               """),
+          "drop-restated-groups",
+          List.of(
+              "o(x, n) :- e(x, _), n = count : { e(x, _) } @xn.",
+              "o(x, n) :- e(x, u), f(u, _), n = sum z : { e(x, y), f(y, z) @xyz } @xun."),
           "isolate-existence-tests",
           List.of("o(x, x) :- seed(x). o(x, z) :- o(x, y), e(y, z), f(u, v), u < v @yzuv."),
           "linearize-closures",

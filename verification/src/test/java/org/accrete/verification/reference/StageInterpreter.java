@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import org.accrete.core.plan.Seal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -141,6 +142,11 @@ final class StageInterpreter {
    * the engine may do. As in {@link InterpretedTable}, a part is the values themselves, numbered.
    */
   private void accumulate(Pipeline pipeline, Step.Accumulate step, int partition, List<Value> row) {
+    Reduction reduction = plan.stores().get(step.store()).seal().flatMap(Seal::reduction).orElse(null);
+    if (reduction == null) {
+      apply(new Step.Emit(step.store(), step.registers()), partition, row);
+      return;
+    }
     Source.Scan scan = (Source.Scan) pipeline.source();
     Map<Integer, Value> key = new HashMap<>();
     scan.bindings().forEach(binding -> key.put(binding.column(), row.get(binding.register())));
@@ -149,8 +155,7 @@ final class StageInterpreter {
     if (!accumulated.add(List.of(step.store(), scan.table(), partition, key, derived))) {
       return;
     }
-    Store store = plan.stores().get(step.store());
-    Reduction reduction = store.seal().orElseThrow().reduction().orElseThrow();
+    
     List<Value> part = new ArrayList<>(derived.subList(0, reduction.groupColumns()));
     part.addAll(Collections.nCopies(reduction.hasLimbs() ? 2 : 1, Value.of(accumulated.size())));
     part.add(Value.of(reduction.hasLimbs() ? derived.getLast().encode(symbols) : 0));

@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.passes;
 
+import org.accrete.core.plan.Store;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -141,7 +142,19 @@ final class InlineRelations implements Pass {
 
     private boolean pays(Definition relation, Clause reader, LogicalProgram.Stratum stratum) {
       return isFilterReadForFewRows(relation, reader, stratum)
-          || isLargeJoinReadOnce(relation, reader, stratum);
+          || isLargeJoinReadOnce(relation, reader, stratum)
+          || isOnlyAggregated(relation, reader, stratum);
+    }
+
+    /** However many clauses it has, its rows can then be counted where they are made. */
+    private boolean isOnlyAggregated(
+        Definition relation, Clause reader, LogicalProgram.Stratum stratum) {
+      Definition aggregate = stratum.definitions().getFirst();
+      return !stratum.isRecursive()
+          && (aggregate.merge() == Store.Merge.COUNT || aggregate.method() instanceof Definition.GroupBy)
+          && reader.isFilter()
+          && uses.getOrDefault(relation.name(), 0) == 1
+          && statistics.rows(relation.name()) > statistics.thresholds().largeRows();
     }
 
     private boolean isFilterReadForFewRows(

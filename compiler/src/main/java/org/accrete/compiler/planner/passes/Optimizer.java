@@ -40,6 +40,7 @@ public final class Optimizer {
           new RemoveConstantColumns(),
           INLINE,
           new DropContradictions(),
+          new DropRestatedGroups(),
           new SolveJoinKeys(),
           new IsolateExistenceTests(),
           new ShareIntersections(),

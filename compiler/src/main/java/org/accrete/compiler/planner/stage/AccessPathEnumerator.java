@@ -207,11 +207,15 @@ public final class AccessPathEnumerator {
     for (Index index : indexes.candidates(stats, atom.columns(), bound, located)) {
       partials.add(probeUnbuilt(partial, goal, atom, index));
     }
-    // Only the size of a scan is known well enough to be staked against the copies.
-    if (partial.joinsDone() == 1
+    // Only the size of a scan is known well enough to be staked against the copies. That of an
+    // index still is while its rows have not left their partition.
+    boolean inPlace = !partial.runs().isEmpty();
+    double probing =
+        Math.min(partial.estimate().rows(), inPlace ? partial.indexes().getFirst().rows() : Double.MAX_VALUE);
+    if ((partial.joinsDone() == 1 || inPlace)
         && relations.keySet().containsAll(partial.clause().relationsRead())) {
       indexes
-          .broadcast(stats, atom.columns(), bound, partial.estimate().rows())
+          .broadcast(stats, atom.columns(), bound, probing)
           .ifPresent(index ->
               partials.add(
                   probe(
@@ -282,9 +286,14 @@ public final class AccessPathEnumerator {
       Register variable = atom.at(column);
 
       if (index.key().contains(column)) {
-        found *=
-            Math.min(
-                1, index.stats().distinct(List.of(column)) / partial.estimate().domain(variable));
+        double values = index.stats().distinct(List.of(column));
+        if (values < partial.estimate().domain(variable)) {
+          found *= values / partial.estimate().domain(variable);
+          if (goal instanceof Goal.Match) {
+            // Otherwise the next atom with these values would seem to be as selective again.
+            partial.updateEstimate(cost -> cost.withDomain(variable, values));
+          }
+        }
       } else {
         partial.updateEstimate(cost -> cost.reading(variable, index.stats(), column));
       }

@@ -1,5 +1,7 @@
 package org.accrete.compiler.planner.stage;
 
+import org.accrete.compiler.planner.statistics.RelationSource;
+import org.accrete.core.plan.Table;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +31,20 @@ public final class PartialAggregation {
   public static boolean applies(
       Definition rows, AccessPathEnumerator accessPaths, PlanningContext context) {
     return plan(rows, accessPaths, context).isPresent();
+  }
+
+  /**
+   * Whether an index is best built by removing its repeats in the same way. If each row comes very
+   * often, the senders' caches remove them more cheaply.
+   */
+  static boolean removesRepeatsOf(Index index) {
+    double repeats = (double) index.stats().rows() / index.rows();
+    return repeats > AccessPathEnumerator.MANY_REPEATS
+        && repeats < index.rows()
+        && index.table().route() instanceof Route.Hashed
+        && index.ownRowSources().size() == 1
+        && index.ownRowSources().getFirst() instanceof RelationSource.OfTable source
+        && isRoutedByKey(source.table());
   }
 
   /** A plan for each clause, unless there is none or sending every row would cost less. */
@@ -62,7 +78,7 @@ public final class PartialAggregation {
         continue;
       }
       Index index = scan.indexes().getFirst();
-      if (index.stats().rows() <= few || !isRoutedByKey(index)) {
+      if (index.stats().rows() <= few || !isRoutedByKey(index.table()) || index.base().isPresent()) {
         continue;
       }
       PartialPlan plan = JoinOrder.cheapest(List.of(scan), accessPaths);
@@ -77,10 +93,9 @@ public final class PartialAggregation {
   }
 
   /** A partition is then a range of the key's hashes, which can be cut into slices. */
-  private static boolean isRoutedByKey(Index index) {
-    return index.table().route().equals(new Route.Hashed(index.table().key()))
-        && index.base().isEmpty();
-  }
+  private static boolean isRoutedByKey(Table table) {
+ return !table.key().isEmpty() && table.route().equals(new Route.Hashed(table.key()));
+ }
 
   private static double cost(List<PartialPlan> plans) {
     return plans.stream().mapToDouble(plan -> plan.estimate().cost()).sum();

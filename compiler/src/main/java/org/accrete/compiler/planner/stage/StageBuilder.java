@@ -134,22 +134,29 @@ public final class StageBuilder {
       List<Integer> columns,
       Function<List<Binding>, List<Source>> sources,
       int store) {
+    copy(types, columns, sources, new Step.Emit(store, Lists.upTo(columns.size())));
+  }
+
+  private void copy(
+      List<Type> types, List<Integer> columns, Function<List<Binding>, List<Source>> sources, Step last) {
     List<Integer> registers = Lists.upTo(columns.size());
     List<Binding> bindings =
         registers.stream().map(register -> new Binding(columns.get(register), register)).toList();
     for (Source source : sources.apply(bindings)) {
       add(
-          new Pipeline(Clause.NO_RULE, types, source, List.of(new Step.Emit(store, registers))),
+          new Pipeline(Clause.NO_RULE, types, source, List.of(last)),
           columns.stream().map(column -> "column " + (column + 1)).toList());
     }
   }
 
   public void build(Index index) {
+    int store = add(storeOf(index), index.rows());
+    List<Integer> row = Lists.upTo(index.columns().size());
     copy(
         index.table().types(),
         index.columns(),
         bindings -> scan(index.stats().name(), index.ownRowSources(), bindings),
-        add(storeOf(index), index.rows()));
+ PartialAggregation.removesRepeatsOf(index) ? new Step.Accumulate(store, row) : new Step.Emit(store, row));
   }
 
   /** A stage with no other work has room for any index. */
@@ -168,7 +175,7 @@ public final class StageBuilder {
     return new Store(
         "index of " + displayName(stats.name()),
         table.types(),
-        index.rows() * AccessPathEnumerator.MANY_REPEATS < stats.rows() ? Merge.SET : Merge.COLLECT,
+        index.rows() * AccessPathEnumerator.MANY_REPEATS < stats.rows() && !PartialAggregation.removesRepeatsOf(index) ? Merge.SET : Merge.COLLECT,
         table.route(),
         List.of(),
         Optional.of(

@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.statistics;
 
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -31,7 +32,7 @@ public final class RelationStats {
   private static final int LONGEST_NAME = 80;
 
   /** Hashing balances partitions only if each gets about this many keys. */
-  private static final int KEYS_PER_PARTITION = 16;
+  public static final int KEYS_PER_PARTITION = 16;
 
   private final String name;
   private final List<Type> types;
@@ -83,6 +84,10 @@ public final class RelationStats {
     double combinations = 1;
     for (int column : columns) {
       combinations *= distinct.computeIfAbsent(column, sketches::distinct);
+    }
+    if (columns.size() > 1 && rows() > context.thresholds().largeRows()) {
+      int finest = Collections.max(columns, Comparator.comparingDouble(each -> distinct(List.of(each))));
+      combinations = skew().determines(finest, columns) ? distinct(List.of(finest)) : combinations;
     }
     return Math.max(1, Math.min((double) rows(), combinations));
   }

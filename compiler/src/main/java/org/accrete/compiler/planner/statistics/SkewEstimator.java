@@ -91,6 +91,12 @@ final class SkewEstimator {
     return pairs == 0 ? 1 : rows * pairs / sample.size() / (sample.size() - 1);
   }
 
+  /** Whether the column seems to decide the others, as a halo does its snapshot. */
+  boolean determines(int column, List<Integer> columns) {
+    List<Integer> key = List.of(column);
+    return hits(key).size() >= CERTAIN_HITS && typicalGroupSize(columns) >= typicalGroupSize(key);
+  }
+
   /** How often the sample shows each key that it shows more than once. */
   private Map<Long, Integer> hits(List<Integer> key) {
     return repeated.computeIfAbsent(key, this::find);

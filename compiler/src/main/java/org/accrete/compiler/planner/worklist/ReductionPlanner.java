@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.worklist;
 
+import org.accrete.compiler.planner.statistics.RelationStats;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -88,7 +89,22 @@ public record ReductionPlanner(Definition rows, int groupColumns, Worklist workl
   private boolean isViewWithEvenFirstColumn() {
     return rows.role() instanceof Seal.Cached
         && groupColumns > 1
-        && rows.clauses().stream().allMatch(new ReductionPlanner(rows, 1, worklist)::isEven);
+        && rows.clauses().stream().allMatch(this::spreadsByFirstColumn);
+  }
+
+  /** Partial aggregates are far less skewed than the rows, so a hub may have two partitions' share. */
+  private boolean spreadsByFirstColumn(Clause clause) {
+    List<Register> first = groupOf(clause).subList(0, 1);
+    int partitions = worklist.context().partitions();
+    for (Atom atom : clause.atoms()) {
+      RelationStats stats = worklist.known(atom.relation()).orElseThrow();
+      List<Integer> column = atom.only(first::contains).columns();
+      if (stats.distinct(column) >= (double) RelationStats.KEYS_PER_PARTITION * partitions
+          && stats.largestHubFraction(column.getFirst()) * partitions <= 2) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isLargeWithFewRepeats() {

@@ -29,6 +29,10 @@ final class AggregateDrills {
   private static final List<String> AGGREGATES =
       List.of(
           """
+          .decl total(halo: number, snapshot: number)
+          total(h, s + 1) :- member(_, s, h).
+          """,
+          """
           .decl total(later: number, earlier: number, count particle: number)
           total(h, a, p) :- member(p, s, h), member(p, s - 1, a).
           total(h, a, p) :- member(p, s, h), !member(p, s - 1, _), member(p, s - 2, a).
