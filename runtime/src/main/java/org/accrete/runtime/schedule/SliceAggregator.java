@@ -1,5 +1,7 @@
 package org.accrete.runtime.schedule;
 
+import org.accrete.core.table.Part;
+import org.accrete.runtime.port.StageOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -58,6 +60,9 @@ public final class SliceAggregator implements AutoCloseable {
 
   private @Nullable Progress slice;
   private long fired;
+
+/** Whether the stage only makes the lost parts of its tables again. */
+private boolean rebuilds;
 
   /** The slice that is under way. */
   private final class Progress {
@@ -128,8 +133,7 @@ public final class SliceAggregator implements AutoCloseable {
           @Override
           public void send(int channel, long[][] columns, int count, int cause, int from) {
             Progress current = Objects.requireNonNull(slice);
-            if (current.onlyForRestored) {
-              filter.pass(columns, count, current.aggregates::add);
+            if (current.onlyForRestored || rebuilds) { filter.pass(columns, count, current.aggregates::add);
             } else {
               current.aggregates.add(columns, count);
             }
@@ -147,10 +151,12 @@ public final class SliceAggregator implements AutoCloseable {
     return fired;
   }
 
-  /** The worker's partitions have undergone the last of these rewinds. */
-  public void beginEpoch(List<Partition> owned, List<Rewind> rewinds) {
+  /** The worker's partitions have undergone the order's last rewind. */
+  public void beginEpoch(List<Partition> owned, StageOrder order) {
+    List<Rewind> rewinds = order.rewinds();
     fired = 0;
-    filter.keepOnly(rewinds.getLast().behind());
+    rebuilds = !order.lostParts().isEmpty();
+    filter.keepOnly(rebuilds ? order.lostParts().stream().map(Part::partition).toList() : rewinds.getLast().behind());
     if (rewinds.size() == 1) {
       unitable.addAll(owned);
     }

@@ -50,7 +50,7 @@ final class SliceAggregators implements AutoCloseable {
           .accumulations()
           .forEach(each -> aggregators.add(open(each, assignment)));
     }
-    aggregators.forEach(each -> each.beginEpoch(partitions, assignment.order.rewinds()));
+    aggregators.forEach(each -> each.beginEpoch(partitions, assignment.order));
     return List.copyOf(aggregators);
   }
 
