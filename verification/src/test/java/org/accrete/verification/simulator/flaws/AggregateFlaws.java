@@ -1,6 +1,7 @@
 package org.accrete.verification.simulator.flaws;
 
 import static org.accrete.verification.simulator.flaws.Catcher.drill;
+import static org.accrete.verification.simulator.flaws.Catcher.test;
 import static org.accrete.verification.simulator.flaws.SourceEdit.edit;
 
 import java.util.List;
@@ -22,8 +23,7 @@ final class AggregateFlaws {
               drill("UNITED_PARTITIONS_PART"),
               edit("SliceAggregator", "rewinds.size() == 1", "true")),
           new Flaw(
-              "A_LONGER_SLICE_GOES_ONLY_TO_THE_RESTORED",
-              drill("SLICES_CUT_AFRESH"),
+              "A_LONGER_SLICE_GOES_ONLY_TO_THE_RESTORED", test("SlicePositionsTest", "aSliceThatReachesBeyondWhatTheSurvivorsHaveIsForEveryone"),
               edit("SlicePositions", "== count &&", "> 0 &&")),
           new Flaw(
               "A_SLICE_OUTLASTS_A_DEEPER_REWIND",
