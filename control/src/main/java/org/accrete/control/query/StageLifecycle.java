@@ -86,7 +86,8 @@ final class StageLifecycle {
             step instanceof Step.Filter
                 || step instanceof Step.Compute
                 || step instanceof Step.Exchange
-                || step instanceof Step.Emit || step instanceof Step.Accumulate);
+                || step instanceof Step.Emit
+                || step instanceof Step.Accumulate);
   }
 
   static List<String> keptNames(StagePlan plan) {

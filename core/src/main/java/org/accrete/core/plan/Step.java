@@ -86,7 +86,8 @@ public sealed interface Step {
 
   /**
    * Reduces the distinct rows of these registers where they are made, and sends the store only
-   * their {@linkplain Reduction.Phase#PARTIAL partial aggregates}. If the store has no reduction, it only removes repeats. It is the last step.
+   * their {@linkplain Reduction.Phase#PARTIAL partial aggregates}. If the store has no reduction,
+   * it only removes repeats. It is the last step.
    *
    * <p>All pipelines that accumulate for one store scan one table that is routed by its key, and
    * have no exchange. For a reduction, they put that key in the same places among these registers.

@@ -1,8 +1,8 @@
 package org.accrete.runtime.operator;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.accrete.core.plan.Binding;
@@ -29,8 +29,8 @@ public record Accumulation(int number, Store store, Table table, List<PlanFragme
   }
 
   public Optional<Reduction> reduction() {
- return store.seal().flatMap(Seal::reduction);
- }
+    return store.seal().flatMap(Seal::reduction);
+  }
 
   /** How many columns the rows have that are accumulated. */
   public int width() {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.Type;
 import org.accrete.core.table.KeyColumns;
@@ -23,6 +24,9 @@ final class IndexLookup {
   /** A Bloom filter is made once it would have saved more than it costs. */
   private static final int MISSES_PER_KEY = 4;
 
+  /** So many vectors pay for {@link DirectKeys}. */
+  private static final int VECTORS_BEFORE_DIRECT = 16;
+
   /** For each row, the group with its key, or {@link TableFile#ABSENT}. */
   final int[] groups;
 
@@ -36,6 +40,9 @@ final class IndexLookup {
   private final int[] chosen;
   private final int[] chosenGroups;
   private final Map<Integer, BloomFilter> filters = new HashMap<>();
+
+  private final Map<Integer, Optional<DirectKeys>> direct = new HashMap<>();
+  private long lookups;
 
   /** About how many keys have been missing, less a penalty for those that were there. */
   private long misses;
@@ -63,6 +70,8 @@ final class IndexLookup {
     passedFilter = -1;
     if (index.runs().isEmpty()) {
       Arrays.fill(groups, 0, vector.rows, TableFile.ABSENT);
+    } else if (directKeys(index, partition).orElse(null) instanceof DirectKeys slots) {
+      slots.find(keys[0], vector.rows, groups);
     } else if (keys.length == 1 && comesInRuns(keys[0], vector.rows)) {
       findRuns(index, keys[0]);
     } else if (isWorthFiltering(index)) {
@@ -108,6 +117,13 @@ final class IndexLookup {
   void addGroupSizes(PartitionContext partition, long[] totals) {
     key.hashAll(vector.registers, vector.rows, hashes);
     partition.index(table).addGroupSizes(keys, hashes, vector.rows, totals);
+  }
+
+  private Optional<DirectKeys> directKeys(RunList index, PartitionContext partition) {
+    lookups += vector.rows;
+    return keys.length == 1 && lookups > (long) VECTORS_BEFORE_DIRECT * vector.capacity
+        ? direct.computeIfAbsent(partition.number(), _ -> DirectKeys.of(index))
+        : Optional.empty();
   }
 
   private boolean isWorthFiltering(RunList index) {

@@ -1,14 +1,12 @@
 package org.accrete.runtime.schedule;
 
-import org.accrete.core.table.Part;
-import org.accrete.runtime.port.StageOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.accrete.core.plan.Hub;
-import org.accrete.core.plan.Reduction;
 import org.accrete.core.table.HashRange;
+import org.accrete.core.table.Part;
 import org.accrete.runtime.exchange.Outbox;
 import org.accrete.runtime.exchange.PartitionFilter;
 import org.accrete.runtime.exchange.RowSender;
@@ -18,6 +16,7 @@ import org.accrete.runtime.operator.PlanFragment;
 import org.accrete.runtime.operator.ScanWindow;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.state.PartialAggregates;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.accrete.runtime.state.Slice;
@@ -61,8 +60,8 @@ public final class SliceAggregator implements AutoCloseable {
   private @Nullable Progress slice;
   private long fired;
 
-/** Whether the stage only makes the lost parts of its tables again. */
-private boolean rebuilds;
+  /** Whether the stage only makes the lost parts of its tables again. */
+  private boolean rebuilds;
 
   /** The slice that is under way. */
   private final class Progress {
@@ -133,7 +132,8 @@ private boolean rebuilds;
           @Override
           public void send(int channel, long[][] columns, int count, int cause, int from) {
             Progress current = Objects.requireNonNull(slice);
-            if (current.onlyForRestored || rebuilds) { filter.pass(columns, count, current.aggregates::add);
+            if (current.onlyForRestored || rebuilds) {
+              filter.pass(columns, count, current.aggregates::add);
             } else {
               current.aggregates.add(columns, count);
             }
@@ -156,7 +156,10 @@ private boolean rebuilds;
     List<Rewind> rewinds = order.rewinds();
     fired = 0;
     rebuilds = !order.lostParts().isEmpty();
-    filter.keepOnly(rebuilds ? order.lostParts().stream().map(Part::partition).toList() : rewinds.getLast().behind());
+    filter.keepOnly(
+        rebuilds
+            ? order.lostParts().stream().map(Part::partition).toList()
+            : rewinds.getLast().behind());
     if (rewinds.size() == 1) {
       unitable.addAll(owned);
     }

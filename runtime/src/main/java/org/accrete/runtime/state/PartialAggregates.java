@@ -1,11 +1,11 @@
 package org.accrete.runtime.state;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import java.util.Arrays;
+import java.util.Optional;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Reduction;
 import org.accrete.runtime.expression.ExactSum;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The counts or exact sums of one {@link Slice}'s distinct rows, by group. They are read as the
@@ -13,7 +13,7 @@ import org.accrete.runtime.expression.ExactSum;
  */
 public final class PartialAggregates implements AutoCloseable {
   private final @Nullable Reduction reduction;
- private final int groupColumns;
+  private final int groupColumns;
   private final int width;
 
   /** Each group's columns, and then its count. */
@@ -36,8 +36,8 @@ public final class PartialAggregates implements AutoCloseable {
 
   /** For rows of so many columns. */
   public PartialAggregates(Optional<Reduction> reduction, int width, ScratchBuffers scratch) {
- this.reduction = reduction.orElse(null);
- groupColumns = reduction.map(Reduction::groupColumns).orElse(width);
+    this.reduction = reduction.orElse(null);
+    groupColumns = reduction.map(Reduction::groupColumns).orElse(width);
     this.width = width;
     groups = new Rows(scratch.memory, groupColumns + (reduction.isPresent() ? 1 : 0));
     groupIndex = new RowHashIndex(groups, groupColumns, scratch);
@@ -54,9 +54,9 @@ public final class PartialAggregates implements AutoCloseable {
   public void add(long[][] columns, int count) {
     groupIndex.findOrAdd(columns, count, found);
     if (reduction == null) {
- return;
- }
- int distinct = recent.add(found, columns, count, fresh);
+      return;
+    }
+    int distinct = recent.add(found, columns, count, fresh);
     count(distinct);
     if (reduction.hasLimbs()) {
       for (int i = 0; i < distinct; i++) {
@@ -117,9 +117,9 @@ public final class PartialAggregates implements AutoCloseable {
     boolean counts = from < groups.size();
     int count = Math.min(found.length, (counts ? groups.size() : size()) - from);
     if (reduction == null) {
- groups.read(from, count, into);
- return count;
- } else if (counts) {
+      groups.read(from, count, into);
+      return count;
+    } else if (counts) {
       Arrays.setAll(found, i -> from + i);
       groups.read(limb, from, count, amounts);
       Arrays.fill(into[limb], 0, count, ExactSum.COUNT);

@@ -1,11 +1,12 @@
 package org.accrete.runtime.state;
 
-import org.accrete.core.table.HashRange;
-import org.accrete.runtime.port.Rewind;
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.accrete.core.table.HashRange;
+import org.accrete.runtime.port.Rewind;
+import org.junit.jupiter.api.Test;
 
 class SlicePositionsTest {
   @Test

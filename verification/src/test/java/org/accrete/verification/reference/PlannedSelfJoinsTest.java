@@ -168,9 +168,13 @@ class PlannedSelfJoinsTest {
                     earlier()));
       }
       String summed = member("p", "s", "h") + ", " + earlier();
- return text + "weight(h, n) :- %s, n = sum %s : { %s }.\n"
+      return text
+          + "weight(h, n) :- %s, n = sum %s : { %s }.\n"
               .formatted(
-                  pick("start(h)", member("_", "_", "h"), summed.replaceAll("\\b[pstua]\\b", "$02")), pick("a", "p", "s - 3"), summed)
+                  pick(
+                      "start(h)", member("_", "_", "h"), summed.replaceAll("\\b[pstua]\\b", "$02")),
+                  pick("a", "p", "s - 3"),
+                  summed)
           + "link(h, a) :- shared(_, h, a, n), n >= %d.\n".formatted(pick(1, 2, 3))
           + pick("traced(a, a) :- link(_, a).\n", "traced(g, a) :- traced(g, h), link(h, a).\n")
           + "picked(g, p, %s) :- start(g), %s, %s, %s.\n"

@@ -1,6 +1,5 @@
 package org.accrete.verification.reference;
 
-import org.accrete.core.plan.Seal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -29,6 +28,7 @@ import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
@@ -142,7 +142,8 @@ final class StageInterpreter {
    * the engine may do. As in {@link InterpretedTable}, a part is the values themselves, numbered.
    */
   private void accumulate(Pipeline pipeline, Step.Accumulate step, int partition, List<Value> row) {
-    Reduction reduction = plan.stores().get(step.store()).seal().flatMap(Seal::reduction).orElse(null);
+    Reduction reduction =
+        plan.stores().get(step.store()).seal().flatMap(Seal::reduction).orElse(null);
     if (reduction == null) {
       apply(new Step.Emit(step.store(), step.registers()), partition, row);
       return;
@@ -155,7 +156,7 @@ final class StageInterpreter {
     if (!accumulated.add(List.of(step.store(), scan.table(), partition, key, derived))) {
       return;
     }
-    
+
     List<Value> part = new ArrayList<>(derived.subList(0, reduction.groupColumns()));
     part.addAll(Collections.nCopies(reduction.hasLimbs() ? 2 : 1, Value.of(accumulated.size())));
     part.add(Value.of(reduction.hasLimbs() ? derived.getLast().encode(symbols) : 0));

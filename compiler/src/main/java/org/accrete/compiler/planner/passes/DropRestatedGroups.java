@@ -1,20 +1,21 @@
 package org.accrete.compiler.planner.passes;
 
 import java.util.ArrayList;
-import org.accrete.compiler.planner.logical.Atom;
-import org.accrete.compiler.planner.logical.CanonicalForm;
-import org.accrete.compiler.planner.logical.Clause;
 import java.util.Collections;
-import org.accrete.compiler.planner.logical.Definition;
-import org.accrete.compiler.planner.logical.Goal;
 import java.util.HashMap;
 import java.util.List;
-import org.accrete.compiler.planner.logical.Lists;
-import org.accrete.compiler.planner.logical.LogicalProgram;
 import java.util.Map;
 import java.util.Optional;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.CanonicalForm;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.core.plan.Expression.Register;
+
 /**
  * A rule often binds an aggregate's groups by repeating its body, as in {@code edge(x, _), n =
  * count : { edge(x, _) }}. The aggregate's relation has exactly those groups. So the clause that
@@ -73,7 +74,8 @@ final class DropRestatedGroups implements Pass {
     }
     Clause rows = aggregate.clauses().getFirst();
     String groups =
-        CanonicalForm.of(Normalize.normalize(rows.deriving("", rows.head().at(columns)), statistics));
+        CanonicalForm.of(
+            Normalize.normalize(rows.deriving("", rows.head().at(columns)), statistics));
     Atom group = Atom.of("", atom.at(columns));
     return Lists.ofKind(Goal.Match.class, clause.body()).stream()
         .filter(match -> rows.relationsRead().contains(match.atom().relation()))

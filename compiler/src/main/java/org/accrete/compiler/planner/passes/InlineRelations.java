@@ -1,6 +1,5 @@
 package org.accrete.compiler.planner.passes;
 
-import org.accrete.core.plan.Store;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Store;
 import org.accrete.core.query.Cancellation;
 
 /**
@@ -151,7 +151,8 @@ final class InlineRelations implements Pass {
         Definition relation, Clause reader, LogicalProgram.Stratum stratum) {
       Definition aggregate = stratum.definitions().getFirst();
       return !stratum.isRecursive()
-          && (aggregate.merge() == Store.Merge.COUNT || aggregate.method() instanceof Definition.GroupBy)
+          && (aggregate.merge() == Store.Merge.COUNT
+              || aggregate.method() instanceof Definition.GroupBy)
           && reader.isFilter()
           && uses.getOrDefault(relation.name(), 0) == 1
           && statistics.rows(relation.name()) > statistics.thresholds().largeRows();

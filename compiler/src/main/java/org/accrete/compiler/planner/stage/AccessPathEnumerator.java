@@ -211,7 +211,9 @@ public final class AccessPathEnumerator {
     // index still is while its rows have not left their partition.
     boolean inPlace = !partial.runs().isEmpty();
     double probing =
-        Math.min(partial.estimate().rows(), inPlace ? partial.indexes().getFirst().rows() : Double.MAX_VALUE);
+        Math.min(
+            partial.estimate().rows(),
+            inPlace ? partial.indexes().getFirst().rows() : Double.MAX_VALUE);
     if ((partial.joinsDone() == 1 || inPlace)
         && relations.keySet().containsAll(partial.clause().relationsRead())) {
       indexes

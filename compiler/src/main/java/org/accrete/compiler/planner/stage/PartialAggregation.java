@@ -1,7 +1,5 @@
 package org.accrete.compiler.planner.stage;
 
-import org.accrete.compiler.planner.statistics.RelationSource;
-import org.accrete.core.plan.Table;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,8 +11,10 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
+import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Table;
 
 /**
  * Plans a count or a sum so that its rows are reduced where they are made. That takes one index
@@ -78,7 +78,9 @@ public final class PartialAggregation {
         continue;
       }
       Index index = scan.indexes().getFirst();
-      if (index.stats().rows() <= few || !isRoutedByKey(index.table()) || index.base().isPresent()) {
+      if (index.stats().rows() <= few
+          || !isRoutedByKey(index.table())
+          || index.base().isPresent()) {
         continue;
       }
       PartialPlan plan = JoinOrder.cheapest(List.of(scan), accessPaths);
@@ -94,8 +96,8 @@ public final class PartialAggregation {
 
   /** A partition is then a range of the key's hashes, which can be cut into slices. */
   private static boolean isRoutedByKey(Table table) {
- return !table.key().isEmpty() && table.route().equals(new Route.Hashed(table.key()));
- }
+    return !table.key().isEmpty() && table.route().equals(new Route.Hashed(table.key()));
+  }
 
   private static double cost(List<PartialPlan> plans) {
     return plans.stream().mapToDouble(plan -> plan.estimate().cost()).sum();

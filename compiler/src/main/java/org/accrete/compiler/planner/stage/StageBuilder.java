@@ -138,7 +138,10 @@ public final class StageBuilder {
   }
 
   private void copy(
-      List<Type> types, List<Integer> columns, Function<List<Binding>, List<Source>> sources, Step last) {
+      List<Type> types,
+      List<Integer> columns,
+      Function<List<Binding>, List<Source>> sources,
+      Step last) {
     List<Integer> registers = Lists.upTo(columns.size());
     List<Binding> bindings =
         registers.stream().map(register -> new Binding(columns.get(register), register)).toList();
@@ -156,7 +159,9 @@ public final class StageBuilder {
         index.table().types(),
         index.columns(),
         bindings -> scan(index.stats().name(), index.ownRowSources(), bindings),
- PartialAggregation.removesRepeatsOf(index) ? new Step.Accumulate(store, row) : new Step.Emit(store, row));
+        PartialAggregation.removesRepeatsOf(index)
+            ? new Step.Accumulate(store, row)
+            : new Step.Emit(store, row));
   }
 
   /** A stage with no other work has room for any index. */
@@ -175,7 +180,10 @@ public final class StageBuilder {
     return new Store(
         "index of " + displayName(stats.name()),
         table.types(),
-        index.rows() * AccessPathEnumerator.MANY_REPEATS < stats.rows() && !PartialAggregation.removesRepeatsOf(index) ? Merge.SET : Merge.COLLECT,
+        index.rows() * AccessPathEnumerator.MANY_REPEATS < stats.rows()
+                && !PartialAggregation.removesRepeatsOf(index)
+            ? Merge.SET
+            : Merge.COLLECT,
         table.route(),
         List.of(),
         Optional.of(

@@ -1,12 +1,12 @@
 package org.accrete.compiler.planner.statistics;
 
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +86,8 @@ public final class RelationStats {
       combinations *= distinct.computeIfAbsent(column, sketches::distinct);
     }
     if (columns.size() > 1 && rows() > context.thresholds().largeRows()) {
-      int finest = Collections.max(columns, Comparator.comparingDouble(each -> distinct(List.of(each))));
+      int finest =
+          Collections.max(columns, Comparator.comparingDouble(each -> distinct(List.of(each))));
       combinations = skew().determines(finest, columns) ? distinct(List.of(finest)) : combinations;
     }
     return Math.max(1, Math.min((double) rows(), combinations));

@@ -1,6 +1,5 @@
 package org.accrete.compiler.planner.worklist;
 
-import org.accrete.compiler.planner.statistics.RelationStats;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -11,6 +10,7 @@ import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.stage.ClauseEstimate;
 import org.accrete.compiler.planner.stage.StageBuilder;
+import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Reduction;
@@ -92,7 +92,9 @@ public record ReductionPlanner(Definition rows, int groupColumns, Worklist workl
         && rows.clauses().stream().allMatch(this::spreadsByFirstColumn);
   }
 
-  /** Partial aggregates are far less skewed than the rows, so a hub may have two partitions' share. */
+  /**
+   * Partial aggregates are far less skewed than the rows, so a hub may have two partitions' share.
+   */
   private boolean spreadsByFirstColumn(Clause clause) {
     List<Register> first = groupOf(clause).subList(0, 1);
     int partitions = worklist.context().partitions();

@@ -44,7 +44,9 @@ final class AggregateDrills {
           """,
           """
           .decl total(snapshot: number, count particle: number)
-          total(t, p) :- member(p, _, h), member(p, t, h + 100).
+          .decl step(snapshot: number, rise: number)
+          step(s, 100) :- s = range(2, 12), s != 7.
+          total(t, p) :- member(p, s, h), step(s, d), member(p, t, h + d).
           """,
           """
           .decl total(halo: number, balance: number)

@@ -23,7 +23,9 @@ final class AggregateFlaws {
               drill("UNITED_PARTITIONS_PART"),
               edit("SliceAggregator", "rewinds.size() == 1", "true")),
           new Flaw(
-              "A_LONGER_SLICE_GOES_ONLY_TO_THE_RESTORED", test("SlicePositionsTest", "aSliceThatReachesBeyondWhatTheSurvivorsHaveIsForEveryone"),
+              "A_LONGER_SLICE_GOES_ONLY_TO_THE_RESTORED",
+              test(
+                  "SlicePositionsTest", "aSliceThatReachesBeyondWhatTheSurvivorsHaveIsForEveryone"),
               edit("SlicePositions", "== count &&", "> 0 &&")),
           new Flaw(
               "A_SLICE_OUTLASTS_A_DEEPER_REWIND",
