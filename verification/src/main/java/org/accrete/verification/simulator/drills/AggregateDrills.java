@@ -28,10 +28,7 @@ final class AggregateDrills {
   /** In each, a slice that is left out or counted twice changes the answer. */
   private static final List<String> AGGREGATES =
       List.of(
-          """
-          .decl total(halo: number, snapshot: number)
-          total(h, s + 1) :- member(_, s, h).
-          """,
+          
           """
           .decl total(later: number, earlier: number, count particle: number)
           total(h, a, p) :- member(p, s, h), member(p, s - 1, a).
@@ -50,7 +47,9 @@ final class AggregateDrills {
           """,
           """
           .decl total(halo: number, balance: number)
-          total(h, n) :- member(_, _, h), n = sum p % 2 * 8589934592 - 4294967296 : { member(p, _, h) }.
+          .decl halo(id: number)
+          halo(h) :- member(_, _, h).
+          total(h, n) :- halo(h), n = sum p % 2 * 8589934592 - 4294967296 : { member(p, _, h) }.
           """,
           """
           .decl total(value: float)
@@ -74,7 +73,8 @@ final class AggregateDrills {
           new Drill(
               "CRASH_IN_THE_SLICE_OF_A_HUB",
               DrillSettings.slow(5),
-              AggregateDrills::inTheSliceOfAHub));
+              AggregateDrills::inTheSliceOfAHub),
+ new Drill("CRASH_IN_A_PROJECTION", DrillSettings.slow(5).withLargeRows(100), AggregateDrills::inAProjection));
 
   private AggregateDrills() {}
 
@@ -93,9 +93,23 @@ final class AggregateDrills {
   /** Each worker's partitions are one slice at first, and after the crash a slice each. */
   static void unitedPartitionsPart(DrillCluster cluster) {
     SeededRandom random = cluster.random();
-    long query = submitAndAwaitSlices(cluster, job(random.pick(AGGREGATES), members(random, 80)));
-    cluster.advance(random.between(5, 30) * SECOND / 10);
-    cluster.inject(FaultType.KILL, random.pick(cluster.nodes()), 3 * SECOND);
+    crashEarly(cluster, job(random.pick(AGGREGATES), members(random, 80)));
+  }
+
+  /** An index without the particles is built from each slice's distinct rows. */
+  static void inAProjection(DrillCluster cluster) {
+    String rules =
+        """
+        .decl total(halo: number, snapshot: number)
+        total(h, s + 1) :- member(_, s, h).
+        """;
+    crashEarly(cluster, job(rules, members(cluster.random(), 150)));
+  }
+
+  private static void crashEarly(DrillCluster cluster, Example job) {
+    long query = submitAndAwaitSlices(cluster, job);
+    cluster.advance(cluster.random().between(5, 30) * SECOND / 10);
+    cluster.inject(FaultType.KILL, cluster.random().pick(cluster.nodes()), 3 * SECOND);
     cluster.finish(query);
   }
 
@@ -136,7 +150,7 @@ final class AggregateDrills {
 
   private static long submitAndAwaitSlices(DrillCluster cluster, Example job) {
     long query = cluster.submitClustered(job, "particle");
-    if (!cluster.timeline().runUntil(() -> isAccumulating(cluster), 300 * SECOND)) {
+    if (!cluster.timeline().runUntil(() -> isAccumulating(cluster), 60 * SECOND)) {
       throw new AssertionError("no stage aggregated in slices:\n" + job.text());
     }
     return query;
