@@ -71,7 +71,7 @@ class PlannedSelfJoinsTest {
                   pick(0, 40), pick(3, 999), pick(0, 999), 0, pick(0, 2), pick(0, 2)),
               random);
       inputs.put("member", members());
-      query.load("member", Collections.nCopies(3, Type.NUMBER), inputs.get("member"));
+      load(query, inputs.get("member"));
       for (int turn = 0; turn < PROGRAMS_PER_DATA_SET; turn++) {
         String text = program();
         Program program = Compiler.compile(Example.FILE, text);
@@ -87,6 +87,18 @@ class PlannedSelfJoinsTest {
         query.stages.stream().map(StagePlan::title).forEach(titles::add);
         query.stages.stream().flatMap(Trial::accumulations).forEach(titles::add);
       }
+    }
+
+    /** As blocks, or as two segments that have rows in common. */
+    private void load(InterpretedQuery query, List<List<Value>> rows) {
+      List<Type> types = Collections.nCopies(3, Type.NUMBER);
+      if (random.nextBoolean()) {
+        query.load("member", types, rows);
+        return;
+      }
+      int key = order.indexOf(pick(0, 0, 0, 2));
+      query.loadClustered("member", types, rows.subList(0, rows.size() * 2 / 3), key);
+      query.loadClustered("member", types, rows.subList(rows.size() / 3, rows.size()), key);
     }
 
     private static Stream<String> accumulations(StagePlan stage) {

@@ -28,7 +28,6 @@ final class AggregateDrills {
   /** In each, a slice that is left out or counted twice changes the answer. */
   private static final List<String> AGGREGATES =
       List.of(
-          
           """
           .decl total(later: number, earlier: number, count particle: number)
           total(h, a, p) :- member(p, s, h), member(p, s - 1, a).
@@ -74,7 +73,10 @@ final class AggregateDrills {
               "CRASH_IN_THE_SLICE_OF_A_HUB",
               DrillSettings.slow(5),
               AggregateDrills::inTheSliceOfAHub),
- new Drill("CRASH_IN_A_PROJECTION", DrillSettings.slow(5).withLargeRows(100), AggregateDrills::inAProjection));
+          new Drill(
+              "CRASH_IN_A_PROJECTION",
+              DrillSettings.slow(5).withLargeRows(100),
+              AggregateDrills::inAProjection));
 
   private AggregateDrills() {}
 
