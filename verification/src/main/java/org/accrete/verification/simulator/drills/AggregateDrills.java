@@ -41,7 +41,7 @@ final class AggregateDrills {
           """
           .decl total(snapshot: number, count particle: number)
           .decl step(snapshot: number, rise: number)
-          step(s, 100) :- s = range(2, 12), s != 7.
+          step(s, 100) :- s = range(2, 8), s != 5.
           total(t, p) :- member(p, s, h), step(s, d), member(p, t, h + d).
           """,
           """
