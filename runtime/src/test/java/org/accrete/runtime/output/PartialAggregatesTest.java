@@ -117,7 +117,8 @@ class PartialAggregatesTest {
     ScratchBuffers scratch =
         new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), VECTOR_ROWS);
     try (PartialAggregates aggregates = new PartialAggregates(Optional.of(reduction), 2, scratch)) {
-      for (Row row : Stream.concat(rows.stream(), rows.stream()).toList()) {
+      for (int at = 0; at < 2 * rows.size(); at++) {
+ Row row = rows.get(at % rows.size());
         aggregates.add(new long[][] {{row.group()}, {Values.ofFloat(row.value())}}, 1);
       }
       long[][] columns = new long[widthOf(reduction)][VECTOR_ROWS];

@@ -25,7 +25,8 @@ import org.accrete.core.plan.Store.Merge;
  * path(x, x) :- start(x).   path(s, y) :- path(s, x), step(x, y).
  * </pre>
  *
- * If the second provably asks only for what passes the guard, it reads the links themselves.
+ * If the second provably asks only for what passes the guard, it reads the links themselves. If
+ * the first is then just the second with fewer columns, it is read from that, and not derived.
  */
 final class DropImpliedGuards implements Pass {
   @Override
@@ -33,16 +34,54 @@ final class DropImpliedGuards implements Pass {
     List<Stratum> recursions =
         program.strata().stream().filter(each -> each.isRecursive() && each.isPlain()).toList();
     List<Definition> changed = new ArrayList<>();
+List<Definition> projections = new ArrayList<>();
     for (Stratum second : recursions) {
       if (second.definitions().size() == 1) {
         Definition reader = second.definitions().getFirst();
         List<Stratum> others = Lists.minus(recursions, second);
-        changed.add(
-            reader.rewriteClauses(
-                clause -> List.of(rewrite(clause, reader, others, program, statistics))));
+        Definition direct = reader.rewriteClauses(clause -> List.of(rewrite(clause, reader, others, program, statistics)));
+        if (!direct.equals(reader)) {
+          changed.add(direct);
+          others.forEach(first -> asProjection(first, direct, statistics).ifPresent(projections::add));
+        }
       }
     }
-    return program.with(changed);
+    return program.with(Lists.concat(changed, projections));
+  }
+
+  /** The first recursion as some of the second's columns, if it derives those by the same clauses. */
+  private static Optional<Definition> asProjection(
+      Stratum first, Definition second, ProgramStatistics statistics) {
+    Definition guard = first.definitions().getFirst();
+    List<Integer> columns =
+        Lists.without(second.keyColumns(), new Stratum(List.of(second)).invariantColumns());
+    if (first.definitions().size() > 1
+        || columns.size() == second.types().size() || guard.merge() != Merge.SET
+        || second.merge() != Merge.SET
+        || statistics.mayFail(guard)) {
+      return Optional.empty();
+    }
+    List<Clause> projected =
+        second.clauses().stream().map(clause -> project(clause, columns, guard.name())).toList();
+    if (!CanonicalForm.of(projected).equals(CanonicalForm.of(guard.clauses()))) {
+      return Optional.empty();
+    }
+    Clause copy = Clause.copying(guard.name(), second.name(), second.types());
+    return Optional.of(guard.with(List.of(copy.deriving(guard.name(), copy.head().at(columns)))));
+  }
+
+  /** A recursive atom keeps its name if the clause needs any other of its columns. */
+  private static Clause project(Clause clause, List<Integer> columns, String name) {
+    Clause narrow = clause.deriving(name, clause.head().at(columns)).withoutUnusedColumns();
+    List<Goal> body = new ArrayList<>(narrow.body());
+    for (Goal.Match own : narrow.matches(List.of(clause.head().relation()))) {
+      Atom atom = own.atom();
+      if (columns.containsAll(atom.columns())) {
+        Atom renamed = new Atom(name, Lists.positions(columns, atom.columns()), atom.variables());
+        body.set(body.indexOf(own), new Goal.Match(renamed));
+      }
+    }
+    return narrow.with(narrow.head(), body);
   }
 
   private static Clause rewrite(

@@ -40,9 +40,7 @@ final class AggregateDrills {
           """,
           """
           .decl total(snapshot: number, count particle: number)
-          .decl step(snapshot: number, rise: number)
-          step(s, 100) :- s = range(2, 8), s != 5.
-          total(t, p) :- member(p, s, h), step(s, d), member(p, t, h + d).
+          total(t, p) :- member(p, _, h), member(p, t, h + 100).
           """,
           """
           .decl total(halo: number, balance: number)
