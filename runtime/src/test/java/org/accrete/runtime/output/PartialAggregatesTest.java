@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
@@ -118,7 +117,7 @@ class PartialAggregatesTest {
         new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), VECTOR_ROWS);
     try (PartialAggregates aggregates = new PartialAggregates(Optional.of(reduction), 2, scratch)) {
       for (int at = 0; at < 2 * rows.size(); at++) {
- Row row = rows.get(at % rows.size());
+        Row row = rows.get(at % rows.size());
         aggregates.add(new long[][] {{row.group()}, {Values.ofFloat(row.value())}}, 1);
       }
       long[][] columns = new long[widthOf(reduction)][VECTOR_ROWS];

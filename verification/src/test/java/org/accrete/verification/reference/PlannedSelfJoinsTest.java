@@ -152,7 +152,9 @@ class PlannedSelfJoinsTest {
           previous(s - %d, s) :- s = range(0, 7), s != %d.
           traced(g, g) :- start(g).
           """
-              .formatted( pick("", ".output traced"), mark,
+              .formatted(
+                  pick("", ".output traced"),
+                  mark,
                   pick("", "", ".output shared"),
                   pick("", "", ".output link"),
                   pick("min", "max"),
@@ -188,8 +190,10 @@ class PlannedSelfJoinsTest {
                   summed)
           + "link(h, a) :- shared(_, h, a, n), n >= %d.\n".formatted(pick(1, 2, 3))
           + pick("traced(a, a) :- link(_, a).\n", "traced(g, a) :- traced(g, h), link(h, a).\n")
-          + ".decl tree(g: number, h: number) .output tree tree(g, %s) :- start(g).\n".formatted(pick("g", "g", "g - 10"))
-          + "tree(g, a) :- tree(g, h), link(h, a)%s.\n".formatted(pick("", "", ", g != a + 20", ", a != 21"))
+          + ".decl tree(g: number, h: number) .output tree tree(g, %s) :- start(g).\n"
+              .formatted(pick("g", "g", "g - 10"))
+          + "tree(g, a) :- tree(g, h), link(h, a)%s.\n"
+              .formatted(pick("", "", ", g != a + 20", ", a != 21"))
           + "picked(g, p, %s) :- start(g), %s, %s, %s.\n"
               .formatted(
                   pick("s", "s", "a"),

@@ -25,8 +25,8 @@ import org.accrete.core.plan.Store.Merge;
  * path(x, x) :- start(x).   path(s, y) :- path(s, x), step(x, y).
  * </pre>
  *
- * If the second provably asks only for what passes the guard, it reads the links themselves. If
- * the first is then just the second with fewer columns, it is read from that, and not derived.
+ * If the second provably asks only for what passes the guard, it reads the links themselves. If the
+ * first is then just the second with fewer columns, it is read from that, and not derived.
  */
 final class DropImpliedGuards implements Pass {
   @Override
@@ -34,29 +34,35 @@ final class DropImpliedGuards implements Pass {
     List<Stratum> recursions =
         program.strata().stream().filter(each -> each.isRecursive() && each.isPlain()).toList();
     List<Definition> changed = new ArrayList<>();
-List<Definition> projections = new ArrayList<>();
+    List<Definition> projections = new ArrayList<>();
     for (Stratum second : recursions) {
       if (second.definitions().size() == 1) {
         Definition reader = second.definitions().getFirst();
         List<Stratum> others = Lists.minus(recursions, second);
-        Definition direct = reader.rewriteClauses(clause -> List.of(rewrite(clause, reader, others, program, statistics)));
+        Definition direct =
+            reader.rewriteClauses(
+                clause -> List.of(rewrite(clause, reader, others, program, statistics)));
         if (!direct.equals(reader)) {
           changed.add(direct);
-          others.forEach(first -> asProjection(first, direct, statistics).ifPresent(projections::add));
+          others.forEach(
+              first -> asProjection(first, direct, statistics).ifPresent(projections::add));
         }
       }
     }
     return program.with(Lists.concat(changed, projections));
   }
 
-  /** The first recursion as some of the second's columns, if it derives those by the same clauses. */
+  /**
+   * The first recursion as some of the second's columns, if it derives those by the same clauses.
+   */
   private static Optional<Definition> asProjection(
       Stratum first, Definition second, ProgramStatistics statistics) {
     Definition guard = first.definitions().getFirst();
     List<Integer> columns =
         Lists.without(second.keyColumns(), new Stratum(List.of(second)).invariantColumns());
     if (first.definitions().size() > 1
-        || columns.size() == second.types().size() || guard.merge() != Merge.SET
+        || columns.size() == second.types().size()
+        || guard.merge() != Merge.SET
         || second.merge() != Merge.SET
         || statistics.mayFail(guard)) {
       return Optional.empty();
