@@ -31,6 +31,7 @@ nav:
   - Reference:
       - docs/language.md
       - docs/optimiser.md
+      - docs/small-queries.md
       - docs/cli.md
       - docs/formats.md
       - docs/api.md

@@ -41,6 +41,7 @@ import org.accrete.core.usage.UsageMeter;
 import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.MalformedMessage;
 import org.accrete.runtime.Engine;
+import org.accrete.runtime.fused.FusedEngine;
 import org.accrete.storage.Storage;
 
 /**
@@ -65,6 +66,7 @@ public final class Node implements Network.Receiver {
   private final Router router;
   private final HeapBudget heap;
   private final Engine engine;
+  private final FusedEngine fusedEngine;
   private final PeerMonitor peerMonitor;
   private final TreeNode treeNode;
   private final StateDispatcher dispatcher;
@@ -142,6 +144,17 @@ public final class Node implements Network.Receiver {
                 decision -> mailbox.execute(() -> ifLeading(leader -> leader.decide(decision)))),
             meter);
     heap.countArrivals(engine::arrivedBytes);
+    fusedEngine =
+        new FusedEngine(
+            self.id(),
+            self.incarnation(),
+            settings.tuning().smallQueryRows(),
+            settings.tuning().limits(),
+            heap,
+            scheduler,
+            router,
+            memory,
+            storage);
     treeNode =
         new TreeNode(
             self,
@@ -152,7 +165,6 @@ public final class Node implements Network.Receiver {
             sender,
             peerMonitor,
             report -> ifLeading(leader -> leader.report(report)));
-
     leaderClient =
         new LeaderClient(
             self.incarnation(),
@@ -177,6 +189,7 @@ public final class Node implements Network.Receiver {
             self,
             treeNode,
             engine,
+            fusedEngine,
             storage,
             router,
             new UsageReporter(meter, scheduler, timings),
@@ -252,6 +265,7 @@ public final class Node implements Network.Receiver {
     switch (traffic) {
       case CONTROL, LARGE_REPLIES -> mailbox.execute(() -> open(from, frame));
       case PARTS -> storage.receive(from, frame);
+      case SMALL_QUERIES -> fusedEngine.receive(from, frame);
       default -> engine.receive(from, traffic, frame);
     }
   }
@@ -342,6 +356,7 @@ public final class Node implements Network.Receiver {
         mailbox,
         planningPool,
         engine::progress,
+        fusedEngine,
         log);
   }
 

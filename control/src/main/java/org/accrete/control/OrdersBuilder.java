@@ -14,6 +14,7 @@ import org.accrete.control.state.Epoch;
 import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
+import org.accrete.control.state.OpenAnswerTable;
 import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TableParts;
@@ -75,6 +76,8 @@ final class OrdersBuilder {
     state.all(TableParts.class).forEach(table -> committed.put(table.table(), table.parts()));
     Set<Long> open = new TreeSet<>();
     state.stagesAndRebuilds().forEach(stage -> stage.openTables().forEach(open::add));
+    state.all(OpenAnswerTable.class).forEach(answers -> open.add(answers.table()));
+
     state.all(LoadEntry.class).stream()
         .filter(load -> load.phase() == LoadEntry.Phase.OPEN)
         .forEach(load -> open.addAll(load.tables()));

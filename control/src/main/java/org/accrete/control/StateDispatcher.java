@@ -25,6 +25,8 @@ import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.routing.Router;
 import org.accrete.runtime.Engine;
+import org.accrete.runtime.fused.FusedEngine;
+import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.storage.Storage;
 import org.accrete.storage.manifest.Manifest;
 import org.accrete.storage.manifest.ReplicaReport;
@@ -41,6 +43,7 @@ final class StateDispatcher {
   private final NodeIdentity self;
   private final TreeNode treeNode;
   private final Engine engine;
+  private final FusedEngine fusedEngine;
   private final Storage storage;
   private final Router router;
   private final UsageReporter usage;
@@ -62,6 +65,7 @@ final class StateDispatcher {
       NodeIdentity self,
       TreeNode treeNode,
       Engine engine,
+      FusedEngine fusedEngine,
       Storage storage,
       Router router,
       UsageReporter usage,
@@ -70,6 +74,7 @@ final class StateDispatcher {
     this.self = self;
     this.treeNode = treeNode;
     this.engine = engine;
+    this.fusedEngine = fusedEngine;
     this.storage = storage;
     this.router = router;
     this.usage = usage;
@@ -158,7 +163,9 @@ final class StateDispatcher {
         state.stagesAndRebuilds().stream()
             .collect(Collectors.toMap(RunningStage::id, RunningStage::term)));
     if (!next.placement().isEmpty()) {
-      engine.update(ordersBuilder.orders(state));
+      ClusterOrders orders = ordersBuilder.orders(state);
+      engine.update(orders);
+      fusedEngine.update(orders);
     }
   }
 

@@ -53,7 +53,7 @@ record CheckedQuery(String program, String dataset, List<String> facts, OutputDi
     return status;
   }
 
-  private static OutputDigest answer(OutputInfo output) {
+  static OutputDigest answer(OutputInfo output) {
     return new OutputDigest(output.rows(), HexFormat.fromHexDigitsToLong(output.digest()));
   }
 }

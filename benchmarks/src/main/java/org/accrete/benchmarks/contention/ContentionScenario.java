@@ -8,6 +8,7 @@ public enum ContentionScenario {
   HUBS,
   WASTE,
   LOOKUPS,
+  GALAXIES,
   CROWD,
   WIDE_ROWS;
 
@@ -16,6 +17,7 @@ public enum ContentionScenario {
       case HUBS -> new HotKeyScenario(context).run();
       case WASTE -> new WastedJoinsScenario(context).run();
       case LOOKUPS -> new TreeLookupScenario(context).run();
+      case GALAXIES -> new GalaxyScenario(context).run();
       case CROWD -> new ConcurrentAnalystsScenario(context).run();
       case WIDE_ROWS -> new WideRowsScenario(context).run();
     }

@@ -10,6 +10,7 @@ import org.accrete.compiler.planner.analysis.ExpensiveShapes;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.logical.StructuralIdentity;
 import org.accrete.compiler.planner.lowering.ErrorCheck;
@@ -31,6 +32,11 @@ final class LogicalPlan {
   private final PlanningContext context;
 
   LogicalPlan(Program program, PlanningContext context) {
+    this(program, context, List.of());
+  }
+
+  /** Without some passes, besides those that the program disables. */
+  LogicalPlan(Program program, PlanningContext context, List<String> leftOut) {
     this.context = context;
     // Assertions come first, so that one which fails does so early.
     List<String> answers =
@@ -42,7 +48,9 @@ final class LogicalPlan {
     lowered = ProgramLowering.lower(program, answers, context);
     optimized =
         Optimizer.optimize(
-            lowered.program(), statistics(), Optimizer.passesWithout(program.disabledPasses()));
+            lowered.program(),
+            statistics(),
+            Optimizer.passesWithout(Lists.concat(program.disabledPasses(), leftOut)));
   }
 
   List<String> answers() {
@@ -97,11 +105,16 @@ final class LogicalPlan {
     return ExpensiveShapes.in(optimized.program(), statistics());
   }
 
+  /** The optimised program, under the names that its tables have. */
+  LogicalProgram program() {
+    return StructuralIdentity.assign(optimized.program());
+  }
+
   /** A worklist that knows how to derive every relation, and has been asked for none. */
   Worklist worklist() {
     Worklist worklist = new Worklist(context);
     lowered.inputs().values().forEach(worklist::give);
-    StratumRegistrar.enter(StructuralIdentity.assign(optimized.program()), worklist);
+    StratumRegistrar.enter(program(), worklist);
     return worklist;
   }
 

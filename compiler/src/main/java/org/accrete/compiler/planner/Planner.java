@@ -41,8 +41,14 @@ public final class Planner {
     }
   }
 
+  /** What a program may disable. */
+  static List<String> passNames() {
+    return Lists.plus(
+        Optimizer.PASSES.stream().map(Pass::name).distinct().toList(), FusedPlanner.NAME);
+  }
+
   private static NextAction decide(Program program, PlanningContext context) {
-    List<String> known = Optimizer.PASSES.stream().map(Pass::name).distinct().toList();
+    List<String> known = passNames();
     List<String> unknown = Lists.without(program.disabledPasses(), known);
     if (!unknown.isEmpty()) {
       return new NextAction.Fail(

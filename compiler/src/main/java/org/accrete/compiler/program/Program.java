@@ -23,8 +23,19 @@ public record Program(
     List<Parameter> parameters,
     List<String> disabledPasses,
     List<Diagnostic> warnings) {
+  /** Rough sizes on the heap, with their terms and positions. */
+  private static final int BYTES_PER_LITERAL = 400;
+
+  private static final int BYTES_PER_FACT = 120;
+
   /** A parameter, with the value that it has in this program. */
   public record Parameter(String name, Type type, String value) {}
+
+  /** About what it takes on the heap. */
+  public long heapBytes() {
+    long literals = rules.stream().mapToLong(rule -> 1L + rule.body().size()).sum();
+    return literals * BYTES_PER_LITERAL + (long) facts.size() * BYTES_PER_FACT;
+  }
 
   public Optional<Relation> find(String name) {
     return relations.stream().filter(relation -> relation.name().equals(name)).findFirst();

@@ -50,10 +50,17 @@ public final class Lexer {
     return lexer.tokens;
   }
 
+  /** Most characters settle at once which pattern to try, or that none is needed. */
   private void step() {
-    if (lookingAt(BLANK)
-        || ((offset == 0 || text.charAt(offset - 1) == '\n')
-            && lookingAt(SourceText.LINE_MARKER))) {
+    char next = text.charAt(offset);
+    if (next == ' ' || next == '\n') {
+      offset++;
+    } else if ("(),;{}=".indexOf(next) >= 0) {
+      add(Kind.PUNCTUATION, String.valueOf(next), offset + 1);
+    } else if (!Character.isLetter(next)
+        && (lookingAt(BLANK)
+            || ((offset == 0 || text.charAt(offset - 1) == '\n')
+                && lookingAt(SourceText.LINE_MARKER)))) {
       offset = matcher.end();
     } else if (text.startsWith("/*", offset)) {
       skipComment();

@@ -1,7 +1,9 @@
 package org.accrete.control.api;
 
 import java.util.List;
+import java.util.Optional;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.table.AnswerFile;
 import org.accrete.core.table.Part;
 
 /**
@@ -14,6 +16,19 @@ import org.accrete.core.table.Part;
 public record QueryResult(
     long query, boolean complete, long sequence, String program, List<Relation> relations) {
 
-  /** One output relation, with no parts if it has no rows yet. */
-  public record Relation(RelationSchema schema, long rows, long digest, List<Part> parts) {}
+  /**
+   * One output relation, with no parts if it has no rows yet.
+   *
+   * @param slice if present, it has all the rows, and there are no parts
+   */
+  public record Relation(
+      RelationSchema schema,
+      long rows,
+      long digest,
+      List<Part> parts,
+      Optional<AnswerFile.Slice> slice) {
+    public Relation(RelationSchema schema, long rows, long digest, List<Part> parts) {
+      this(schema, rows, digest, parts, Optional.empty());
+    }
+  }
 }

@@ -204,7 +204,7 @@ public final class CatalogueGc {
     state
         .all(PublishedSnapshot.class)
         .forEach(published -> tables.addAll(published.tables().values()));
-    state.all(QueryOutcome.class).forEach(outcome -> tables.addAll(outcome.answers().values()));
+    state.all(QueryOutcome.class).forEach(outcome -> tables.addAll(outcome.tables()));
     return tables;
   }
 

@@ -110,7 +110,10 @@ public final class DiskShares {
     }
     for (QueryOutcome outcome : state.all(QueryOutcome.class)) {
       String analyst = state.get(SubmissionEntry.class, outcome.query()).caller().analyst();
-      answerBytes.merge(analyst, newBytes(outcome.answers().values(), counted), Long::sum);
+      long sharedBytes =
+          outcome.slices().mapToLong(slice -> slice.extent().bytes()).sum() * state.view().copies();
+      answerBytes.merge(
+          analyst, sharedBytes + newBytes(outcome.answers().values(), counted), Long::sum);
     }
   }
 

@@ -101,7 +101,7 @@ public final class ReplicationPolicy {
     Set<Long> lost = replicaTracker.unavailable();
     List<String> queries =
         state.all(QueryOutcome.class).stream()
-            .filter(outcome -> outcome.answers().values().stream().anyMatch(lost::contains))
+            .filter(outcome -> outcome.tables().stream().anyMatch(lost::contains))
             .map(outcome -> Long.toString(outcome.query()))
             .toList();
     return queries.isEmpty()

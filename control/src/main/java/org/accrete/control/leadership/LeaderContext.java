@@ -14,6 +14,7 @@ import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.Scheduler;
+import org.accrete.runtime.port.FusedQueries;
 import org.accrete.runtime.port.StageProgress;
 
 /**
@@ -40,4 +41,5 @@ public record LeaderContext(
     Executor controlThread,
     PlanningPool planningPool,
     LongFunction<Optional<StageProgress>> progress,
+    FusedQueries fusedQueries,
     Consumer<String> log) {}

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.accrete.compiler.Compiler;
+import org.accrete.compiler.ProgramCache;
 import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
@@ -32,11 +32,6 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
   /** A block of a few bytes can decode to millions of values. */
   private static final long MOST_SUPPLIED_VALUES = 2 << 20;
 
-  /** Rough sizes on the heap, with their terms and positions. */
-  private static final int BYTES_PER_LITERAL = 400;
-
-  private static final int BYTES_PER_FACT = 120;
-
   /**
    * A query's stored inputs.
    *
@@ -47,7 +42,7 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
 
   private record Source(String dataset, DatasetEntry.StoredRelation stored) {}
 
-  static CompiledQuery of(QueryRequest request) {
+  static CompiledQuery of(QueryRequest request, ProgramCache programs) {
     if (request.facts().values().stream().flatMap(List::stream).mapToLong(RowBlock::valuesIn).sum()
         > MOST_SUPPLIED_VALUES) {
       throw Refusal.badRequest(
@@ -57,7 +52,7 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
     }
     Program program;
     try {
-      program = Compiler.compile(request.programName(), request.program());
+      program = programs.compile(request.programName(), request.program());
     } catch (ProgramError error) {
       throw Refusal.badRequest(String.valueOf(error.getMessage()));
     }
@@ -84,15 +79,13 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
 
   /** About what this takes on the leader's heap. */
   long heapBytes() {
-    long literals = program.rules().stream().mapToLong(rule -> 1L + rule.body().size()).sum();
+
     long values =
         supplied.values().stream()
             .flatMap(List::stream)
             .mapToLong(block -> (long) block.rows() * block.types().size())
             .sum();
-    return literals * BYTES_PER_LITERAL
-        + (long) program.facts().size() * BYTES_PER_FACT
-        + values * Long.BYTES;
+    return program.heapBytes() + values * Long.BYTES;
   }
 
   List<RelationSchema> outputs() {

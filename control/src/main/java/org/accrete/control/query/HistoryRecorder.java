@@ -21,7 +21,10 @@ import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TimelineEntry;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.plan.FusedPlan;
 import org.accrete.core.plan.StagePlan;
+import org.accrete.core.usage.ResourceUsage;
+import org.accrete.runtime.port.FusedOutcome;
 import org.accrete.runtime.port.PipelineStats;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageProgress;
@@ -212,20 +215,8 @@ final class HistoryRecorder {
     Map<String, Long> joined = new LinkedHashMap<>();
     Map<String, Long> rows = new LinkedHashMap<>();
     List<PipelineStats> pipelines = progress.map(StageProgress::pipelines).orElse(List.of());
-    List<Profile.RuleCost> costs = new ArrayList<>();
-    for (int i = 0; i < pipelines.size(); i++) {
-      Optional<Rule> rule = run.rule(plan.pipelines().get(i).rule());
-      String text = shortened(rule.map(Rule::text).orElse(plan.title()));
-      PipelineStats stats = pipelines.get(i);
-      joined.merge(text, stats.joined(), Long::sum);
-      costs.add(
-          new Profile.RuleCost(
-              text,
-              rule.map(each -> each.position().line()).orElse(0),
-              stats.nanos(),
-              stats.derived(),
-              stats.joined()));
-    }
+    List<Profile.RuleCost> costs = costsOf(run, plan, pipelines);
+    costs.forEach(cost -> joined.merge(cost.rule(), cost.joined(), Long::sum));
     long busyNanos =
         progress.stream()
             .flatMap(seen -> seen.nodes().stream())
@@ -264,6 +255,67 @@ final class HistoryRecorder {
         progress.map(StageProgress::bytesSent).orElse(0L),
         busyNanos,
         costs);
+  }
+
+  /**
+   * Records a small query's evaluation as one stage. The coordinators keep thousands of these, so
+   * it has no counts by rule or by relation: the profile and the answer have those.
+   */
+  void evaluatedInMemory(ActiveQuery run, SmallQuery.Writing written) {
+    FusedPlan plan = written.plan();
+    FusedOutcome.Answered outcome = written.outcome();
+    long fromMillis = written.evaluatedFromMillis();
+    run.scanCounts.observeFused(run, plan, outcome.pipelines());
+    List<Profile.RuleCost> costs = costsOf(run, plan.stage(), outcome.pipelines());
+    costs.removeIf(cost -> cost.joined() == 0 && cost.derived() == 0);
+    QueryHistoryEntry history = state.get(QueryHistoryEntry.class, run.id());
+    StageUsage usage = outcome.usage();
+    ResourceUsage used = usage.resources();
+    long copiedBytes =
+        state.view().copies()
+            * written.slices().resultNow().values().stream()
+                .mapToLong(slice -> slice.extent().bytes())
+                .sum();
+    ResourceUsage storing =
+        new ResourceUsage(state.view().live().size() > 1 ? copiedBytes : 0, copiedBytes, 0);
+    workingState.put(
+        history.withStage(
+            new QueryReport.Stage(
+                shortened(plan.stage().title()),
+                history.secondsBetween(run.submission.atMillis(), fromMillis),
+                history.secondsBetween(fromMillis, workingState.millis()),
+                true,
+                0,
+                List.of(),
+                List.of(),
+                new StageUsage(
+                    usage.work(),
+                    usage.busiestWork(),
+                    usage.peakBytes(),
+                    usage.hops(),
+                    used.plus(storing)),
+                Optional.empty()),
+            costs.stream().mapToLong(Profile.RuleCost::joined).sum(),
+            used.networkBytes(),
+            used.cpuNanos(),
+            costs));
+  }
+
+  private static List<Profile.RuleCost> costsOf(
+      ActiveQuery run, StagePlan plan, List<PipelineStats> pipelines) {
+    List<Profile.RuleCost> costs = new ArrayList<>();
+    for (int i = 0; i < pipelines.size(); i++) {
+      Optional<Rule> rule = run.rule(plan.pipelines().get(i).rule());
+      PipelineStats stats = pipelines.get(i);
+      costs.add(
+          new Profile.RuleCost(
+              shortened(rule.map(Rule::text).orElse(plan.title())),
+              rule.map(each -> each.position().line()).orElse(0),
+              stats.nanos(),
+              stats.derived(),
+              stats.joined()));
+    }
+    return costs;
   }
 
   private Optional<StageProgress> progress(RunningStage stage) {

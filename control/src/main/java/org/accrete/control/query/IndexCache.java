@@ -57,6 +57,12 @@ final class IndexCache {
     this.state = workingState.state();
   }
 
+  void markUsed(Set<Long> tables) {
+    state.all(CachedIndex.class).stream()
+        .filter(index -> tables.contains(index.table()))
+        .forEach(index -> usedAtMillis.put(index.name(), workingState.millis()));
+  }
+
   /** The query is starting this stage. */
   void use(ActiveQuery run, StagePlan plan) {
     Set<Long> inputs = Set.copyOf(Table.segmentsOf(plan.inputs()));

@@ -77,9 +77,7 @@ final class LostTableHandler {
     state.all(LoadEntry.class).forEach(load -> load.tables().forEach(lost::remove));
     state.all(TablePin.class).forEach(pin -> pin.tables().forEach(lost::remove));
     state.all(Rewrite.class).forEach(rewrite -> rewrite.tables().forEach(lost::remove));
-    state
-        .all(QueryOutcome.class)
-        .forEach(outcome -> outcome.answers().values().forEach(lost::remove));
+    state.all(QueryOutcome.class).forEach(outcome -> outcome.tables().forEach(lost::remove));
     runs.forEach(run -> run.submission.storedTables().forEach(lost::remove));
     keepIfNotDerivable(runs, lost);
     // No query uses these, and they could not be rebuilt for the next.

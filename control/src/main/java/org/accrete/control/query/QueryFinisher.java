@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -24,8 +25,10 @@ import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableDescription;
+import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
 import org.accrete.core.query.QueryState;
+import org.accrete.runtime.port.FusedOutcome;
 
 /** The edits with which a query ends. Whatever it alone named is then swept away. */
 final class QueryFinisher {
@@ -58,7 +61,9 @@ final class QueryFinisher {
     SubmissionEntry submission = run.submission;
     Map<String, Long> tables = new TreeMap<>();
     answers.forEach((relation, table) -> tables.put(relation, table.id()));
-    List<String> notes = new ArrayList<>(notes(run, answers));
+    Map<String, Long> rows = new HashMap<>();
+    answers.forEach((relation, table) -> rows.put(relation, table.statistics().rows()));
+    List<String> notes = new ArrayList<>(notes(run, rows));
     if (submission.request().saveAs().isPresent()) {
       try {
         notes.addAll(saves.commit(submission, tables));
@@ -77,6 +82,27 @@ final class QueryFinisher {
     end(run, QueryState.COMPLETE, "", tables, notes);
   }
 
+  /** For a small query whose answer has just been written. */
+  void complete(ActiveQuery run, SmallQuery.Writing written) {
+    FusedOutcome.Answered outcome = written.outcome();
+    historyRecorder.evaluatedInMemory(run, written);
+    Map<String, Long> rows = new HashMap<>();
+    List<Store> stores = written.plan().stage().stores();
+    for (int store = 0; store < stores.size(); store++) {
+      rows.merge(stores.get(store).name(), outcome.rowsByStore().get(store), Math::max);
+    }
+    Map<String, QueryOutcome.SmallAnswer> answers = new TreeMap<>();
+    outcome
+        .answers()
+        .forEach((relation, answer) -> {
+          var slice = Optional.ofNullable(written.slices().resultNow().get(relation));
+          answers.put(
+              relation, new QueryOutcome.SmallAnswer(answer.rows(), answer.digest(), slice));
+          rows.put(relation, answer.rows());
+        });
+    end(run, QueryState.COMPLETE, "", Map.of(), notes(run, rows), answers);
+  }
+
   private void dropSamples(Map<String, Table> answers) {
     answers
         .values()
@@ -84,14 +110,13 @@ final class QueryFinisher {
             table -> workingState.put(new TableDescription(StageLifecycle.withoutSample(table))));
   }
 
-  private List<String> notes(ActiveQuery run, Map<String, Table> answers) {
+  /** {@code rows} has those of each answer at least. */
+  private List<String> notes(ActiveQuery run, Map<String, Long> rows) {
     CompiledQuery compiled = run.compiled.resultNow();
     Map<String, List<Table>> stored = new HashMap<>();
     run.submission
         .stored()
         .forEach((relation, ids) -> stored.put(relation, ids.stream().map(state::table).toList()));
-    Map<String, Long> rows = new HashMap<>();
-    answers.forEach((relation, table) -> rows.put(relation, table.statistics().rows()));
     List<Table> indexes =
         state.all(CachedIndex.class).stream().map(index -> state.table(index.table())).toList();
     List<String> merged =
@@ -102,12 +127,12 @@ final class QueryFinisher {
             indexes,
             rows,
             run.scanCounts.byRule());
-    return Stream.of(run.submission.notes(), explainEmptyOutputs(run, answers), merged)
+    return Stream.of(run.submission.notes(), explainEmptyOutputs(run, rows), merged)
         .flatMap(List::stream)
         .toList();
   }
 
-  private List<String> explainEmptyOutputs(ActiveQuery run, Map<String, Table> answers) {
+  private List<String> explainEmptyOutputs(ActiveQuery run, Map<String, Long> known) {
     CompiledQuery compiled = run.compiled.resultNow();
     Set<String> given = new HashSet<>();
     compiled
@@ -125,7 +150,7 @@ final class QueryFinisher {
         .filter(QueryReport.Stage::sealed)
         .flatMap(stage -> stage.rowsByRelation().stream())
         .forEach(rows -> counted.merge(rows.name(), rows.count(), Math::max));
-    answers.forEach((relation, table) -> counted.put(relation, table.statistics().rows()));
+    counted.putAll(known);
     return EmptyOutputs.explain(compiled.program(), given, counted);
   }
 
@@ -135,6 +160,16 @@ final class QueryFinisher {
       String reason,
       Map<String, Long> answers,
       List<String> notes) {
+    end(run, ending, reason, answers, notes, Map.of());
+  }
+
+  private void end(
+      ActiveQuery run,
+      QueryState ending,
+      String reason,
+      Map<String, Long> answers,
+      List<String> notes,
+      Map<String, QueryOutcome.SmallAnswer> smallAnswers) {
     historyRecorder.recovered(run);
     historyRecorder.endTimeline(run);
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, run.id());
@@ -158,6 +193,7 @@ final class QueryFinisher {
             workingState.millis(),
             answers,
             watermark.sequence() + 1,
-            notes));
+            notes,
+            smallAnswers));
   }
 }

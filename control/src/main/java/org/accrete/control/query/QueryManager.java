@@ -167,7 +167,7 @@ public final class QueryManager implements ClusteringQueries {
     return add(
         owner,
         request,
-        CompiledQuery.of(request),
+        queryScheduler.compile(request),
         stored,
         SaveTarget.NONE,
         List.of(),

@@ -9,10 +9,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.accrete.compiler.ProgramCache;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.control.api.NameLimit;
+import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -20,6 +22,7 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
@@ -40,7 +43,10 @@ import org.accrete.runtime.port.StageProgress;
  * planner says so and two live hosts have every part of its answer.
  */
 final class QueryScheduler {
+  static final String FORMING = "the cluster is still forming";
+
   private static final int LONGEST_TITLE = 400;
+  private static final int CATALOGUE_PER_PROGRAM_CACHE = 16;
 
   /** A plan that has taken longer is not worth holding a commit for. */
   private static final long PROMPT_PLAN_MILLIS = 100;
@@ -57,6 +63,8 @@ final class QueryScheduler {
   private final NavigableMap<Long, ActiveQuery> runs = new TreeMap<>();
   private final SpaceManager space;
   private final HeavyStages heavyStages;
+  private final SmallQueries smallQueries;
+  private final ProgramCache programs;
 
   QueryScheduler(
       LeaderContext context,
@@ -76,9 +84,23 @@ final class QueryScheduler {
     this.stages = stages;
     this.historyRecorder = historyRecorder;
     this.finisher = finisher;
+    programs =
+        new ProgramCache(
+            ClusterView.catalogueBytes(context.self().memoryBytes()) / CATALOGUE_PER_PROGRAM_CACHE);
     space =
         new SpaceManager(context, workingState, replicaTracker, rebalancer, stages, runs.values());
     heavyStages = new HeavyStages(context, workingState, stages, runs.values());
+    smallQueries =
+        new SmallQueries(
+            context,
+            workingState,
+            rebalancer,
+            space,
+            stages,
+            finisher,
+            run ->
+                planningContext(
+                    run.compiled.resultNow(), run.submission.stored(), SealedWork.none(run.id())));
     for (SealedWork work : state.all(SealedWork.class)) {
       SubmissionEntry submission = state.get(SubmissionEntry.class, work.query());
       ActiveQuery run =
@@ -86,8 +108,7 @@ final class QueryScheduler {
               submission,
               context
                   .planningPool()
-                  .submit(
-                      submission.caller().analyst(), () -> CompiledQuery.of(submission.request())));
+                  .submit(submission.caller().analyst(), () -> compile(submission.request())));
       Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
       run.admitted = stage.isPresent();
       run.heavy = stage.filter(RunningStage::heavy).isPresent();
@@ -95,7 +116,13 @@ final class QueryScheduler {
       run.space.pins.inherit(work);
       run.stageBytes = stage.map(state::bytesOf).orElse(0L);
       runs.put(run.id(), run);
+      smallQueries.consider(run);
     }
+  }
+
+  /** Safe for any thread. */
+  CompiledQuery compile(QueryRequest request) {
+    return CompiledQuery.of(request, programs);
   }
 
   Optional<ActiveQuery> find(long query) {
@@ -114,12 +141,15 @@ final class QueryScheduler {
     workingState.put(SealedWork.none(query));
     workingState.put(QueryHistoryEntry.empty(query));
     workingState.put(SnapshotWatermark.nothing(query));
-    runs.put(query, new ActiveQuery(submission, CompletableFuture.completedFuture(compiled)));
+    ActiveQuery run = new ActiveQuery(submission, CompletableFuture.completedFuture(compiled));
+    runs.put(query, run);
+    smallQueries.consider(run);
   }
 
   void stop(ActiveQuery run, QueryState ending, String reason) {
     finisher.stop(run, ending, reason);
     run.compiled.cancel(false);
+    smallQueries.release(run);
     runs.remove(run.id());
   }
 
@@ -146,6 +176,7 @@ final class QueryScheduler {
   void step() {
     space.step().ifPresent(verdict -> stop(verdict.run(), QueryState.FAILED, verdict.reason()));
     runs.values().forEach(run -> run.suspended = heavyStages.isSuspended(run));
+    smallQueries.step().forEach(complete -> runs.remove(complete.id()));
     List<ActiveQuery> queue = new ArrayList<>();
     for (ActiveQuery run : List.copyOf(runs.values())) {
       Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
@@ -165,6 +196,8 @@ final class QueryScheduler {
         } else if (run.suspended) {
           queue.add(run);
         }
+      } else if (smallQueries.handles(run)) {
+        continue;
       } else if (run.admitted) {
         advance(run);
       } else {
@@ -276,7 +309,7 @@ final class QueryScheduler {
       String problem = Refusal.of(awaited.exceptionNow()).getMessage();
       stop(run, QueryState.FAILED, "the query could not be planned: " + problem);
     } else if (!rebalancer.prepare()) {
-      run.waitReason = "the cluster is still forming";
+      run.waitReason = FORMING;
     } else if (awaited.isDone() && (pendingPlan == null || isStale(pendingPlan))) {
       CompiledQuery compiled = run.compiled.resultNow();
       PlanningContext planningContext =
@@ -384,6 +417,7 @@ final class QueryScheduler {
   private void complete(ActiveQuery run, Map<String, Table> answers) {
     stages.requireCopies(answers.values());
     if (answers.values().stream().allMatch(table -> replicaTracker.isSafe(table.id()))) {
+      smallQueries.learnFrom(run);
       finisher.complete(run, answers);
       runs.remove(run.id());
     } else {

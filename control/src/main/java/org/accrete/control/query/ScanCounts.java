@@ -3,11 +3,15 @@ package org.accrete.control.query;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.accrete.compiler.program.Rule;
 import org.accrete.control.state.RunningStage;
+import org.accrete.core.plan.FusedPlan;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
@@ -30,6 +34,29 @@ final class ScanCounts {
     if (stage.rewinds().size() > 1 || stats.size() != plan.pipelines().size()) {
       return;
     }
+    observe(run, plan, stats, pipeline -> scansGivenRows(pipeline, run, plan));
+  }
+
+  void observeFused(ActiveQuery run, FusedPlan plan, List<PipelineStats> stats) {
+    Set<Integer> whole = new HashSet<>(plan.given().values());
+    plan.fetches().stream()
+        .filter(FusedPlan.Whole.class::isInstance)
+        .forEach(fetch -> whole.add(fetch.store()));
+    observe(
+        run,
+        plan.stage(),
+        stats,
+        pipeline ->
+            pipeline.steps().stream()
+                .anyMatch(step ->
+                    step instanceof Step.ProbeStore probe && whole.contains(probe.store())));
+  }
+
+  private void observe(
+      ActiveQuery run,
+      StagePlan plan,
+      List<PipelineStats> stats,
+      Predicate<Pipeline> readsGivenRows) {
     IntStream.range(0, stats.size())
         .boxed()
         .collect(groupingBy(index -> plan.pipelines().get(index).rule()))
@@ -39,8 +66,7 @@ final class ScanCounts {
                 .filter(rule ->
                     indexes.stream()
                         .map(plan.pipelines()::get)
-                        .allMatch(
-                            each -> scansGivenRows(each, run, plan) && answers(each, rule, plan)))
+                        .allMatch(each -> readsGivenRows.test(each) && answers(each, rule, plan)))
                 .ifPresent(_ ->
                     byRule.put(
                         number,

@@ -274,7 +274,18 @@ final class SnapshotManager {
   private LeaderReply.Outputs answer(
       SubmissionEntry submission, boolean complete, long sequence, Map<String, Long> tables) {
     List<QueryResult.Relation> relations = new ArrayList<>();
+    Map<String, QueryOutcome.SmallAnswer> small =
+        state
+            .find(QueryOutcome.class, submission.query())
+            .filter(_ -> complete)
+            .map(QueryOutcome::smallAnswers)
+            .orElse(Map.of());
     for (RelationSchema schema : submission.outputs()) {
+      if (small.get(schema.relation())
+          instanceof QueryOutcome.SmallAnswer(long rows, long digest, var slice)) {
+        relations.add(new QueryResult.Relation(schema, rows, digest, List.of(), slice));
+        continue;
+      }
       Long table = tables.get(schema.relation());
       Statistics statistics = table == null ? Statistics.EMPTY : state.table(table).statistics();
       List<Part> parts = table == null ? List.of() : state.parts(table);

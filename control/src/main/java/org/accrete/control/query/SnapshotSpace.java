@@ -126,7 +126,7 @@ final class SnapshotSpace {
     Set<Long> tables = new HashSet<>();
     state.all(SealedWork.class).forEach(work -> tables.addAll(work.heldTables()));
     state.all(RunningStage.class).forEach(stage -> tables.addAll(stage.inputs()));
-    state.all(QueryOutcome.class).forEach(outcome -> tables.addAll(outcome.answers().values()));
+    state.all(QueryOutcome.class).forEach(outcome -> tables.addAll(outcome.tables()));
     state.all(DatasetEntry.class).forEach(dataset -> tables.addAll(dataset.tables()));
     state.all(SubmissionEntry.class).forEach(query -> tables.addAll(query.storedTables()));
     return tables;

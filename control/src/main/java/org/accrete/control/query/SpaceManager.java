@@ -131,6 +131,11 @@ final class SpaceManager {
     }
   }
 
+  /** A small query reads these tables, so any that are cached are evicted last. */
+  void markUsed(Set<Long> tables) {
+    cache.markUsed(tables);
+  }
+
   void checkRoomForSnapshot(String analyst, long query) {
     snapshots.checkRoom(analyst, query, space());
   }

@@ -116,6 +116,10 @@ final class StatusReporter {
           Statistics statistics = state.table(table).statistics();
           outputs.add(new QueryReport.Output(relation, statistics.rows(), statistics.digest()));
         });
+    outcome
+        .smallAnswers()
+        .forEach((relation, answer) ->
+            outputs.add(new QueryReport.Output(relation, answer.rows(), answer.digest())));
     return outputs;
   }
 }

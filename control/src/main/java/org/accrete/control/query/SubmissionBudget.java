@@ -234,7 +234,7 @@ final class SubmissionBudget {
   private Collection<Long> tablesOf(long query) {
     Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, query);
     return outcome.isPresent()
-        ? outcome.get().answers().values()
+        ? outcome.get().tables()
         : state.get(SealedWork.class, query).heldTables();
   }
 

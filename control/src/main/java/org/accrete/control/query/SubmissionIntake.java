@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.accrete.compiler.planner.FusedPlanner;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.control.api.Caller;
@@ -80,7 +81,12 @@ final class SubmissionIntake {
           CompletableFuture<String> text =
               context
                   .planningPool()
-                  .submit(caller.analyst(), () -> Planner.explain(compiled.program(), now));
+                  .submit(
+                      caller.analyst(),
+                      () ->
+                          FusedPlanner.explain(
+                                  compiled.program(), now, context.fusedQueries().budgetRows())
+                              + Planner.explain(compiled.program(), now));
           return DeferredReply.after(text, LeaderReply.Text::new)
               .within(
                   workingState,
@@ -117,7 +123,10 @@ final class SubmissionIntake {
 
     compilingByAnalyst.merge(analyst, bytes, Long::sum);
     CompletableFuture<DeferredReply> rest =
-        context.planningPool().submit(analyst, () -> CompiledQuery.of(request)).thenApply(next);
+        context
+            .planningPool()
+            .submit(analyst, () -> queryScheduler.compile(request))
+            .thenApply(next);
     return () -> {
       boolean replied = true;
       try {

@@ -11,6 +11,7 @@ public sealed interface CatalogueEntry
     permits Epoch,
         IdCounters,
         FixedPartitions,
+        OpenAnswerTable,
         HistoryConflict,
         Member,
         ReplicaSet,

@@ -57,6 +57,8 @@ public enum EntryKind {
   HISTORY_CONFLICT(HistoryConflict.class, false),
   @Tag(41)
   FIXED_PARTITIONS(FixedPartitions.class, false),
+  @Tag(70)
+  OPEN_ANSWER_TABLE(OpenAnswerTable.class, true),
   @Tag(30)
   POLICY(PolicyEntry.class, true),
   @Tag(31)

@@ -16,6 +16,7 @@ import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.Members;
 import org.accrete.core.env.NodeId;
+import org.accrete.runtime.port.FusedQueries;
 
 /** A working state for code that only edits it, so that the log need never answer. */
 final class UncommittedState {
@@ -71,6 +72,7 @@ final class UncommittedState {
         Runnable::run,
         new PlanningPool(clock, Runnable::run),
         _ -> Optional.empty(),
+        FusedQueries.NONE,
         _ -> {});
   }
 }

@@ -61,6 +61,7 @@ import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.wire.Codec;
+import org.accrete.runtime.port.FusedQueries;
 import org.accrete.runtime.port.StageDecisions;
 import org.accrete.runtime.port.StageProgress;
 
@@ -77,6 +78,9 @@ final class LeaderFixture implements Consensus {
 
   /** A new cluster first listens for nodes that know better. */
   private static final long LISTENING_MILLIS = 500;
+
+  /** What the next leader has for small queries. */
+  FusedQueries fusedQueries = FusedQueries.NONE;
 
   /** Whether the log commits anything. */
   boolean quorum = true;
@@ -204,6 +208,7 @@ final class LeaderFixture implements Consensus {
         tasks::add,
         new PlanningPool(clock, tasks::add),
         _ -> progress,
+        fusedQueries,
         _ -> {});
   }
 

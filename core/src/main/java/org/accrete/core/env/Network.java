@@ -20,7 +20,12 @@ public interface Network {
     /** Facts on their way through a relay. Only a router sees these. */
     RELAYED(false),
     /** Control messages that are dropped when their link is busy. Their calls are repeated. */
-    LARGE_REPLIES(true);
+    LARGE_REPLIES(true),
+
+    /**
+     * Small queries and the rows that they fetch. These too are dropped when their link is busy.
+     */
+    SMALL_QUERIES(true);
 
     private final boolean urgent;
 

@@ -1,6 +1,8 @@
 package org.accrete.core.plan;
 
 import java.util.List;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
 
 /** Where a {@link Pipeline}'s rows come from. */
 public sealed interface Source {
@@ -20,7 +22,12 @@ public sealed interface Source {
 
   /** The rows of an encoded {@code RowBlock}, read once, in some partition. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Literal(byte[] block, List<Binding> bindings) implements Source {}
+  record Literal(byte[] block, List<Binding> bindings) implements Source {
+    /** One row with no columns. */
+    public static final Literal UNIT =
+        new Literal(
+            new RowBlock(List.of(), new long[0][], 1, new SymbolDictionary()).encode(), List.of());
+  }
 
   /**
    * The keys of an index for which a {@link Store.Merge#FIRST} store has no fact in this partition,

@@ -18,7 +18,7 @@ import org.accrete.core.table.KeyColumns;
  * the cache have no branches, which lets the processor overlap the misses: fetch the slots, pick
  * each key's likely row, compare the rows. Only the keys that are left over go one by one.
  */
-final class RowHashIndex implements AutoCloseable {
+public final class RowHashIndex implements AutoCloseable {
   static final int ABSENT = -1;
 
   private final Rows rows;
@@ -34,7 +34,7 @@ final class RowHashIndex implements AutoCloseable {
   @SuppressWarnings("unused")
   private long touched;
 
-  RowHashIndex(Rows rows, int keyWidth, ScratchBuffers scratch) {
+  public RowHashIndex(Rows rows, int keyWidth, ScratchBuffers scratch) {
     this.rows = rows;
     this.keyWidth = keyWidth;
     this.scratch = scratch;
@@ -46,7 +46,7 @@ final class RowHashIndex implements AutoCloseable {
    * which only the key is filled in. Returns how many; the start of {@code scratch.chosen} says
    * where they first appeared.
    */
-  int findOrAdd(long[][] keys, int count, int[] found) {
+  public int findOrAdd(long[][] keys, int count, int[] found) {
     reserve(rows.size() + count);
     int[] chosen = scratch.chosen;
     int unsettled = findLikely(keys, count, found);

@@ -20,6 +20,7 @@ import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.LimitExceeded;
+import org.accrete.core.table.AnswerFile;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.TableFile;
@@ -63,6 +64,11 @@ public final class PartRowReader {
 
   RowBlock read(Range range) {
     return tryRead(range).orElseThrow(PartRowReader::tooWide);
+  }
+
+  RowBlock read(AnswerFile.Slice slice) {
+    AnswerFile.Extent extent = slice.extent();
+    return extent.decode(read(new Range(slice.part(), extent.firstRow(), extent.rows(), 1, 0)));
   }
 
   /** Reads rows of any width. Before it tries for a wider row, it asks for so much heap. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.accrete.compiler.ProgramCache;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.query.Cancellation;
 
@@ -30,10 +31,20 @@ final class ProgramCompiler {
   /** The body, its strings, its blocks and the request that goes to the leader. */
   private static final int COPIES_OF_BODY = 5;
 
+  private static final int HEAP_PER_CACHE = 64;
+
   private final ConcurrencyLimit slots;
+
+  private final ProgramCache programs;
 
   ProgramCompiler(LocalNode localNode) {
     slots = new ConcurrencyLimit(localNode.threads());
+    programs = new ProgramCache(localNode.heap().leasableBytes() / HEAP_PER_CACHE);
+  }
+
+  /** For use within {@link #run}. */
+  ProgramCache programs() {
+    return programs;
   }
 
   /** What compiling a text of this length starts with. */

@@ -3,8 +3,8 @@ package org.accrete.server.routes;
 import static java.util.Objects.requireNonNullElse;
 import static org.accrete.server.routes.Futures.await;
 
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,13 +16,16 @@ import org.accrete.client.api.ProgramSignature;
 import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QuerySubmission;
 import org.accrete.compiler.Compiler;
+import org.accrete.compiler.ProgramCache;
 import org.accrete.compiler.link.IncludedFiles;
 import org.accrete.compiler.link.LinkOptions;
 import org.accrete.compiler.link.Linker;
 import org.accrete.compiler.program.Program;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.core.memory.LruMap;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.wire.Footprint;
 
 /** Links the programs that requests bring, against the data sets as they are now. */
 final class ProgramLinker {
@@ -33,15 +36,25 @@ final class ProgramLinker {
     }
   }
 
-  private final ClusterService service;
+  private static final long LINKED_TEXT_BYTES = 1 << 20;
 
-  ProgramLinker(ClusterService service) {
+  private record Source(ProgramText text, LinkOptions options) {}
+
+  /** A linked text, which is good while the data sets that it looked at have these relations. */
+  private record Link(String text, Map<String, List<RelationSchema>> schemas) {}
+
+  private final ClusterService service;
+  private final ProgramCache programs;
+  private final LruMap<Source, Link> links = new LruMap<>(LINKED_TEXT_BYTES);
+
+  ProgramLinker(ClusterService service, ProgramCache programs) {
+    this.programs = programs;
     this.service = service;
   }
 
   /** Compiles a program that needs nothing but its own files, as the schema of a load does. */
   static Program compile(ProgramText source) {
-    return link(source, LinkOptions.NONE, _ -> List.of()).program();
+    return Compiler.compile(source.name(), link(source, LinkOptions.NONE, _ -> List.of()));
   }
 
   static List<String> datasets(QuerySubmission given) {
@@ -83,12 +96,28 @@ final class ProgramLinker {
   }
 
   private Linked link(ProgramText source, LinkOptions options) {
-    Map<String, List<RelationSchema>> known = new HashMap<>();
-    return link(
-        source, options, name -> known.computeIfAbsent(name, _ -> await(service.schemas(name))));
+    Map<String, List<RelationSchema>> known = new LinkedHashMap<>();
+    Function<String, List<RelationSchema>> catalogue =
+        name -> known.computeIfAbsent(name, _ -> await(service.schemas(name)));
+    Source key = new Source(source, options);
+    Link link = links.find(key).orElse(null);
+    if (link == null
+        || !link.schemas.entrySet().stream()
+            .allMatch(then -> catalogue.apply(then.getKey()).equals(then.getValue()))) {
+      link = new Link(link(source, options, catalogue), known);
+      long bytes =
+          Footprint.upTo(
+              LINKED_TEXT_BYTES,
+              List.of(
+                  source.text(), requireNonNullElse(source.includes(), Map.of()), options, link));
+      if (bytes <= LINKED_TEXT_BYTES / 4) {
+        links.put(key, link, bytes);
+      }
+    }
+    return new Linked(link.text, programs.compile(source.name(), link.text));
   }
 
-  private static Linked link(
+  private static String link(
       ProgramText source, LinkOptions options, Function<String, List<RelationSchema>> catalogue) {
     Map<String, String> includes = requireNonNullElse(source.includes(), Map.of());
     QueryRequest.checkProgram(source.name(), source.text());
@@ -99,6 +128,6 @@ final class ProgramLinker {
     QueryRequest.checkProgram(source.name(), whole);
     String text = Linker.link(source.name(), whole, IncludedFiles.NONE, options, catalogue);
     QueryRequest.checkProgram(source.name(), text);
-    return new Linked(text, Compiler.compile(source.name(), text));
+    return text;
   }
 }

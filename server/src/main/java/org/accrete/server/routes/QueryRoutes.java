@@ -53,7 +53,7 @@ final class QueryRoutes {
     this.cluster = cluster;
     this.compiler = compiler;
     this.results = results;
-    linker = new ProgramLinker(service);
+    linker = new ProgramLinker(service, compiler.programs());
   }
 
   void addTo(RouteTable routeTable) {

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.Schema;
-import org.accrete.compiler.Compiler;
+import org.accrete.compiler.ProgramCache;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.KeptSnapshot;
@@ -31,9 +31,9 @@ final class ResultCache {
 
   /** An answer, with the declarations that say what to show of it, and without its program. */
   record CachedResult(QueryResult answer, List<Relation> declared) {
-    static CachedResult of(QueryResult result) {
+    static CachedResult of(QueryResult result, ProgramCache programs) {
       List<Relation> shown =
-          Compiler.compile("program", result.program()).relations().stream()
+          programs.compile(result.program()).relations().stream()
               .filter(each -> each.isOutput() || each.printSize())
               .toList();
       return new CachedResult(
@@ -156,6 +156,6 @@ final class ResultCache {
             compiler.run(
                 request,
                 result.program().length(),
-                () -> cache.get(name, () -> CachedResult.of(result))));
+                () -> cache.get(name, () -> CachedResult.of(result, compiler.programs()))));
   }
 }

@@ -3,6 +3,7 @@ package org.accrete.server.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.AbstractList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -94,7 +95,9 @@ final class ResultPageRoutes {
     long from = request.number("from", 0, Long.MAX_VALUE);
     int count = Math.clamp(relation.rows() - from, 0, (int) limit);
     long valueBytes = (long) count * relation.schema().arity() * (PAGE_HEAP_BYTES / mostValues);
-    request.room().await(valueBytes + textHeapBytes(mostText(relation, count)));
+    request
+        .room()
+        .await(valueBytes + textHeapBytes(mostText(relation, count)) + sliceHeapBytes(relation));
     ThreadPriority.lower();
     RowBlock rows = rows(relation, from, count);
     // One row may have far more text than a page should, and JSON may spell a byte with six.
@@ -106,6 +109,16 @@ final class ResultPageRoutes {
       case "json" -> HttpReply.json(inJson.apply(printed(rows)));
       default -> throw Refusal.badRequest("format must be block, text or json");
     };
+  }
+
+  /** A slice is decoded whole, however few of its rows the page has. */
+  private static long sliceHeapBytes(QueryResult.Relation relation) {
+    return relation
+        .slice()
+        .map(slice ->
+            relation.rows() * relation.schema().arity() * Long.BYTES
+                + textHeapBytes(slice.extent().bytes()))
+        .orElse(0L);
   }
 
   private static long mostText(QueryResult.Relation relation, int rows) {
@@ -120,7 +133,14 @@ final class ResultPageRoutes {
 
   private RowBlock rows(QueryResult.Relation relation, long from, int count) {
     List<Type> types = relation.schema().types();
-
+    if (relation.slice().isPresent() && count > 0) {
+      RowBlock all = reader.read(relation.slice().get());
+      long[][] some = new long[types.size()][];
+      Arrays.setAll(
+          some,
+          column -> Arrays.copyOfRange(all.columns()[column], (int) from, (int) from + count));
+      return new RowBlock(types, some, count, all.symbols());
+    }
     RowBlock page =
         new RowBlock(types, new long[types.size()][count], count, new SymbolDictionary());
     int filled = 0;

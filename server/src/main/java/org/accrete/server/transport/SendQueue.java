@@ -45,12 +45,13 @@ final class SendQueue {
   static boolean isSheddable(Traffic traffic) {
     return traffic == Traffic.PARTS
         || traffic == Traffic.CHECKPOINTS
-        || traffic == Traffic.LARGE_REPLIES;
+        || traffic == Traffic.LARGE_REPLIES
+        || traffic == Traffic.SMALL_QUERIES;
   }
 
   boolean offer(Traffic traffic, byte[] frame) {
     long held = bytes.get();
-    if (traffic == Traffic.LARGE_REPLIES && held > REPLY_BACKLOG_BYTES) {
+    if (traffic.urgent() && isSheddable(traffic) && held > REPLY_BACKLOG_BYTES) {
       return false;
     }
     // One silent peer must leave room for the frames to the others.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QuerySubmission;
+import org.accrete.compiler.ProgramCache;
 import org.accrete.control.api.ClusterService;
 import org.accrete.core.rows.RelationSchema;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,7 @@ class ProgramLinkerTest {
                       List.of(RelationSchema.ofNumbers("source", "x")));
                 });
     ProgramText program = new ProgramText("p.dl", "?- source(x).");
-    new ProgramLinker(service)
+    new ProgramLinker(service, new ProgramCache(0))
         .link(new QuerySubmission(null, program, "sky", null, null, null, null, null));
     assertEquals(List.of("schemas[sky]"), asked);
   }

@@ -174,6 +174,10 @@ public final class DrillCluster {
     return timeline.runUntil(() -> cluster.log.entries().size() != length, nanos);
   }
 
+  public int logEntries() {
+    return cluster.log.entries().size();
+  }
+
   /** Waits until every copy exists, and every node its partitions. */
   public void settle() {
     await(new SimulatedOperator(cluster, client, monitor).settle(PATIENCE / 2));
@@ -239,7 +243,9 @@ public final class DrillCluster {
     return query;
   }
 
-  /** Appends rows to an input of the query. They must not change its answer. */
+  /**
+   * Appends rows to an input of the query. They must not change its answer, unless it has ended.
+   */
   public void appendUnder(long query, String relation, List<List<Value>> rows) {
     Submission submission = Objects.requireNonNull(submissions.get(query));
     Relation input =
@@ -263,7 +269,7 @@ public final class DrillCluster {
   }
 
   /** Drops everything, after which the nodes must hold no memory and no files. */
-  void deleteEverything() {
+  public void deleteEverything() {
     settle();
     await(new SimulatedOperator(cluster, client, monitor).deleteEverything(PATIENCE / 2));
   }

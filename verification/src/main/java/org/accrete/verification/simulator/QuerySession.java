@@ -17,7 +17,9 @@ import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
+import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.plan.FusedPlan;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
@@ -96,23 +98,45 @@ final class QuerySession {
     for (QueryResult.Relation relation : result.relations()) {
       List<List<Value>> found = new ArrayList<>();
       rows.put(relation.schema().relation(), found);
+      relation
+          .slice()
+          .ifPresent(slice ->
+              reads.add(
+                  client
+                      .call(
+                          "a slice of query " + result.query(),
+                          service ->
+                              read(
+                                  service,
+                                  slice.part(),
+                                  file ->
+                                      slice
+                                          .extent()
+                                          .decode(
+                                              file.read(
+                                                  slice.extent().firstRow(),
+                                                  slice.extent().rows()))))
+                      .thenAccept(found::addAll)));
       for (Part part : relation.parts()) {
         reads.add(
             client
-                .call("a part of query " + result.query(), service -> read(service, part))
+                .call(
+                    "a part of query " + result.query(),
+                    service -> read(service, part, file -> file.read(0, file.rows())))
                 .thenAccept(found::addAll));
       }
     }
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> rows);
   }
 
-  private static CompletableFuture<List<List<Value>>> read(ClusterService service, Part part) {
+  private static CompletableFuture<List<List<Value>>> read(
+      ClusterService service, Part part, Function<TableFile, RowBlock> reading) {
     return service
         .read(part)
         .thenApply(lease -> {
           try (lease) {
             TableFile file = TableFile.open(part, lease.bytes(), new SymbolDictionary());
-            return RowBlocks.rows(file.read(0, file.rows()));
+            return RowBlocks.rows(reading.apply(file));
           } catch (CorruptBlock corrupt) {
             service.suspect(part);
             throw Refusal.unavailable(String.valueOf(corrupt.getMessage()));
@@ -155,6 +179,9 @@ final class QuerySession {
   private void countKinds(List<QueryReport.Stage> stages) {
     for (int at = 0; at < stages.size(); at++) {
       QueryReport.Stage stage = stages.get(at);
+      if (stage.title().endsWith(FusedPlan.TITLE_ENDING)) {
+        monitor.count("small queries", 1);
+      }
       if (stage.hubs() > 0) {
         boolean late =
             at > 0 && !stages.get(at - 1).sealed() && stages.get(at - 1).hubs() < stage.hubs();

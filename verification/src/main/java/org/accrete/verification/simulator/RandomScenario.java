@@ -1,5 +1,8 @@
 package org.accrete.verification.simulator;
 
+import java.util.List;
+import java.util.Locale;
+
 /**
  * Everything that decides a simulation.
  *
@@ -12,7 +15,10 @@ public record RandomScenario(long seed, Mode mode, int nodes) implements Scenari
     CALM,
     FAULTS,
     /** Most faults wait for a stage to seal, and most programs ask for components. */
-    AMBUSH
+    AMBUSH,
+
+    /** Queries are tried as small ones first. In the other series they all run in stages. */
+    SMALL
   }
 
   public static RandomScenario withFaults(long seed) {
@@ -25,6 +31,15 @@ public record RandomScenario(long seed, Mode mode, int nodes) implements Scenari
 
   public static RandomScenario ambush(long seed) {
     return new RandomScenario(seed, Mode.AMBUSH, 0);
+  }
+
+  public static RandomScenario withSmallQueries(long seed) {
+    return new RandomScenario(seed, Mode.SMALL, 0);
+  }
+
+  /** How many stored rows a small query may read. With the lesser budgets many prove not to be. */
+  public int smallQueryRows() {
+    return mode == Mode.SMALL ? List.of(100, 1_000, 1 << 16).get(Math.floorMod(seed, 3)) : 0;
   }
 
   public boolean calm() {
@@ -67,7 +82,7 @@ public record RandomScenario(long seed, Mode mode, int nodes) implements Scenari
   public String arguments() {
     return "--seed "
         + seed
-        + (calm() ? " --calm" : isAmbush() ? " --ambush" : "")
+        + (mode == Mode.FAULTS ? "" : " --" + mode.name().toLowerCase(Locale.ROOT))
         + (nodes > 0 ? " --nodes " + nodes : "");
   }
 }

@@ -36,6 +36,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--ambush", description = "Faults that wait for a stage to seal.")
   private boolean ambush;
 
+  @Option(names = "--small", description = "Queries are first tried as small ones.")
+  private boolean small;
+
   @Option(names = "--wide", description = "Awkward graphs, long stages, shared views and spills.")
   private boolean wide;
 
@@ -80,7 +83,10 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     return drill != null
         ? drill.seeded(number)
-        : new RandomScenario(number, calm ? Mode.CALM : ambush ? Mode.AMBUSH : Mode.FAULTS, nodes);
+        : new RandomScenario(
+            number,
+            calm ? Mode.CALM : ambush ? Mode.AMBUSH : small ? Mode.SMALL : Mode.FAULTS,
+            nodes);
   }
 
   private boolean printTrace() {

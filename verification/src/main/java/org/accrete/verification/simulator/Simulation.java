@@ -41,7 +41,12 @@ final class Simulation {
     LatencyModel latencies = drawPace();
     cluster =
         new SimulatedCluster(
-            timeline, shape, latencies, ScaledTunings.draw(random, shape, scenario), random.fork());
+            timeline,
+            shape,
+            latencies,
+            ScaledTunings.draw(random, shape, scenario)
+                .withSmallQueryRows(scenario.smallQueryRows()),
+            random.fork());
     cluster.budgetBytes = scenario.budgetBytes();
     DrillSettings twin = new DrillSettings(shape, latencies, cluster.tuning, cluster.budgetBytes);
     monitor =

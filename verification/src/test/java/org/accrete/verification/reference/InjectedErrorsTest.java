@@ -157,6 +157,7 @@ final class InjectedErrorsTest {
     String plan = Planner.explain(example.program(), query.context());
     try {
       PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+      FusedTrial.run(example.program(), example.expected(), query, 1 << 20, new Random(1));
     } catch (AssertionError e) {
       throw new AssertionError(e + "\n" + text, e);
     }

@@ -105,6 +105,21 @@ final class InterpretedQuery {
     supplied.put(relation, List.of(RowBlocks.of(types, rows)));
   }
 
+  /** A query that has not begun, and whose tables this one will never see. */
+  InterpretedQuery anotherOverTheSameTables(Random order) {
+    InterpretedQuery other = new InterpretedQuery(partitions, thresholds, order);
+    other.tables.putAll(tables);
+    other.stored.putAll(stored);
+    other.supplied.putAll(supplied);
+    other.sealed.putAll(sealed);
+    other.forget();
+    return other;
+  }
+
+  Map<Long, InterpretedTable> tables() {
+    return tables;
+  }
+
   PlanningContext context() {
     return new PlanningContext(
         partitions,
@@ -203,7 +218,7 @@ final class InterpretedQuery {
     return answers;
   }
 
-  private void interpret(StagePlan stage) {
+  void interpret(StagePlan stage) {
     StageInterpreter interpreter = new StageInterpreter(stage, partitions, tables, random);
     interpreter.run();
     if (replannings > 0 && stage.recursive()) {

@@ -163,6 +163,9 @@ class PlansAgreeTest {
         }
         query.forget();
       }
+      for (long budgetRows : List.of(0L, 64L, 1L << 20)) {
+        FusedTrial.run(example.program(), example.expected(), query, budgetRows, random);
+      }
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError("seed " + seed + ": " + e + "\n" + example, e);
     }

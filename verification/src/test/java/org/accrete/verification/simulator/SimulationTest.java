@@ -62,6 +62,13 @@ final class SimulationTest {
   }
 
   @Test
+  void everyPromiseHoldsForSmallQueries() {
+    Map<String, Long> counters = run(150, RandomScenario::withSmallQueries);
+    assertAtLeast(300, counters, "queries complete");
+    assertAtLeast(150, counters, "small queries");
+  }
+
+  @Test
   void aSeedAlwaysGivesTheSameRun() {
     LongStream.rangeClosed(1, 40)
         .parallel()

@@ -166,16 +166,18 @@ public final class ProgramStatistics {
   /** A column that the recursion passes on unchanged gains no values. */
   private Cardinality grown(Definition definition, LogicalProgram.Stratum stratum, double domain) {
     Cardinality start = cardinality(definition.name());
+    double most = Math.max(start.rows(), (double) thresholds().recursionRows());
     List<Double> distinct = new ArrayList<>(start.distinct());
     for (int column : Lists.without(Lists.upTo(distinct.size()), stratum.invariantColumns())) {
       distinct.set(
           column,
           Math.max(
               distinct.get(column),
-              Math.min(distinct.get(column) * Heuristics.RECURSION_GROWTH, domain)));
+              Math.min(
+                  distinct.get(column) * Heuristics.RECURSION_GROWTH, Math.min(domain, most))));
     }
     double rows =
-        new Cardinality(start.rows() * Heuristics.RECURSION_GROWTH, distinct)
+        new Cardinality(Math.min(start.rows() * Heuristics.RECURSION_GROWTH, most), distinct)
             .distinct(definition.groupColumns());
     for (int column = definition.groupColumns().size(); column < distinct.size(); column++) {
       distinct.set(column, Math.sqrt(rows));

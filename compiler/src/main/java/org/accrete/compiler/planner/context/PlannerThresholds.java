@@ -14,6 +14,7 @@ package org.accrete.compiler.planner.context;
  *     each key; by default it caps none
  * @param partitionBytes the nodes' memory for each partition, by which a large graph is cut into
  *     slices, and large indexes are built one after another
+ * @param recursionRows no recursion is expected to grow beyond this many rows
  */
 public record PlannerThresholds(
     long broadcastRows,
@@ -22,7 +23,8 @@ public record PlannerThresholds(
     long propagatedEdges,
     long largeRows,
     long maxRequiredRatio,
-    long partitionBytes) {
+    long partitionBytes,
+    long recursionRows) {
 
   public static final PlannerThresholds DEFAULT =
       new PlannerThresholds(1 << 17, 2_000, 1 << 17, 1 << 14, 1 << 20, Long.MAX_VALUE);
@@ -45,6 +47,38 @@ public record PlannerThresholds(
         Long.MAX_VALUE);
   }
 
+  /** For recursions of any size. */
+  public PlannerThresholds(
+      long broadcastRows,
+      long hubRows,
+      long singlePhaseAggregateRows,
+      long propagatedEdges,
+      long largeRows,
+      long maxRequiredRatio,
+      long partitionBytes) {
+    this(
+        broadcastRows,
+        hubRows,
+        singlePhaseAggregateRows,
+        propagatedEdges,
+        largeRows,
+        maxRequiredRatio,
+        partitionBytes,
+        Long.MAX_VALUE);
+  }
+
+  public PlannerThresholds withRecursionRows(long most) {
+    return new PlannerThresholds(
+        broadcastRows,
+        hubRows,
+        singlePhaseAggregateRows,
+        propagatedEdges,
+        largeRows,
+        maxRequiredRatio,
+        partitionBytes,
+        most);
+  }
+
   /** The same, with no more than this much memory for each partition. */
   public PlannerThresholds withPartitionBytes(long most) {
     return new PlannerThresholds(
@@ -54,7 +88,8 @@ public record PlannerThresholds(
         propagatedEdges,
         largeRows,
         maxRequiredRatio,
-        Math.clamp(most, 1, partitionBytes));
+        Math.clamp(most, 1, partitionBytes),
+        recursionRows);
   }
 
   /** What a pass that usually requires this ratio of the data requires here. */

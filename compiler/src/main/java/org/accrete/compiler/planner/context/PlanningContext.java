@@ -47,6 +47,20 @@ public record PlanningContext(
         PlannerThresholds.DEFAULT);
   }
 
+  public PlanningContext with(Map<String, List<RowBlock>> rows, PlannerThresholds sizes) {
+    return new PlanningContext(
+        partitions,
+        nodes,
+        stored,
+        rows,
+        sealed,
+        errors,
+        hubs,
+        observedRows,
+        mostDerivedRows,
+        sizes);
+  }
+
   public Table table(String name) {
     return Objects.requireNonNull(sealed.get(name), name);
   }

@@ -140,7 +140,8 @@ public final class ProgramLowering {
     }
   }
 
-  private static String givenName(String relation) {
+  /** The input that holds the stored and given rows of a relation that is not just those. */
+  public static String givenName(String relation) {
     return "given " + relation;
   }
 

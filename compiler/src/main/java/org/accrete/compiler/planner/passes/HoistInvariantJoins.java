@@ -132,8 +132,8 @@ final class HoistInvariantJoins implements Pass {
       List<Long> hubs =
           statistics
               .input(split.entry().relation())
-              .orElseThrow()
-              .hubs(split.entry().columnsOf(split.key()));
+              .map(input -> input.hubs(split.entry().columnsOf(split.key())))
+              .orElse(List.of());
       Route route =
           hubs.isEmpty() ? new Route.Hashed(key) : new Route.Sliced(key, hubs, row.columns());
       definitions.add(

@@ -18,8 +18,6 @@ import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
-import org.accrete.core.columns.RowBlock;
-import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Expression;
@@ -135,8 +133,7 @@ final class PartialPlan {
 
   /** Starts from one row with no columns. */
   void startFromNothing() {
-    RowBlock unit = new RowBlock(List.of(), new long[0][], 1, new SymbolDictionary());
-    sources = _ -> List.of(new Source.Literal(unit.encode(), List.of()));
+    sources = _ -> List.of(Source.Literal.UNIT);
     evaluateReadyGoals();
   }
 
@@ -206,6 +203,12 @@ final class PartialPlan {
   /** Says that the steps so far have put the variable in the register. */
   void bind(Register variable, Register value) {
     assign(variable, value);
+    evaluateReadyGoals();
+  }
+
+  /** Says that the steps so far have tested the goal. */
+  void tested(Goal goal) {
+    remaining.remove(goal);
     evaluateReadyGoals();
   }
 
@@ -327,7 +330,7 @@ final class PartialPlan {
   }
 
   /** Binds the atom's columns outside the key by the given step, and tests those bound already. */
-  private void read(Goal.Match match, List<Integer> key, Consumer<List<Binding>> step) {
+  void read(Goal.Match match, List<Integer> key, Consumer<List<Binding>> step) {
     Atom atom = match.atom();
     List<Binding> bindings =
         atom.columns().stream()

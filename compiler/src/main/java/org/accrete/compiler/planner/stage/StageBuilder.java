@@ -218,6 +218,10 @@ public final class StageBuilder {
         : plan.withRecovery(StagePlan.Recovery.CHECKPOINT);
   }
 
+  public List<Pipeline> pipelines() {
+    return List.copyOf(pipelines);
+  }
+
   public StateEstimate state() {
     return state;
   }

@@ -23,6 +23,7 @@ record Flaw(String name, Catcher catcher, List<SourceEdit> edits) {
             QueryControlFlaws.ALL,
             RecoveryFlaws.ALL,
             RunFlaws.ALL,
+            SmallQueryFlaws.ALL,
             StateFlaws.ALL,
             RewriteFlaws.ALL,
             StorageFlaws.ALL,

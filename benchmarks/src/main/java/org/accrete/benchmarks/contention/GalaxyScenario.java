@@ -1,0 +1,182 @@
+package org.accrete.benchmarks.contention;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.accrete.client.Client;
+import org.accrete.client.api.ClusterStatus.Member;
+
+/**
+ * The library's questions about one galaxy: each by itself, then from forty analysts at once, and
+ * then beside heavy queries. Times are the client's, from submitting to having every row.
+ */
+final class GalaxyScenario {
+  private static final List<String> PROGRAMS =
+      List.of(
+          "merger-tree",
+          "progenitors",
+          "main-branch",
+          "formation-time",
+          "mergers",
+          "infall",
+          "ex-situ");
+
+  /** The first asking of a program builds most of its indexes, and the second the rest. */
+  private static final int ROUNDS_TO_INDEX = 2;
+
+  private static final int ANALYSTS = 40;
+  private static final int STEADY_PER_SECOND = 20;
+  private static final int HEAVY_QUERIES = 2;
+  private static final long MOST_HEAVY_EDGES = 20_000_000;
+  private static final Duration PHASE = Duration.ofSeconds(5);
+
+  private final ScenarioContext context;
+  private final Duration phase;
+  private final List<Client> analysts = new ArrayList<>();
+
+  GalaxyScenario(ScenarioContext context) {
+    this.context = context;
+    phase = PHASE.multipliedBy(context.repeats());
+  }
+
+  void run() throws IOException, InterruptedException {
+    GalaxyCatalogue catalogue =
+        new GalaxyCatalogue(Math.ceilDiv(context.rows(), GalaxyCatalogue.HALOES));
+    String dataset = context.load(catalogue.relations());
+    GalaxyQuestions questions = new GalaxyQuestions(catalogue, dataset);
+    CheckedQuery heavy =
+        ShortestPathQueries.load(
+            context, ShortestPathQueries.edges(Math.min(context.rows(), MOST_HEAVY_EDGES)));
+    heavy.run(context.client());
+    context.note("a heavy query alone", "%.1f s", heavy.run(context.client()).seconds());
+    for (int number = 0; number < ANALYSTS + HEAVY_QUERIES; number++) {
+      analysts.add(context.analyst(number));
+    }
+    for (int round = 0; round < ROUNDS_TO_INDEX; round++) {
+      PROGRAMS.forEach(
+          program -> questions.ask(analysts.getFirst(), program, questions.freshTree()));
+    }
+    oneAtATime(questions, "new nodes");
+    crowd(questions, "warming up");
+    crowd(questions, "warm");
+    oneAtATime(questions, "warm");
+    besideHeavyQueries(questions, heavy, false);
+    if (context.losing()) {
+      besideHeavyQueries(questions, heavy, true);
+    }
+    context.testbed().awaitHealth();
+    context.note(
+        "answers that agree with stages", "%,d", questions.compareWithStages(context.client()));
+    List.of(dataset, heavy.dataset()).forEach(context.client()::drop);
+  }
+
+  private void oneAtATime(GalaxyQuestions questions, String setting) {
+    Map<String, List<Long>> nanos = new LinkedHashMap<>();
+    long end = System.nanoTime() + phase.toNanos() / 2;
+    do {
+      for (String program : PROGRAMS) {
+        long start = System.nanoTime();
+        questions.ask(analysts.getFirst(), program, questions.freshTree());
+        nanos.computeIfAbsent(program, _ -> new ArrayList<>()).add(System.nanoTime() - start);
+      }
+    } while (System.nanoTime() < end);
+    nanos.forEach(
+        (program, times) -> context.note(program + ", " + setting, "%s", describe(times)));
+  }
+
+  /** Each analyst asks about a new galaxy as soon as the last answer has come. */
+  private void crowd(GalaxyQuestions questions, String setting) throws InterruptedException {
+    Queue<Long> nanos = new ConcurrentLinkedQueue<>();
+    long begin = System.nanoTime();
+    List<Callable<Boolean>> people = new ArrayList<>();
+    for (Client analyst : analysts.subList(0, ANALYSTS)) {
+      people.add(() -> {
+        for (long start = begin; start - begin < phase.toNanos(); start = System.nanoTime()) {
+          questions.ask(analyst, anyProgram(), questions.freshTree());
+          nanos.add(System.nanoTime() - start);
+        }
+        return true;
+      });
+    }
+    ScenarioContext.together(people);
+    double perSecond = nanos.size() * 1e9 / (System.nanoTime() - begin);
+    context.note("forty analysts, " + setting, "%.1f a second; %s", perSecond, describe(nanos));
+  }
+
+  /** Questions are due at a steady rate, and each is timed from when it was due. */
+  private void besideHeavyQueries(
+      GalaxyQuestions questions, CheckedQuery heavy, boolean losesLeader)
+      throws IOException, InterruptedException {
+    Member leader =
+        context.testbed().awaitHealth().stream().filter(Member::leader).findAny().orElseThrow();
+    Queue<Long> nanos = new ConcurrentLinkedQueue<>();
+    Queue<Double> heavySeconds = new ConcurrentLinkedQueue<>();
+    long begin = System.nanoTime();
+    long end = begin + phase.toNanos();
+    long gap = TimeUnit.SECONDS.toNanos(1) / STEADY_PER_SECOND;
+    List<Callable<Boolean>> people = new ArrayList<>();
+    for (Client analyst : analysts.subList(0, ANALYSTS)) {
+      long first = begin + people.size() * gap;
+      people.add(() -> {
+        for (long due = first; due < end; due += ANALYSTS * gap) {
+          TimeUnit.NANOSECONDS.sleep(due - System.nanoTime());
+          questions.ask(analyst, anyProgram(), questions.popularTree());
+          nanos.add(System.nanoTime() - due);
+        }
+        return true;
+      });
+    }
+    for (Client analyst : analysts.subList(ANALYSTS, analysts.size())) {
+      people.add(() -> {
+        do {
+          heavySeconds.add(heavy.run(analyst).seconds());
+        } while (System.nanoTime() < end);
+        return true;
+      });
+    }
+    if (losesLeader) {
+      people.add(() -> {
+        Thread.sleep(phase.dividedBy(3));
+        context.testbed().lose(leader);
+        return true;
+      });
+    }
+    try {
+      ScenarioContext.together(people);
+    } finally {
+      if (losesLeader) {
+        context.testbed().restore(leader);
+      }
+    }
+    context.note(
+        "beside heavy queries" + (losesLeader ? ", the leader lost" : ""),
+        "%s; heavy ones %.1f s",
+        describe(nanos),
+        heavySeconds.stream().mapToDouble(each -> each).average().orElseThrow());
+  }
+
+  private static String anyProgram() {
+    return PROGRAMS.get(ThreadLocalRandom.current().nextInt(PROGRAMS.size()));
+  }
+
+  private static String describe(Collection<Long> nanos) {
+    List<Double> millis = nanos.stream().map(each -> each / 1e6).sorted().toList();
+    return String.format(
+        Locale.ROOT,
+        "median %.0f ms, p99 %.0f, worst %.0f, of %d",
+        millis.get(millis.size() / 2),
+        millis.get(millis.size() * 99 / 100),
+        millis.getLast(),
+        millis.size());
+  }
+}

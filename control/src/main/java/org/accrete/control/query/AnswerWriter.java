@@ -1,0 +1,220 @@
+package org.accrete.control.query;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.OpenAnswerTable;
+import org.accrete.control.state.ReplicaSet;
+import org.accrete.core.columns.Type;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Table;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.core.table.AnswerFile;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Statistics;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes small answers durable together, by group commit: those that arrive while one {@link
+ * AnswerFile} is being synced share the next. The files are parts of one table, since every node
+ * goes through all tables whenever one changes.
+ *
+ * <p>Invariant: an answer is handed back only together with the edit that lists its part, and only
+ * if two hosts that the placement names have synced that part in the present epoch. The table's id
+ * is committed before any file has it, so no other leader's file can have the same name.
+ */
+final class AnswerWriter {
+  /** A table's files stay until the last of their answers is deleted. */
+  private static final int FILES_PER_TABLE = 64;
+
+  private static final long FILE_BYTES = 1 << 20;
+
+  /** After this a file is written again to other hosts, which get twice as long. */
+  private static final long FIRST_PATIENCE_MILLIS = 250;
+
+  private static final int MOST_WRITES = 5;
+
+  /** An unused table is closed, so that nodes can delete the files that were given up. */
+  private static final long IDLE_MILLIS = 2_000;
+
+  /** One query's encoded relations. */
+  private static final class Answer {
+    final Map<String, byte[]> blocks;
+    final Map<String, AnswerFile.Extent> extents = new TreeMap<>();
+    final CompletableFuture<Map<String, AnswerFile.Slice>> slices = new CompletableFuture<>();
+    int writes;
+
+    Answer(Map<String, byte[]> blocks) {
+      this.blocks = blocks;
+    }
+  }
+
+  private record Write(
+      List<Answer> answers, CompletableFuture<DurablePart> part, long epoch, long untilMillis) {}
+
+  private static final class OpenTable {
+    final long id;
+    final long epoch;
+    boolean isCommitted;
+    int files;
+
+    OpenTable(long id, long epoch) {
+      this.id = id;
+      this.epoch = epoch;
+    }
+  }
+
+  private final LeaderContext context;
+  private final WorkingState workingState;
+  private final Catalogue state;
+
+  /** Bounded by the attempts that {@link SmallQueries} lets run. */
+  private final Deque<Answer> waiting = new ArrayDeque<>();
+
+  private @Nullable OpenTable table;
+  private @Nullable Write write;
+  private List<NodeId> slowHolders = List.of();
+  private long usedAtMillis;
+  private int turn;
+
+  AnswerWriter(LeaderContext context, WorkingState workingState) {
+    this.context = context;
+    this.workingState = workingState;
+    state = workingState.state();
+    state.all(OpenAnswerTable.class).forEach(workingState::remove);
+  }
+
+  /** An answer is on its way, so its table had better be committed meanwhile. */
+  void expectAnswer() {
+    usedAtMillis = workingState.millis();
+    if (table == null) {
+      OpenTable opened = new OpenTable(workingState.issueTables(1), state.epoch().number());
+      workingState.put(new OpenAnswerTable(opened.id));
+      workingState.afterCommit(() -> opened.isCommitted = true);
+      table = opened;
+    }
+  }
+
+  /**
+   * The future completes during a {@link #step}, and the caller must name the slices in the
+   * catalogue before that is next swept. It fails if no two hosts take the answer.
+   */
+  CompletableFuture<Map<String, AnswerFile.Slice>> add(Map<String, byte[]> blocks) {
+    if (blocks.isEmpty()) {
+      return CompletableFuture.completedFuture(Map.of());
+    }
+    waiting.add(new Answer(blocks));
+    return waiting.getLast().slices;
+  }
+
+  void step() {
+    if (write != null && (write.part.isDone() || workingState.millis() > write.untilMillis)) {
+      end(write);
+      write = null;
+    }
+    if (write != null) {
+      return;
+    }
+    waiting.removeIf(answer -> answer.slices.isDone());
+    closeIfSpent();
+    if (!waiting.isEmpty()) {
+      expectAnswer();
+      if (table != null && table.isCommitted) {
+        write = begin(table);
+      }
+    }
+  }
+
+  /** A fault may have cost the table a part, which should not be held against later answers. */
+  private void closeIfSpent() {
+    if (table != null
+        && (table.files == FILES_PER_TABLE
+            || table.epoch != state.epoch().number()
+            || (waiting.isEmpty() && workingState.millis() - usedAtMillis > IDLE_MILLIS))) {
+      workingState.remove(new OpenAnswerTable(table.id));
+      table = null;
+    }
+  }
+
+  private Write begin(OpenTable open) {
+    AnswerFile file = new AnswerFile();
+    List<Answer> answers = new ArrayList<>();
+    long patienceMillis = FIRST_PATIENCE_MILLIS << waiting.element().writes;
+    while (!waiting.isEmpty() && file.bytes() < FILE_BYTES) {
+      Answer answer = waiting.remove();
+      answer.blocks.forEach((relation, block) -> answer.extents.put(relation, file.add(block)));
+      answer.writes++;
+      answers.add(answer);
+    }
+    CompletableFuture<DurablePart> part =
+        context
+            .fusedQueries()
+            .publish(file, open.id, nextPartition(), open.files++)
+            .whenCompleteAsync((_, _) -> {}, context.controlThread());
+    return new Write(answers, part, state.epoch().number(), workingState.millis() + patienceMillis);
+  }
+
+  private void end(Write ended) {
+    if (ended.part.state() == Future.State.SUCCESS && isSafe(ended.part.resultNow(), ended.epoch)) {
+      slowHolders = List.of();
+      commit(ended.part.resultNow().part(), ended.answers);
+      return;
+    }
+    for (Answer answer : ended.answers.reversed()) {
+      if (answer.writes == MOST_WRITES) {
+        answer.slices.cancel(false);
+      }
+      waiting.addFirst(answer);
+    }
+  }
+
+  /** In a later epoch, a holder may have come back with an empty disk. */
+  private boolean isSafe(DurablePart durable, long epoch) {
+    return epoch == state.epoch().number()
+        && state.view().isWherePlaced(durable.part(), durable.holders());
+  }
+
+  private void commit(Part part, List<Answer> answers) {
+    List<Part> parts =
+        new ArrayList<>(state.hasTable(part.table()) ? state.parts(part.table()) : List.of());
+    parts.add(part);
+    Statistics size = Statistics.counted(parts.stream().mapToLong(Part::rows).sum());
+    workingState.putTable(
+        new Table(part.table(), List.of(Type.NUMBER), new Route.Anywhere(), List.of(), size),
+        List.copyOf(parts));
+    for (Answer answer : answers) {
+      Map<String, AnswerFile.Slice> slices = new TreeMap<>();
+      answer.extents.forEach(
+          (relation, extent) -> slices.put(relation, new AnswerFile.Slice(part, extent)));
+      answer.slices.complete(slices);
+    }
+  }
+
+  /**
+   * Partitions take turns, but for those with a holder that is down or may have held up a write.
+   */
+  private int nextPartition() {
+    List<ReplicaSet> candidates = new ArrayList<>(state.view().placement());
+    Collections.rotate(candidates, --turn);
+    ReplicaSet chosen =
+        Collections.min(
+            candidates,
+            Comparator.comparing(
+                    (ReplicaSet each) -> !each.holders().stream().allMatch(state.view()::isLive))
+                .thenComparingLong(
+                    each -> each.holders().stream().filter(slowHolders::contains).count()));
+    slowHolders = chosen.holders();
+    return chosen.partition();
+  }
+}

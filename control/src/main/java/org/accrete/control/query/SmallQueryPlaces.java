@@ -1,0 +1,80 @@
+package org.accrete.control.query;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.NodeIdentity;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.query.FairShare;
+
+/**
+ * Decides when a small query may be evaluated, and on which node. It is made anew for each step.
+ */
+final class SmallQueryPlaces {
+  /** Each node that evaluates connects to every other, and has to warm up. */
+  private static final int MOST_NODES = 8;
+
+  /** Queries on one node share their round trips, but also one thread. */
+  private static final int PLACES_PER_NODE = 8;
+
+  private final Map<NodeIdentity, Integer> attemptsByNode = new LinkedHashMap<>();
+  private final Map<String, Integer> placesByAnalyst = new HashMap<>();
+  private int taken;
+
+  SmallQueryPlaces(ClusterView view, Collection<SmallQuery> queries) {
+    view.live().stream()
+        .sorted(
+            Comparator.comparing(Member::draining)
+                .thenComparing(member -> member.speed() < Member.USUAL_SPEED)
+                .thenComparing(member -> member.id().equals(view.epoch().leader()))
+                .thenComparing(Member::coordinator))
+        .limit(MOST_NODES)
+        .forEach(member -> attemptsByNode.put(member.identity(), 0));
+    for (SmallQuery query : queries) {
+      query
+          .attemptsUnderWay()
+          .forEach(each -> attemptsByNode.computeIfPresent(each.node(), (_, count) -> count + 1));
+      if (query.hasPlace()) {
+        take(query.run.analyst());
+      }
+    }
+  }
+
+  /** Takes a place, if the analyst's {@link FairShare} has one. */
+  boolean tryTake(String analyst) {
+    boolean allowed =
+        FairShare.allows(
+            placesByAnalyst.getOrDefault(analyst, 0),
+            taken,
+            (long) PLACES_PER_NODE * attemptsByNode.size());
+    if (allowed) {
+      take(analyst);
+    }
+    return allowed;
+  }
+
+  /**
+   * The least busy node, and of equals always the same, whose code is then the soonest compiled.
+   */
+  NodeIdentity chooseNode(Collection<NodeId> avoided) {
+    NodeIdentity node =
+        Collections.min(
+                attemptsByNode.entrySet(),
+                Comparator.comparing((Map.Entry<NodeIdentity, Integer> each) ->
+                        avoided.contains(each.getKey().id()))
+                    .thenComparing(Map.Entry.comparingByValue()))
+            .getKey();
+    attemptsByNode.merge(node, 1, Integer::sum);
+    return node;
+  }
+
+  private void take(String analyst) {
+    placesByAnalyst.merge(analyst, 1, Integer::sum);
+    taken++;
+  }
+}

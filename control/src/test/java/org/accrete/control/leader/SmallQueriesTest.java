@@ -1,0 +1,237 @@
+package org.accrete.control.leader;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.accrete.control.api.QueryReport;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.OpenAnswerTable;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.TableParts;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.query.QueryState;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.core.table.AnswerFile;
+import org.accrete.core.table.Part;
+import org.accrete.runtime.port.FusedOrder;
+import org.accrete.runtime.port.FusedOutcome;
+import org.accrete.runtime.port.FusedQueries;
+import org.accrete.runtime.port.StageUsage;
+import org.junit.jupiter.api.Test;
+
+/** The leader's side of small queries, with the test playing the nodes that evaluate and store. */
+class SmallQueriesTest {
+  private record Attempt(
+      NodeId node, FusedOrder.Plan plan, CompletableFuture<FusedOutcome> outcome) {
+    void answer() {
+      outcome.complete(
+          new FusedOutcome.Answered(
+              Map.of("out", new FusedOutcome.Relation(new byte[20], 1, 7)),
+              List.of(),
+              Collections.nCopies(plan.fused().stage().stores().size(), 1L),
+              StageUsage.NONE));
+    }
+  }
+
+  private record Write(Part part, CompletableFuture<DurablePart> synced) {}
+
+  private final List<Attempt> attempts = new ArrayList<>();
+  private final List<Write> writes = new ArrayList<>();
+  private final LeaderFixture cluster =
+      new LeaderFixture(List.of(), each -> each.fusedQueries = new Nodes());
+  private int requests;
+
+  @Test
+  void aQueryIsCompleteOnlyOnceItsAnswerIsSynced() {
+    long query = submit(1);
+    attempts.getFirst().answer();
+    cluster.pass(100);
+    assertFalse(cluster.status(query).state().ended());
+
+    sync(writes.getFirst());
+    assertEquals(QueryState.COMPLETE, cluster.status(query).state());
+    assertEquals(List.of(new QueryReport.Output("out", 1, 7)), cluster.status(query).outputs());
+  }
+
+  @Test
+  void answersThatArriveDuringAWriteShareTheNext() {
+    List<Long> queries = IntStream.range(0, 5).mapToObj(this::submit).toList();
+    attempts.getFirst().answer();
+    cluster.pass(20);
+    attempts.forEach(Attempt::answer);
+    cluster.pass(20);
+    sync(writes.getFirst());
+    sync(writes.getLast());
+
+    assertEquals(2, writes.size());
+    assertEquals(1, cluster.state().count(TableParts.class));
+    queries.forEach(query -> assertEquals(QueryState.COMPLETE, cluster.status(query).state()));
+  }
+
+  @Test
+  void queriesThatDifferInTheirFactsShareAPlan() {
+    submit(1);
+    submit(1_000_000);
+    assertSame(attempts.getFirst().plan, attempts.getLast().plan);
+    assertEquals(2, attempts.size());
+  }
+
+  @Test
+  void aFileOfAnEarlierEpochIsWrittenAgain() {
+    long query = submit(1);
+    attempts.getFirst().answer();
+    cluster.pass(20);
+    Write first = writes.getFirst();
+    List<NodeId> holders = holdersOf(first);
+    long epoch = cluster.state().epoch().number();
+    cluster.kill(
+        IntStream.range(1, 4)
+            .filter(node -> !holders.contains(LeaderFixture.NODES.get(node).id()))
+            .max()
+            .orElseThrow());
+    while (cluster.state().epoch().number() == epoch) {
+      cluster.pass(5);
+    }
+    assertEquals(1, writes.size());
+    sync(first);
+    assertFalse(cluster.status(query).state().ended());
+
+    sync(writes.getLast());
+    assertEquals(QueryState.COMPLETE, cluster.status(query).state());
+  }
+
+  @Test
+  void noFileHasAnIdThatIsNotCommitted() {
+    submit(1);
+    // The table that was opened for it is closed again before the last attempt ends.
+    cluster.pass(4_800);
+    assertEquals(0, cluster.state().count(OpenAnswerTable.class));
+    cluster.quorum = false;
+    attempts.getLast().answer();
+    cluster.pass(100);
+    assertEquals(List.of(), writes);
+
+    cluster.quorum = true;
+    cluster.pass(100);
+    assertEquals(1, writes.size());
+  }
+
+  @Test
+  void aSilentNodeAndASlowDiskAreGoneAround() {
+    long query = submit(1);
+    cluster.pass(1_000);
+    assertNotEquals(attempts.getFirst().node, attempts.getLast().node);
+    attempts.getLast().answer();
+    cluster.pass(400);
+    assertNotEquals(holdersOf(writes.getFirst()), holdersOf(writes.getLast()));
+
+    sync(writes.getLast());
+    assertEquals(QueryState.COMPLETE, cluster.status(query).state());
+  }
+
+  @Test
+  void aNewLeaderTriesAgain() {
+    long query = submit(1);
+    cluster.replaceLeader();
+    cluster.pass(200);
+    assertEquals(2, attempts.size());
+    attempts.getLast().answer();
+    cluster.pass(50);
+    sync(writes.getLast());
+    assertEquals(QueryState.COMPLETE, cluster.status(query).state());
+  }
+
+  @Test
+  void aQueryThatIsCancelledDuringItsWriteStaysCancelled() {
+    long query = submit(1);
+    attempts.getFirst().answer();
+    cluster.pass(20);
+    cluster.ask(new LeaderRequest.Cancel(LeaderFixture.ADA, query), LeaderReply.Queries.class);
+    sync(writes.getFirst());
+    cluster.pass(5_000);
+
+    assertEquals(QueryState.CANCELLED, cluster.status(query).state());
+    assertEquals(0, cluster.state().count(TableParts.class));
+  }
+
+  @Test
+  void aQueryThatIsNotSmallGetsAStage() {
+    long query = submit(1);
+    attempts.getFirst().outcome.complete(new FusedOutcome.NotSmall("it is large"));
+    cluster.pass(100);
+    assertTrue(cluster.state().find(RunningStage.class, query).isPresent());
+  }
+
+  private long submit(int fact) {
+    String text = ".decl out(x: number) out(%d). .output out".formatted(fact);
+    QueryRequest request =
+        new QueryRequest(
+            "request" + requests++,
+            "program.dl",
+            text,
+            Optional.empty(),
+            Map.of(),
+            Optional.empty(),
+            0,
+            0);
+    long query =
+        cluster
+            .ask(new LeaderRequest.Submit(LeaderFixture.ADA, request), LeaderReply.Queries.class)
+            .statuses()
+            .getFirst()
+            .id();
+    cluster.pass(20);
+    return query;
+  }
+
+  private void sync(Write write) {
+    write.synced.complete(new DurablePart(write.part, holdersOf(write)));
+    cluster.pass(30);
+  }
+
+  private List<NodeId> holdersOf(Write write) {
+    return cluster.state().view().placement().get(write.part.partition()).holders();
+  }
+
+  private final class Nodes implements FusedQueries {
+    private long ids;
+
+    @Override
+    public int budgetRows() {
+      return 1_000;
+    }
+
+    @Override
+    public long newId() {
+      return ids++;
+    }
+
+    @Override
+    public CompletableFuture<FusedOutcome> run(
+        NodeId node, FusedOrder.Plan plan, FusedOrder order) {
+      attempts.add(new Attempt(node, plan, new CompletableFuture<>()));
+      return attempts.getLast().outcome;
+    }
+
+    @Override
+    public CompletableFuture<DurablePart> publish(
+        AnswerFile file, long table, int partition, int ordinal) {
+      writes.add(
+          new Write(
+              new Part(table, partition, ordinal, 1, file.bytes(), 0), new CompletableFuture<>()));
+      return writes.getLast().synced;
+    }
+  }
+}
