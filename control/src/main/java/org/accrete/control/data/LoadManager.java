@@ -97,7 +97,7 @@ public final class LoadManager {
     long id = workingState.issueTables(request.relations().size());
     registry.add(
         new LoadEntry(
-            id, caller, request, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE, false, false));
+            id, caller, request, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE, false, true));
     workingState.put(new RequestReceipt(name, id, workingState.millis()));
     return new LeaderReply.Begun(id);
   }

@@ -49,7 +49,7 @@ final class QueryAdmission {
         .filter(QueryAdmission::isRunning)
         .forEach(r -> running.merge(r.analyst(), 1, Integer::sum));
     return Comparator.comparingInt((ActiveQuery run) -> running.getOrDefault(run.analyst(), 0))
-        .thenComparingLong(ActiveQuery::id);
+        .thenComparingLong(run -> Math.abs(run.id()));
   }
 
   /** Gives the query a place for this stage, if there is one. */

@@ -69,7 +69,8 @@ final class SpaceAdmission {
   private static Optional<String> obstacle(
       ActiveQuery run, ClusterSpace space, Collection<ActiveQuery> runs) {
     QuerySpace own = run.space;
-    if (own.yieldedTo.isEmpty() && isSmall(own, space)) {
+    // Clustering needs little memory, and gives way by failing, so a load never waits for a query.
+    if (run.submission.isClustering() || (own.yieldedTo.isEmpty() && isSmall(own, space))) {
       return Optional.empty();
     }
     Predicate<ActiveQuery> overdue = ofOverdueAnalyst(runs, space);
@@ -84,13 +85,10 @@ final class SpaceAdmission {
             .filter(
                 other -> other.space.running || (other.id() < run.id() && hasPriority.test(other)))
             .toList();
-    // Clustering streams its rows to the disk, so it competes for no memory.
     List<ActiveQuery> rivals =
         ahead.stream()
             .filter(hasPriority)
-            .filter(other ->
-                own.yieldedTo.contains(other.id())
-                    || !(run.submission.isClustering() || other.submission.isClustering()))
+            .filter(other -> !other.submission.isClustering())
             .toList();
     long disk = own.diskClaim + ahead.stream().mapToLong(other -> other.space.diskClaim).sum();
     long memory = own.memoryClaim + rivals.stream().mapToLong(each -> each.space.memoryClaim).sum();

@@ -188,8 +188,12 @@ final class SpaceManager {
       }
       freed = ofSnapshots.getAsLong();
     }
+    Optional<ActiveQuery> clustering =
+        rivals.reversed().stream().filter(run -> run.submission.isClustering()).findFirst();
     if (freed > 0) {
       released(free + freed);
+    } else if (rivals.size() > 1 && clustering.isPresent()) {
+      return Optional.of(verdict(clustering.get(), space, "others need the room"));
     } else if (rivals.size() > 1) {
       released(free + rivals.getLast().space.heldBytes);
       requeueYoungest(rivals, yieldsDisk ? "disk" : "memory");

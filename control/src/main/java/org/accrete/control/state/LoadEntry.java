@@ -13,7 +13,8 @@ import org.accrete.core.wire.Tag;
  * @param query the one that clusters its relations, or 0 until there is one
  * @param resources what it had cost when it was committed, and then in the end
  * @param copying whether it is committed, and its last copies are still being counted
- * @param keepsBlocks whether its clustering has failed, so that its blocks are stored as they are
+ * @param replacesBlocks false if its blocks are stored as they are: its clustering has failed, or
+ *     it began in format 4 or earlier
  */
 @Tag(7)
 public record LoadEntry(
@@ -24,7 +25,7 @@ public record LoadEntry(
     @Tag(5) long query,
     @Tag(10) ResourceUsage resources,
     @Tag(11) boolean copying,
-    @Tag(12) boolean keepsBlocks)
+    @Tag(12) boolean replacesBlocks)
     implements CatalogueEntry {
   /** A load only goes forward through these. */
   public enum Phase {
@@ -40,12 +41,12 @@ public record LoadEntry(
   }
 
   public LoadEntry in(Phase next) {
-    return new LoadEntry(id, caller, request, next, query, resources, copying, keepsBlocks);
+    return new LoadEntry(id, caller, request, next, query, resources, copying, replacesBlocks);
   }
 
   public LoadEntry committed(ResourceUsage cost, boolean stillCopying) {
     return new LoadEntry(
-        id, caller, request, Phase.COMMITTED, query, cost, stillCopying, keepsBlocks);
+        id, caller, request, Phase.COMMITTED, query, cost, stillCopying, replacesBlocks);
   }
 
   /** Whether the nodes charge it for what they use. */
@@ -54,11 +55,11 @@ public record LoadEntry(
   }
 
   public LoadEntry clusteredBy(long newQuery) {
-    return new LoadEntry(id, caller, request, phase, newQuery, resources, copying, keepsBlocks);
+    return new LoadEntry(id, caller, request, phase, newQuery, resources, copying, replacesBlocks);
   }
 
   public LoadEntry keepingBlocks() {
-    return new LoadEntry(id, caller, request, phase, 0, resources, copying, true);
+    return new LoadEntry(id, caller, request, phase, 0, resources, copying, false);
   }
 
   public String relationOf(long table) {
@@ -70,7 +71,7 @@ public record LoadEntry(
    * client can replace a block that is lost.
    */
   public List<Long> stagedTables() {
-    return request.repeatable() && !keepsBlocks ? tables() : List.of();
+    return request.repeatable() && replacesBlocks ? tables() : List.of();
   }
 
   public List<Long> tables() {

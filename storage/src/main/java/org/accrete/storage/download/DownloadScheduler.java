@@ -1,4 +1,6 @@
 package org.accrete.storage.download;
+import java.util.HashSet;
+import java.util.Set;
 
 import static org.accrete.storage.message.StorageIo.SECOND;
 
@@ -28,7 +30,8 @@ public final class DownloadScheduler {
   private final StorageIo io;
   private final ManifestView view;
   private final Map<Part, List<Download>> byPart = new LinkedHashMap<>();
-  private long repairPaidNanos;
+  private final Set<Long> loadingTables = new HashSet<>();
+ private long repairPaidNanos;
   private int window;
 
   public DownloadScheduler(StorageIo io, ManifestView view) {
@@ -56,13 +59,19 @@ public final class DownloadScheduler {
     return window++ < 2 * WINDOW_CHUNKS;
   }
 
+  /** A load's further copies are part of the load, so they are not held to repair's rate. */
+  public void announced(Part part) {
+    loadingTables.add(part.table());
+  }
+
   public void nodesChanged() {
     all().forEach(Download::nodesChanged);
   }
 
   public void advance() {
-    List<Download> all = all();
-    all.sort(Comparator.comparing(Download::priority));
+    if (isIdle()) { loadingTables.clear(); }
+ List<Download> all = all();
+ all.sort(Comparator.comparing(Download::priority));
     int repairs =
         all.stream()
             .filter(each -> each.priority() == Priority.REPAIR)
@@ -79,12 +88,13 @@ public final class DownloadScheduler {
       }
       int free = WINDOW_CHUNKS + Math.min(repairs, RESERVED_REPAIR_CHUNKS) - window;
       if (download.priority() == Priority.REPAIR) {
-        int affordable = (int) ((now - repairPaidNanos) / NANOS_PER_REPAIR_CHUNK);
+        boolean isPaced = !loadingTables.contains(download.part().table());
+ int affordable = !isPaced ? REPAIR_WINDOW_CHUNKS : (int) ((now - repairPaidNanos) / NANOS_PER_REPAIR_CHUNK);
         int shared = readerWaits ? 0 : Math.min(REPAIR_WINDOW_CHUNKS - repairs, free);
         int asked =
             download.advance(
                 Math.min(affordable, Math.max(RESERVED_REPAIR_CHUNKS - repairs, shared)));
-        repairPaidNanos += asked * NANOS_PER_REPAIR_CHUNK;
+        repairPaidNanos += isPaced ? asked * NANOS_PER_REPAIR_CHUNK : 0;
         repairs += asked;
         window += asked;
       } else {

@@ -157,7 +157,7 @@ class AnalystTest {
 
   @Test
   void whatIsCachedCanBeListedAndDropped() throws Exception {
-    shell.json("generate graph --rows 200K --dataset cached");
+    shell.json("generate graph --rows 200K --dataset cached --cluster-by to");
     JsonNode outputs = shell.json("query shortest-paths --dataset cached").get("outputs");
     JsonNode index = shell.json("views cached").at("/views/0");
     assertEquals("index by column 1", index.get("description").asText());
