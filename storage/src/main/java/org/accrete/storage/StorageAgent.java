@@ -175,7 +175,10 @@ final class StorageAgent implements Agent {
           uploads.of(part).forEach(each -> each.storedAt(from));
       case StorageMessage.Refused(Part part, String reason) ->
           uploads.of(part).forEach(each -> each.refusedAt(from, reason));
-      case StorageMessage.Announce(Part part) -> { repair.announced(part); downloads.announced(part); }
+      case StorageMessage.Announce(Part part) -> {
+        repair.announced(part);
+        downloads.announced(part);
+      }
       case StorageMessage.Ask(Part part) -> chunkServer.asked(from, part);
       case StorageMessage.Present(Part part) ->
           downloads.of(part).forEach(each -> each.presentAt(from));

@@ -283,12 +283,6 @@ final class StageLifecycle {
   static StagePlan withoutSamples(StagePlan plan) {
     List<Table> inputs = plan.inputs().stream().map(StageLifecycle::withoutSample).toList();
     return new StagePlan(
-        plan.title(),
-        inputs,
-        plan.stores(),
-        plan.pipelines(),
-        plan.depth(),
-        plan.recovery(),
-        plan.bases());
+        plan.title(), inputs, plan.stores(), plan.pipelines(), plan.depth(), plan.recovery());
   }
 }

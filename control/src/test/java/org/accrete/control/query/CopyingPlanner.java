@@ -25,8 +25,7 @@ public final class CopyingPlanner {
     StagePlan old = stage.plan();
     List<Store> stores = old.stores().stream().map(CopyingPlanner::collecting).toList();
     StagePlan plan =
-        new StagePlan(
-            old.title(), List.of(), stores, List.of(), old.depth(), old.recovery(), old.bases());
+        new StagePlan(old.title(), List.of(), stores, List.of(), old.depth(), old.recovery());
     handler.stages().abandon(run, "a copy is cheaper");
     handler
         .stages()

@@ -3,7 +3,6 @@ package org.accrete.control.query;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.plan.Pipeline;
@@ -69,8 +68,7 @@ final class RemainingTimeEstimatorTest {
             List.of(),
             List.of(scan, scan),
             StagePlan.Depth.SHALLOW,
-            StagePlan.Recovery.RECOMPUTE,
-            Map.of());
+            StagePlan.Recovery.RECOMPUTE);
     RunningStage scans = stage(1, plan);
     timeLeft.observe(scans, scanning(1000, 0), 0);
     timeLeft.observe(scans, scanning(600, 0), 1_000);
@@ -95,13 +93,7 @@ final class RemainingTimeEstimatorTest {
     return stage(
         id,
         new StagePlan(
-            "scan",
-            List.of(),
-            List.of(),
-            List.of(),
-            depth,
-            StagePlan.Recovery.RECOMPUTE,
-            Map.of()));
+            "scan", List.of(), List.of(), List.of(), depth, StagePlan.Recovery.RECOMPUTE));
   }
 
   private static RunningStage stage(long id, StagePlan plan) {

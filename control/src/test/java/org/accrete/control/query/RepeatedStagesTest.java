@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Route;
@@ -59,7 +58,6 @@ class RepeatedStagesTest {
         List.of(store),
         List.of(),
         StagePlan.Depth.SHALLOW,
-        StagePlan.Recovery.RECOMPUTE,
-        Map.of());
+        StagePlan.Recovery.RECOMPUTE);
   }
 }

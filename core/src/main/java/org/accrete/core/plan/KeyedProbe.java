@@ -83,7 +83,7 @@ public record KeyedProbe(Table table, List<Integer> storeColumns) {
         .flatMap(step -> step instanceof Step.Probe probe ? Stream.of(probe) : Stream.empty())
         .flatMap(probe ->
             plan.inputs().stream()
-                .filter(table -> table.id() == plan.layers(probe.table()).getFirst())
+                .filter(table -> table.id() == probe.table())
                 .map(table -> new KeyedProbe(table, columnsOf(probe.key(), pipeline.source()))));
   }
 

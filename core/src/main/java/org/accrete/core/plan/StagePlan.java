@@ -1,7 +1,6 @@
 package org.accrete.core.plan;
 
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -11,8 +10,6 @@ import java.util.stream.Stream;
  *
  * @param title for progress displays
  * @param inputs every table that a pipeline reads
- * @param bases for each index that holds only appended rows, the index of the earlier ones, which
- *     has the same route and key. A step that names the first reads both.
  */
 public record StagePlan(
     String title,
@@ -20,8 +17,7 @@ public record StagePlan(
     List<Store> stores,
     List<Pipeline> pipelines,
     Depth depth,
-    Recovery recovery,
-    Map<Long, Long> bases) {
+    Recovery recovery) {
   /** How many steps of the stage wait for each other, which decides the order of firing. */
   public enum Depth {
     /**
@@ -42,12 +38,7 @@ public record StagePlan(
   }
 
   public StagePlan(String title, List<Table> inputs, List<Store> stores, List<Pipeline> pipelines) {
-    this(title, inputs, stores, pipelines, Depth.DEEP, Recovery.CHECKPOINT, Map.of());
-  }
-
-  /** The tables that a step reads when it names this one. The last is the table itself. */
-  public List<Long> layers(long table) {
-    return bases.containsKey(table) ? List.of(bases.get(table), table) : List.of(table);
+    this(title, inputs, stores, pipelines, Depth.DEEP, Recovery.CHECKPOINT);
   }
 
   public Table input(long table) {
@@ -55,11 +46,11 @@ public record StagePlan(
   }
 
   public StagePlan withTitle(String newTitle) {
-    return new StagePlan(newTitle, inputs, stores, pipelines, depth, recovery, bases);
+    return new StagePlan(newTitle, inputs, stores, pipelines, depth, recovery);
   }
 
   public StagePlan withRecovery(Recovery other) {
-    return new StagePlan(title, inputs, stores, pipelines, depth, other, bases);
+    return new StagePlan(title, inputs, stores, pipelines, depth, other);
   }
 
   public boolean recursive() {

@@ -54,7 +54,7 @@ public final class FragmentedPlan {
     }
     Map<Integer, List<PlanFragment>> accumulating = new TreeMap<>();
     for (int number = 0; number < plan.pipelines().size(); number++) {
-      Pipeline pipeline = withAntiSeekForEachLayer(plan.pipelines().get(number));
+      Pipeline pipeline = plan.pipelines().get(number);
       if (!pipeline.steps().isEmpty()
           && pipeline.steps().getLast() instanceof Step.Accumulate last) {
         accumulating
@@ -71,18 +71,6 @@ public final class FragmentedPlan {
     }
     fragmentsByExchange.forEach(this::addIntermediateSource);
     accumulating.forEach((store, each) -> accumulations.add(Accumulation.of(store, each, plan)));
-  }
-
-  private Pipeline withAntiSeekForEachLayer(Pipeline pipeline) {
-    List<Step> steps =
-        pipeline.steps().stream()
-            .flatMap(step ->
-                step instanceof Step.AntiSeek(long table, var key, Binding equal)
-                    ? plan.layers(table).stream()
-                        .<Step>map(layer -> new Step.AntiSeek(layer, key, equal))
-                    : Stream.of(step))
-            .toList();
-    return new Pipeline(pipeline.rule(), pipeline.registers(), pipeline.source(), steps);
   }
 
   private void addIntermediateSource(int channel, PlanFragment fragment) {
@@ -168,11 +156,11 @@ public final class FragmentedPlan {
             })
         .flatMap(step ->
             switch (step) {
-              case Step.Probe probe -> plan.layers(probe.table()).stream();
-              case Step.Seek seek -> plan.layers(seek.table()).stream();
-              case Step.AntiSeek antiSeek -> plan.layers(antiSeek.table()).stream();
-              case Step.Exists exists -> plan.layers(exists.table()).stream();
-              case Step.Count count -> plan.layers(count.table()).stream();
+              case Step.Probe probe -> Stream.of(probe.table());
+              case Step.Seek seek -> Stream.of(seek.table());
+              case Step.AntiSeek antiSeek -> Stream.of(antiSeek.table());
+              case Step.Exists exists -> Stream.of(exists.table());
+              case Step.Count count -> Stream.of(count.table());
               default -> Stream.<Long>empty();
             })
         .collect(Collectors.toSet());

@@ -40,10 +40,7 @@ public final class HubDetector {
                   .toList();
           return Optional.of(
               new HubDetector(
-                  plan.layers(probe.table()).getFirst(),
-                  new KeyColumns(types, columns),
-                  route.hubs(),
-                  vectorRows));
+                  probe.table(), new KeyColumns(types, columns), route.hubs(), vectorRows));
         }
       }
     }

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
@@ -234,17 +233,14 @@ public final class OperatorChain {
     return switch (step) {
       case Step.Probe probe -> {
         List<Binding> needed = live(probe.bindings(), liveAfter);
-        yield UnionAllOperator.of(
-            lookups(probe.table(), probe.key(), input)
-                .<VectorOperator>map(search ->
-                    new IndexJoin(
-                        input,
-                        output,
-                        carried,
-                        search,
-                        needed,
-                        GroupOrder.narrowing(probe, needed, fragment, plan)))
-                .toList());
+        IndexLookup search = lookup(probe.table(), probe.key(), input);
+        yield new IndexJoin(
+            input,
+            output,
+            carried,
+            search,
+            needed,
+            GroupOrder.narrowing(probe, needed, fragment, plan));
       }
       case Step.Seek(long table, var key, Binding equal, var bindings) ->
           seek(
@@ -256,15 +252,13 @@ public final class OperatorChain {
       case Step.AntiSeek(long table, var key, Binding equal) ->
           seek(new Step.Seek(table, key, equal, List.of()), false, input, output, carried);
       case Step.ProbeOneOf oneOf -> probeOneOf(oneOf, input, output, carried, liveAfter);
-      case Step.Count count ->
-          count(lookups(count.table(), count.key(), input).toList(), input, count);
+      case Step.Count count -> count(lookup(count.table(), count.key(), input), input, count);
       case Step.Select select -> select(select, input);
       case Step.ProbeStore probe ->
           new StoreJoin(input, output, carried, probe, plan.stores().get(probe.store()));
       case Step.Range range ->
           new RangeOperator(input, output, carried, range, types.get(range.register()));
-      case Step.Exists exists ->
-          exists(lookups(exists.table(), exists.key(), input).toList(), input, exists);
+      case Step.Exists exists -> exists(lookup(exists.table(), exists.key(), input), input, exists);
       case Step.Compute compute ->
           calculation(input, compute.value(), input.register(compute.register()), false, liveAfter);
       case Step.Aggregate aggregate -> aggregation(aggregate, input, output, carried);
@@ -280,36 +274,22 @@ public final class OperatorChain {
 
   private VectorOperator seek(
       Step.Seek step, boolean joins, RowVector input, RowVector output, Set<Integer> carried) {
+    IndexLookup search = lookup(step.table(), step.key(), input);
     VectorOperator ordinary =
-        UnionAllOperator.of(
-            (joins ? plan.layers(step.table()) : List.of(step.table()))
-                .stream()
-                    .map(layer ->
-                        new IndexLookup(layer, step.key(), fragment.pipeline().registers(), input))
-                    .<VectorOperator>map(search -> {
-                      VectorOperator byHashing =
-                          new GroupHashJoin(
-                              input, output, carried, search, step.equal(), step.bindings(), joins);
-                      long[] wanted = input.register(step.equal().register());
-                      return joins
-                              && GroupOrder.isBy(step.equal().column(), plan.input(step.table()))
-                          ? new SeekOperator(
-                              input,
-                              step,
-                              byHashing,
-                              new IndexJoin(
-                                  input,
-                                  output,
-                                  carried,
-                                  search,
-                                  step.bindings(),
-                                  matches -> matches.keepEqual(wanted)))
-                          : byHashing;
-                    })
-                    .toList());
-    return window != null
-            && plan.layers(step.table()).size() == 1
-            && fragment.seeksScannedKey(step, plan)
+        new GroupHashJoin(input, output, carried, search, step.equal(), step.bindings(), joins);
+    if (joins && GroupOrder.isBy(step.equal().column(), plan.input(step.table()))) {
+      long[] wanted = input.register(step.equal().register());
+      IndexJoin bySearching =
+          new IndexJoin(
+              input,
+              output,
+              carried,
+              search,
+              step.bindings(),
+              matches -> matches.keepEqual(wanted));
+      ordinary = new SeekOperator(input, step, ordinary, bySearching);
+    }
+    return window != null && fragment.seeksScannedKey(step, plan)
         ? new WindowJoin(input, output, carried, window, step, joins, ordinary)
         : ordinary;
   }
@@ -387,30 +367,25 @@ public final class OperatorChain {
         vector, evaluator, result, isTest, fragment.pipeline().rule(), live);
   }
 
-  private Stream<IndexLookup> lookups(long table, List<Integer> key, RowVector input) {
-    return plan.layers(table).stream()
-        .map(layer -> new IndexLookup(layer, key, fragment.pipeline().registers(), input));
+  private IndexLookup lookup(long table, List<Integer> key, RowVector input) {
+    return new IndexLookup(table, key, fragment.pipeline().registers(), input);
   }
 
-  private static VectorOperator exists(
-      List<IndexLookup> searches, RowVector vector, Step.Exists step) {
+  private static VectorOperator exists(IndexLookup search, RowVector vector, Step.Exists step) {
     long[] result = vector.register(step.register());
     return (partition, _) -> {
       Arrays.fill(result, 0, vector.rows, 0);
-      for (IndexLookup search : searches) {
-        search.run(partition);
-        search.markFound(result);
-      }
+      search.run(partition);
+      search.markFound(result);
       return false;
     };
   }
 
-  private static VectorOperator count(
-      List<IndexLookup> searches, RowVector vector, Step.Count step) {
+  private static VectorOperator count(IndexLookup search, RowVector vector, Step.Count step) {
     long[] result = vector.register(step.register());
     return (partition, _) -> {
       Arrays.fill(result, 0, vector.rows, 0);
-      searches.forEach(search -> search.addGroupSizes(partition, result));
+      search.addGroupSizes(partition, result);
       return false;
     };
   }

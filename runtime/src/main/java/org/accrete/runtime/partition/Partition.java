@@ -142,7 +142,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
               scan,
               source.deferred(),
               ScanBounds.of(scan.bindings(), source.fragments().getFirst().steps()),
-              plan.layers(scan.table()).stream().flatMap(layer -> parts(layer).stream()).toList());
+              parts(scan.table()));
       case Source.Literal literal when number == 0 ->
           new LiteralRows(RowBlock.decode(literal.block(), symbols));
       case Source.Literal _ -> new LiteralRows(new RowBlock(List.of(), new long[0][], 0, symbols));

@@ -2,7 +2,6 @@ package org.accrete.runtime.harness;
 
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
@@ -112,8 +111,7 @@ final class SamplePlans {
         store("reversed", 2, Merge.COLLECT, new Seal.Cached(List.of(edge.id()))),
         List.of(pipeline(new Source.Scan(edge.id(), false, into(X, Y)), emit(Y, X))),
         StagePlan.Depth.SHALLOW,
-        StagePlan.Recovery.RECOMPUTE,
-        Map.of());
+        StagePlan.Recovery.RECOMPUTE);
   }
 
   /**
@@ -129,8 +127,7 @@ final class SamplePlans {
             pipeline(new Source.Scan(links.id(), false, into(Z, X, Y)), emit(X, Y)),
             pipeline(new Source.Fired(0, into(X, Y)), emit(X, Y))),
         StagePlan.Depth.SHALLOW,
-        StagePlan.Recovery.RECOMPUTE,
-        Map.of());
+        StagePlan.Recovery.RECOMPUTE);
   }
 
   private static List<Store> store(String name, int width, Merge merge, Seal.Role role) {

@@ -1,14 +1,14 @@
 package org.accrete.storage.download;
-import java.util.HashSet;
-import java.util.Set;
 
 import static org.accrete.storage.message.StorageIo.SECOND;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.accrete.core.table.Part;
 import org.accrete.storage.download.Download.Priority;
 import org.accrete.storage.manifest.ManifestView;
@@ -31,7 +31,7 @@ public final class DownloadScheduler {
   private final ManifestView view;
   private final Map<Part, List<Download>> byPart = new LinkedHashMap<>();
   private final Set<Long> loadingTables = new HashSet<>();
- private long repairPaidNanos;
+  private long repairPaidNanos;
   private int window;
 
   public DownloadScheduler(StorageIo io, ManifestView view) {
@@ -69,9 +69,11 @@ public final class DownloadScheduler {
   }
 
   public void advance() {
-    if (isIdle()) { loadingTables.clear(); }
- List<Download> all = all();
- all.sort(Comparator.comparing(Download::priority));
+    if (isIdle()) {
+      loadingTables.clear();
+    }
+    List<Download> all = all();
+    all.sort(Comparator.comparing(Download::priority));
     int repairs =
         all.stream()
             .filter(each -> each.priority() == Priority.REPAIR)
@@ -89,7 +91,10 @@ public final class DownloadScheduler {
       int free = WINDOW_CHUNKS + Math.min(repairs, RESERVED_REPAIR_CHUNKS) - window;
       if (download.priority() == Priority.REPAIR) {
         boolean isPaced = !loadingTables.contains(download.part().table());
- int affordable = !isPaced ? REPAIR_WINDOW_CHUNKS : (int) ((now - repairPaidNanos) / NANOS_PER_REPAIR_CHUNK);
+        int affordable =
+            !isPaced
+                ? REPAIR_WINDOW_CHUNKS
+                : (int) ((now - repairPaidNanos) / NANOS_PER_REPAIR_CHUNK);
         int shared = readerWaits ? 0 : Math.min(REPAIR_WINDOW_CHUNKS - repairs, free);
         int asked =
             download.advance(

@@ -55,18 +55,6 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
     return new InterpretedTable(table, merged);
   }
 
-  /** These rows together with those of an earlier index. */
-  InterpretedTable on(InterpretedTable base) {
-    List<Map<List<Value>, List<List<Value>>>> both = new ArrayList<>();
-    for (int partition = 0; partition < partitions.size(); partition++) {
-      List<List<Value>> rows = new ArrayList<>();
-      base.partitions.get(partition).values().forEach(rows::addAll);
-      partitions.get(partition).values().forEach(rows::addAll);
-      both.add(grouped(rows, table.key()));
-    }
-    return new InterpretedTable(table, both);
-  }
-
   static InterpretedTable seal(long id, Store store, Seal seal, List<List<List<Value>>> parts) {
     if (seal.reduction().isEmpty()) {
       return of(id, store.readTypes(), store.route(), seal.key(), parts).madeBy(seal.derivation());

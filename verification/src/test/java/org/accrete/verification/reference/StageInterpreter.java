@@ -63,8 +63,6 @@ final class StageInterpreter {
     this.random = random;
     tables = new HashMap<>();
     plan.inputs().forEach(input -> tables.put(input.id(), InterpretedTable.union(input, all)));
-    plan.bases()
-        .forEach((increment, base) -> tables.put(increment, table(increment).on(table(base))));
   }
 
   void run() {

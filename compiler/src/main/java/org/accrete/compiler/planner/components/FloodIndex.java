@@ -58,7 +58,6 @@ record FloodIndex(IndexCatalogue indexes, RelationStats links) {
   private Optional<Index> existing(RelationStats directed) {
     return indexes.available(directed).stream()
         .filter(index -> index.key().equals(key()) && index.columns().containsAll(columns()))
-        .filter(index -> index.base().isEmpty())
         .filter(index -> !(index.table().route() instanceof Route.Everywhere))
         .findFirst();
   }

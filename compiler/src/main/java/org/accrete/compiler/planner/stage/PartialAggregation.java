@@ -78,9 +78,7 @@ public final class PartialAggregation {
         continue;
       }
       Index index = scan.indexes().getFirst();
-      if (index.stats().rows() <= few
-          || !isRoutedByKey(index.table())
-          || index.base().isPresent()) {
+      if (index.stats().rows() <= few || !isRoutedByKey(index.table())) {
         continue;
       }
       PartialPlan plan = JoinOrder.cheapest(List.of(scan), accessPaths);

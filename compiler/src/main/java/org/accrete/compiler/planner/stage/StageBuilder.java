@@ -39,7 +39,6 @@ public final class StageBuilder {
 
   private final Map<Long, Table> inputs = new TreeMap<>();
   private final Map<Long, String> inputNames = new HashMap<>();
-  private final Map<Long, Long> bases = new TreeMap<>();
   private final List<Store> stores = new ArrayList<>();
   private final List<Double> expectedRows = new ArrayList<>();
   private final Set<Integer> shallowStores = new HashSet<>();
@@ -111,12 +110,6 @@ public final class StageBuilder {
 
   void read(Index index) {
     read(index.table(), index.stats().name());
-    index
-        .base()
-        .ifPresent(base -> {
-          read(base.table(), index.stats().name());
-          bases.put(index.table().id(), base.table().id());
-        });
   }
 
   public List<Source> scan(RelationStats stats, List<Binding> bindings) {
@@ -210,8 +203,7 @@ public final class StageBuilder {
             List.copyOf(stores),
             List.copyOf(pipelines),
             deepStores.isEmpty() ? StagePlan.Depth.SHALLOW : StagePlan.Depth.DEEP,
-            StagePlan.Recovery.RECOMPUTE,
-            new TreeMap<>(bases));
+            StagePlan.Recovery.RECOMPUTE);
     // State that lies beside an index is recomputed by one sweep, however deep the recursion is.
     return deepStores.stream().allMatch(store -> KeyedProbe.allowsSweep(plan, store))
         ? plan

@@ -16,7 +16,8 @@ import org.accrete.core.table.Statistics;
  * A table that holds some columns of a relation, routed and keyed so that it can be probed.
  *
  * @param columns for each of the table's columns, the relation's, or -1 if it has no such column
- * @param base if present, {@code table} has only the rows that were appended since this was built
+ * @param base if present, only the rows that were appended since this was built need indexing. Once
+ *     they have been, {@code table} is the union of both.
  */
 public record Index(RelationStats stats, List<Integer> columns, Table table, Optional<Base> base) {
   /** An index of the relation as it was before some appends, at that version. */
@@ -44,7 +45,8 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
   }
 
   Index builtAs(Table built) {
-    return new Index(stats, columns, built, base);
+    Table whole = base.map(earlier -> Table.union(List.of(earlier.table(), built))).orElse(built);
+    return new Index(stats, columns, whole, base);
   }
 
   /** One that has yet to be built. The key and the route name the relation's columns. */
