@@ -100,6 +100,16 @@ public final class Rows implements RowList, AutoCloseable {
     }
   }
 
+  /** Adds to one column of the rows named. The sums must not overflow. */
+  public void add(int column, int[] rows, long[] amounts, int count) {
+    long offset = offset(column);
+    for (int i = 0; i < count; i++) {
+      MemoryBlock page = page(rows[i]);
+      long at = start(rows[i]) + offset;
+      page.putLong(at, Math.addExact(page.getLong(at), amounts[i]));
+    }
+  }
+
   /** Forgets all but the first rows, and keeps the memory and what is in it. */
   public void truncate(int rows) {
     size = Math.min(size, rows);

@@ -95,8 +95,8 @@ public final class SliceAggregator implements AutoCloseable {
     /** Since the window last ended with a group. */
     long groupWork;
 
-    /** How many partial aggregates have been sent, or -1 while rows are still being read. */
-    int sent = -1;
+    /** If so, its partial aggregates are being sent. */
+ boolean complete;
 
     long end() {
       return Math.min(start + length, positionsOf(members.getLast()).size());
@@ -169,8 +169,7 @@ public final class SliceAggregator implements AutoCloseable {
             || positionsOf(current.members.getLast()).firstPending() != current.start)) {
       chains.forEach(OperatorChain::abandon);
       close();
-    } else if (current != null) {
-      current.sent = Math.min(current.sent, 0);
+    } else if (current != null && current.complete) { current.aggregates.beginReading();
     }
   }
 
@@ -179,14 +178,12 @@ public final class SliceAggregator implements AutoCloseable {
     int work = 0;
     while (work < budgetRows) {
       Progress current = slice == null ? begin(among) : slice;
-      if (current == null || (current.sent >= 0 && !outbox.hasCredit(0))) {
+      if (current == null || (current.complete && !outbox.hasCredit(0))) {
         break;
       }
       work +=
           1
-              + (current.sent < 0
-                  ? aggregate(current, budgetRows - work, among)
-                  : send(current, outbox));
+              + (current.complete ? send(current, outbox) : aggregate(current, budgetRows - work, among));
     }
     return work;
   }
@@ -244,7 +241,7 @@ public final class SliceAggregator implements AutoCloseable {
     current.windowRows = window.next();
     if (current.windowRows == 0 && !grow(current, among)) {
       unitable.removeAll(current.members);
-      current.sent = 0;
+      current.complete = true; current.aggregates.beginReading();
     }
     return current.windowRows;
   }
@@ -307,24 +304,22 @@ public final class SliceAggregator implements AutoCloseable {
   private int send(Progress current, Outbox outbox) {
     List<Partition> members = current.members;
     Partition last = members.getLast();
-    if (current.sent == current.aggregates.size()) {
+    long name =
+        members.size() == 1
+            ? Slice.ofRange(last.number(), current.start, current.length)
+            : Slice.ofPartitions(members.stream().map(Partition::number).toList(), partitions);
+    int count = current.aggregates.read(name, outgoing);
+    if (count == 0) {
       for (Partition member : members) {
         SlicePositions positions = positionsOf(member);
         positions.fired(member == last ? current.end() : positions.size(), outbox.generation());
       }
       fired += current.positions;
       close();
-      return 0;
-    }
-    long name =
-        members.size() == 1
-            ? Slice.ofRange(last.number(), current.start, current.length)
-            : Slice.ofPartitions(members.stream().map(Partition::number).toList(), partitions);
-    int count = current.aggregates.read(current.sent, name, outgoing);
-    outbox.restrictToRestored(current.onlyForRestored);
+      return 0; } outbox.restrictToRestored(current.onlyForRestored);
     outbox.send(accumulation.number(), outgoing, count, outbox.generation(), last.number());
     outbox.restrictToRestored(false);
-    current.sent += count;
+    
     return count;
   }
 

@@ -1,95 +1,93 @@
 package org.accrete.runtime.state;
 
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Optional;
-import org.accrete.core.memory.Rows;
-import org.accrete.core.plan.Reduction;
 import org.accrete.runtime.expression.ExactSum;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-
+import java.util.Optional;
+import org.accrete.core.plan.Reduction;
+import org.accrete.core.memory.RowList;
+import org.accrete.core.columns.SelectionVectors;
+import org.accrete.core.columns.Type;
 /**
  * The counts or exact sums of one {@link Slice}'s distinct rows, by group. They are read as the
- * rows of {@link Reduction.Phase#PARTIAL}. Without a reduction, it holds just the distinct rows.
+ * rows of {@link Reduction.Phase#PARTIAL}. Without a reduction, it gives just the distinct rows.
  */
 public final class PartialAggregates implements AutoCloseable {
-  private final @Nullable Reduction reduction;
+  private final boolean reduces;
   private final int groupColumns;
-  private final int width;
-
-  /** Each group's columns, and then its count. */
-  private final Rows groups;
-
-  private final RowHashIndex groupIndex;
   private final RecentRows recent;
-  private final int[] found;
   private final int[] fresh;
+  private final long[][] distinct;
+  private final GroupTotals counts;
+  private final @Nullable Limbs limbs;
 
-  /** Rows of (group's number, limb, amount). */
-  private final Rows limbs;
+  /** What is being read: the lists of counts, and then those of limbs. */
+  private final List<RowList> lists = new ArrayList<>();
 
-  private final RowHashIndex limbIndex;
-  private final long[][] additions;
-  private final int[] limbRows;
-  private final ExactSum.LimbSink addition = this::addToLimb;
-  private int additionCount;
-  private int summedGroup;
+  private int list;
+  private int row;
+
+  /** The totals of each group's {@link ExactSum}, by group and limb. */
+  private final class Limbs implements ExactSum.LimbSink {
+    final Type type;
+    final GroupTotals totals;
+    final long[][] additions = new long[groupColumns + 2][fresh.length];
+    long[][] source = {};
+    int sourceRow;
+    int size;
+
+    Limbs(Type type, ScratchBuffers scratch) {
+      this.type = type;
+      totals = new GroupTotals(groupColumns + 1, true, scratch);
+    }
+
+    void addLastColumn(long[][] columns, int count) {
+      source = columns;
+      for (sourceRow = 0; sourceRow < count; sourceRow++) {
+        ExactSum.split(type, columns[columns.length - 1][sourceRow], this);
+      }
+      totals.add(additions, size);
+      size = 0;
+    }
+
+    @Override
+    public void add(int limb, long amount) {
+      for (int column = 0; column < groupColumns; column++) {
+        additions[column][size] = source[column][sourceRow];
+      }
+      additions[groupColumns][size] = limb;
+      additions[groupColumns + 1][size] = amount;
+      if (++size == fresh.length) {
+        totals.add(additions, size);
+        size = 0;
+      }
+    }
+  }
 
   /** For rows of so many columns. */
   public PartialAggregates(Optional<Reduction> reduction, int width, ScratchBuffers scratch) {
-    this.reduction = reduction.orElse(null);
+    reduces = reduction.isPresent();
     groupColumns = reduction.map(Reduction::groupColumns).orElse(width);
-    this.width = width;
-    groups = new Rows(scratch.memory, groupColumns + (reduction.isPresent() ? 1 : 0));
-    groupIndex = new RowHashIndex(groups, groupColumns, scratch);
-    recent = new RecentRows(width - groupColumns, scratch);
-    found = new int[scratch.vectorRows];
+    recent = new RecentRows(width, scratch);
     fresh = new int[scratch.vectorRows];
-    limbs = new Rows(scratch.memory, 3);
-    limbIndex = new RowHashIndex(limbs, 2, scratch);
-    limbRows = new int[reduction.filter(Reduction::hasLimbs).isPresent() ? scratch.vectorRows : 0];
-    additions = new long[3][limbRows.length];
+    distinct = new long[width][scratch.vectorRows];
+    counts = new GroupTotals(groupColumns, false, scratch);
+    limbs = reduction.filter(Reduction::hasLimbs).map(sum -> new Limbs(sum.type(), scratch)).orElse(null);
   }
 
   /** Adds at most a vector of rows, but none that has come since {@link #forgetRows}. */
   public void add(long[][] columns, int count) {
-    groupIndex.findOrAdd(columns, count, found);
-    if (reduction == null) {
-      return;
+    int kept = reduces ? recent.add(columns, count, fresh) : count;
+    if (kept < count) {
+      SelectionVectors.gather(columns, fresh, kept, distinct);
     }
-    int distinct = recent.add(found, columns, count, fresh);
-    count(distinct);
-    if (reduction.hasLimbs()) {
-      for (int i = 0; i < distinct; i++) {
-        summedGroup = found[fresh[i]];
-        ExactSum.split(reduction.type(), columns[width - 1][fresh[i]], addition);
-      }
-      applyAdditions();
+    long[][] rows = kept < count ? distinct : columns;
+    counts.add(rows, kept);
+    if (limbs != null) {
+      limbs.addLastColumn(rows, kept);
     }
-  }
-
-  private void count(int distinct) {
-    int column = groupColumns;
-    for (int i = 0; i < distinct; i++) {
-      int group = found[fresh[i]];
-      groups.set(group, column, groups.get(group, column) + 1);
-    }
-  }
-
-  private void addToLimb(int limb, long amount) {
-    additions[0][additionCount] = summedGroup;
-    additions[1][additionCount] = limb;
-    additions[2][additionCount] = amount;
-    if (++additionCount == limbRows.length) {
-      applyAdditions();
-    }
-  }
-
-  private void applyAdditions() {
-    limbIndex.findOrAdd(additions, additionCount, limbRows);
-    for (int i = 0; i < additionCount; i++) {
-      limbs.set(limbRows[i], 2, Math.addExact(limbs.get(limbRows[i], 2), additions[2][i]));
-    }
-    additionCount = 0;
   }
 
   /** No row that has been added can come again. */
@@ -97,53 +95,51 @@ public final class PartialAggregates implements AutoCloseable {
     recent.clear();
   }
 
-  /** With the hash tables half full. */
   public long bytes() {
-    return groups.bytes() + limbs.bytes() + 2L * Integer.BYTES * size();
+    return counts.bytes() + (limbs == null ? 0 : limbs.totals.bytes());
+  }
+
+  /** Begins to read, from the first row. Nothing may be added afterwards. */
+  public void beginReading() {
+    if (lists.isEmpty()) {
+      lists.addAll(counts.finish());
+      lists.addAll(limbs == null ? List.of() : limbs.totals.finish());
+    }
+    list = 0;
+    row = 0;
   }
 
   /**
-   * How many rows there are to read. A limb that has come to 0 is among them, since it must
-   * supersede what smaller slices may have reported.
+   * Reads at most a vector, and says how many rows: 0 at the end. A limb that has come to 0 is
+   * among them, since it must supersede what smaller slices may have reported.
    */
-  public int size() {
-    return groups.size() + limbs.size();
-  }
-
-  /** Reads at most a vector of them, and says how many. */
-  public int read(int from, long slice, long[][] into) {
-    int limb = groupColumns;
-    long[] amounts = into[into.length - 1];
-    boolean counts = from < groups.size();
-    int count = Math.min(found.length, (counts ? groups.size() : size()) - from);
-    if (reduction == null) {
-      groups.read(from, count, into);
-      return count;
-    } else if (counts) {
-      Arrays.setAll(found, i -> from + i);
-      groups.read(limb, from, count, amounts);
-      Arrays.fill(into[limb], 0, count, ExactSum.COUNT);
-    } else {
-      int first = from - groups.size();
-      limbs.read(0, first, count, amounts);
-      Arrays.setAll(found, i -> (int) amounts[i]);
-
-      limbs.read(1, first, count, into[limb]);
-      limbs.read(2, first, count, amounts);
+  public int read(long slice, long[][] into) {
+    for (; list < lists.size() && row == lists.get(list).size(); row = 0) {
+      list++;
     }
-    for (int column = 0; column < groupColumns; column++) {
-      groups.gather(column, found, count, into[column]);
+    if (list == lists.size()) {
+      return 0;
     }
-    Arrays.fill(into[into.length - 2], 0, count, slice);
+    RowList totals = lists.get(list);
+    int count = Math.min(fresh.length, totals.size() - row);
+    if (reduces) {
+      Arrays.fill(into[groupColumns], 0, count, ExactSum.COUNT);
+      Arrays.fill(into[into.length - 2], 0, count, slice);
+      totals.read(totals.width() - 1, row, count, into[into.length - 1]);
+    }
+    for (int column = 0; column < totals.width() - 1; column++) {
+      totals.read(column, row, count, into[column]);
+    }
+    row += count;
     return count;
   }
 
   @Override
   public void close() {
-    groups.close();
-    groupIndex.close();
     recent.close();
-    limbs.close();
-    limbIndex.close();
+    counts.close();
+    if (limbs != null) {
+      limbs.totals.close();
+    }
   }
 }

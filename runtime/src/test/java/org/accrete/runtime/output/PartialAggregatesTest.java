@@ -121,8 +121,8 @@ class PartialAggregatesTest {
         aggregates.add(new long[][] {{row.group()}, {Values.ofFloat(row.value())}}, 1);
       }
       long[][] columns = new long[widthOf(reduction)][VECTOR_ROWS];
-      for (int from = 0, count; from < aggregates.size(); from += count) {
-        count = aggregates.read(from, slice, columns);
+      aggregates.beginReading();
+ for (int count; (count = aggregates.read(slice, columns)) > 0; ) {
         IntStream.range(0, count)
             .filter(_ -> arrives.getAsBoolean())
             .forEach(row ->

@@ -41,7 +41,7 @@ final class AggregateFlaws {
           new Flaw(
               "A_HALF_SENT_SLICE_IS_NOT_SENT_AGAIN",
               drill("UNITED_PARTITIONS_PART"),
-              edit("SliceAggregator", "current.sent = Math.min(current.sent, 0);", "")),
+              edit("SliceAggregator", "current != null && current.complete", "false")),
           new Flaw(
               "A_WINDOW_ENDS_WITHIN_A_KEY",
               drill("UNITED_PARTITIONS_PART"),
