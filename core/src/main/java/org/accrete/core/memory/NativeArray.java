@@ -79,19 +79,6 @@ public final class NativeArray implements AutoCloseable {
     return block.touch((long) Objects.checkIndex(index, longs) * Long.BYTES);
   }
 
-  /** Copies every {@code step}th long from {@code index} on. */
-  public void readEvery(int step, int index, int count, long[] values) {
-    long offset = offsetOf(index, count == 0 ? 0 : (count - 1) * step + 1);
-    block.getLongs(offset, (long) step * Long.BYTES, values, 0, count);
-  }
-
-  /** Sets the long at {@code indexes[i] + offset} to {@code values[i]}. */
-  public void scatter(int[] indexes, int offset, long[] values, int count) {
-    for (int i = 0; i < count; i++) {
-      set(indexes[i] + offset, values[i]);
-    }
-  }
-
   private long offsetOf(int index, int count) {
     return (long) Objects.checkFromIndexSize(index, count, longs) * Long.BYTES;
   }

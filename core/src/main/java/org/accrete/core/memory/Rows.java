@@ -100,6 +100,30 @@ public final class Rows implements RowList, AutoCloseable {
     }
   }
 
+  /**
+   * How many of {@code values[from..from + most)} equal a column of the rows from this one on. It
+   * may stop short, at the end of a page.
+   */
+  public int matchLength(int column, int firstRow, long[] values, int from, int most) {
+    MemoryBlock page = page(firstRow);
+    int limit = adjacentRows(firstRow, most);
+    long at = start(firstRow) + offset(column);
+    int length = 0;
+    while (length < limit && page.getLong(at + length * rowBytes) == values[from + length]) {
+      length++;
+    }
+    return length;
+  }
+
+  /** Begins to bring some rows into the cache. The result means nothing, but must be kept. */
+  public long touch(int firstRow, int most) {
+    return page(firstRow).touch(start(firstRow), adjacentRows(firstRow, most) * rowBytes);
+  }
+
+  private int adjacentRows(int firstRow, int most) {
+    return Math.min(most, Math.min(size - firstRow, leftInPage(firstRow)));
+  }
+
   /** Adds to one column of the rows named. The sums must not overflow. */
   public void add(int column, int[] rows, long[] amounts, int count) {
     long offset = offset(column);

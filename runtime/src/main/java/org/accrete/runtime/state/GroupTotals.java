@@ -1,174 +1,150 @@
 package org.accrete.runtime.state;
 
 import java.util.Arrays;
-import org.accrete.core.columns.Hashing;
 import org.accrete.core.table.KeyColumns;
-import java.util.List;
-import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.columns.SelectionVectors;
-import java.util.stream.Stream;
 /**
- * A total for each group, in hash tables that are each small enough for the processor's cache of
- * address translations. On a virtual machine a miss in that cache costs more than all the rest of a
- * row's work. So once the groups are many they are split into bins, and rows wait until there are
- * enough for one bin to be worth its turn.
+ * A total for each group, with the groups in order of their first arrival.
+ *
+ * <p>A scan may meet the same groups in the same order again: particles that stay together pass
+ * through the same haloes. So it looks up only some rows, and compares those that follow with the
+ * groups that follow, as LZ77 extends a match. That reads memory in order, where a lookup waits for
+ * it twice. It stops trying while the matches are short.
  */
 final class GroupTotals implements AutoCloseable {
-  
+  private static final int UNKNOWN = RowHashIndex.ABSENT;
 
-  private static final int VECTORS_PER_TURN = 4;
+  /** Matches start at one row in this many, so that their lookups are batched. */
+  private static final int ROWS_PER_START = 32;
 
-  private final ScratchBuffers scratch;
-  private final int width;
-  private final int binBits;
+  /** How often a match may start again from where the last one ended. */
+  private static final int RESTARTS = 1;
 
-  /** The rows that are being added: a group's columns, and then an amount. */
-  private final long[][] vector;
+  private static final int VECTORS_PER_TRIAL = 64;
+  private static final int TRIALS_SKIPPED = 16;
 
-  private final int[] places;
+  private static final int FOURFOLD_BITS = 24;
+
+ private final int width;
+  private final Rows totals;
+  private final RowHashIndex index;
+  private final long[][] keys;
+  private final int[] chosen;
+  private final int[] looked;
   private final int[] found;
+  private long rowsToSkip;
+  private int tried;
+  private int lookups;
 
-  /** For each bin in turn, room for the rows that wait. They have an amount only if it varies. */
-  private final NativeArray waiting;
+  /** Holds the result of reads that only warm the cache, so that they are not elided. */
+  @SuppressWarnings("unused")
+  private long touched;
 
-  private final int waitingWidth;
-  private final int[] waitingRows;
-  private final int turnRows;
-
-  /** The longs from one bin's waiting rows to the next's. */
-  private final int binLongs;
-
-  private List<Bin> bins;
-
-  private final class Bin implements AutoCloseable {
-    final Rows totals = new Rows(scratch.memory, width + 1);
-    final RowHashIndex index = new RowHashIndex(totals, width, scratch);
-
-    void add(long[][] groups, long[] amounts, int count) {
-      index.findOrAdd(groups, count, found);
-      totals.add(width, found, amounts, count);
-    }
-
-    @Override
-    public void close() {
-      totals.close();
-      index.close();
-    }
-  }
-
-  /** For groups of so many columns. Unless it is {@code weighted}, every amount is 1. */
-  GroupTotals(int width, boolean weighted, ScratchBuffers scratch) {
-    this.scratch = scratch;
+  /** For groups of so many columns. */
+  GroupTotals(int width, ScratchBuffers scratch) {
     this.width = width;
-    binBits = Math.max(1, KeyColumns.bitsFor(scratch.vectorRows) - 3);
-    vector = new long[width + 1][scratch.vectorRows];
-    Arrays.fill(vector[width], 1);
-    places = new int[scratch.vectorRows];
+    totals = new Rows(scratch.memory, width + 1);
+    index = new RowHashIndex(totals, width, scratch);
+    keys = new long[width][scratch.vectorRows];
+    chosen = new int[scratch.vectorRows];
+    looked = new int[scratch.vectorRows];
     found = new int[scratch.vectorRows];
-    waiting = new NativeArray(scratch.memory);
-    waitingWidth = weighted ? width + 1 : width;
-    waitingRows = new int[1 << binBits];
-    turnRows = VECTORS_PER_TURN * scratch.vectorRows;
-    // With an odd number of cache lines, the bins do not compete for the same sets of the cache.
-    binLongs = (turnRows + scratch.vectorRows) * waitingWidth | Long.BYTES;
-    bins = List.of(new Bin());
   }
 
-  /** Adds at most a vector of rows. If it is weighted, their amounts follow the group's columns. */
-  void add(long[][] columns, int count) {
-    if (bins.size() == 1) {
-      bins.getFirst().add(columns, waitingWidth > width ? columns[width] : vector[width], count);
-      if (bins.getFirst().totals.size() > waitingRows.length * turnRows / 2) {
-        split();
-      }
-      return;
+  /** Adds at most a vector of amounts, each to the group in the leading columns. */
+  void add(long[][] columns, long[] amounts, int count) {
+    // Growing inserts every group again, so until it is large the index grows fourfold.
+    int bits = KeyColumns.bitsFor(totals.size() + count + 1);
+    index.reserve(1 << Math.min(bits + bits % 2, FOURFOLD_BITS));
+    rowsToSkip -= count;
+    if (rowsToSkip > 0) {
+      index.findOrAdd(columns, count, found);
+    } else {
+      findByMatching(columns, count);
     }
-    chooseBins(columns, count);
-    boolean anyIsDue = reserve(count);
-    for (int column = 0; column < waitingWidth; column++) {
-      waiting.scatter(places, column, columns[column], count);
+    totals.add(width, found, amounts, count);
+  }
+
+  private void findByMatching(long[][] columns, int count) {
+    Arrays.fill(found, 0, count, UNKNOWN);
+    int starts = Math.ceilDiv(count, ROWS_PER_START);
+    for (int i = 0; i < starts; i++) {
+      chosen[i] = i * ROWS_PER_START;
     }
-    for (int bin = 0; anyIsDue && bin < bins.size(); bin++) {
-      if (waitingRows[bin] >= turnRows) {
-        takeTurn(bin);
-      }
+    for (int round = 0; round <= RESTARTS && starts > 0; round++) {
+      starts = matchFrom(starts, columns, count);
+    }
+    findTheRest(columns, count);
+    tried += count;
+    if (tried > VECTORS_PER_TRIAL * found.length) {
+      rowsToSkip = lookups > tried / 3 ? (long) TRIALS_SKIPPED * tried : 0;
+      tried = 0;
+      lookups = 0;
     }
   }
 
-  private void chooseBins(long[][] columns, int count) {
-    long[] hashes = scratch.hashes;
-    Arrays.fill(hashes, 0, count, Hashing.SEED);
+  /** Looks up the chosen rows and extends their matches. Chooses the rows at which those end early. */
+  private int matchFrom(int starts, long[][] columns, int count) {
+    SelectionVectors.gather(columns, chosen, starts, keys);
+    index.find(keys, starts, looked);
+    lookups += starts;
+    for (int i = 0; i < starts; i++) {
+      touched += looked[i] == UNKNOWN ? 0 : totals.touch(looked[i], ROWS_PER_START);
+    }
+    int ended = 0;
+    for (int i = 0; i < starts; i++) {
+      if (looked[i] != UNKNOWN) {
+        int from = chosen[i];
+        int most = Math.min(count - from, ROWS_PER_START - from % ROWS_PER_START);
+        int length = extend(looked[i], columns, from, most);
+        chosen[ended] = from + length;
+        ended += length < most ? 1 : 0;
+      }
+    }
+    return ended;
+  }
+
+  private int extend(int group, long[][] columns, int from, int most) {
+    int length = most;
     for (int column = 0; column < width; column++) {
-      Hashing.extendAll(hashes, columns[column], -1, count);
+      length = totals.matchLength(column, group, columns[column], from, length);
     }
+    length = Math.min(length, totals.size() - group);
+    for (int i = 0; i < length; i++) {
+      found[from + i] = group + i;
+    }
+    return length;
+  }
+
+  private void findTheRest(long[][] columns, int count) {
+    int rest = 0;
     for (int row = 0; row < count; row++) {
-      places[row] = (int) (hashes[row] >>> -binBits);
+      chosen[rest] = row;
+      rest += found[row] >>> 31;
+    }
+    SelectionVectors.gather(columns, chosen, rest, keys);
+    // No match could have spared a new group its lookup.
+    lookups += rest - index.findOrAdd(keys, rest, looked);
+    for (int i = 0; i < rest; i++) {
+      found[chosen[i]] = looked[i];
     }
   }
 
-  /** Turns each row's bin into its place there, and says whether some bin's turn has come. */
-  private boolean reserve(int count) {
-    int most = 0;
-    for (int row = 0; row < count; row++) {
-      int before = waitingRows[places[row]]++;
-      places[row] = places[row] * binLongs + before * waitingWidth;
-      most = Math.max(most, before);
-    }
-    return most + 1 >= turnRows;
+  /** Each group's columns, and then its total. */
+  RowList rows() {
+    return totals;
   }
 
-  private void takeTurn(int bin) {
-    for (int first = 0; first < waitingRows[bin]; first += found.length) {
-      int count = Math.min(found.length, waitingRows[bin] - first);
-      for (int column = 0; column < waitingWidth; column++) {
-        int start = bin * binLongs + first * waitingWidth + column;
-        waiting.readEvery(waitingWidth, start, count, vector[column]);
-      }
-      bins.get(bin).add(vector, vector[width], count);
-    }
-    waitingRows[bin] = 0;
-  }
-
-  private void split() {
-    try (Bin whole = bins.getFirst()) {
-      bins = Stream.generate(Bin::new).limit(waitingRows.length).toList();
-      waiting.reserve(Math.multiplyExact(bins.size(), binLongs));
-      long[][] block = new long[width + 1][found.length];
-      int[] order = new int[found.length];
-      int[] ends = new int[bins.size()];
-      for (int first = 0; first < whole.totals.size(); first += found.length) {
-        int count = Math.min(found.length, whole.totals.size() - first);
-        whole.totals.read(first, count, block);
-        chooseBins(block, count);
-        SelectionVectors.sort(places, count, order, ends);
-        for (int bin = 0, start = 0; bin < ends.length; start = ends[bin++]) {
-          int[] chosen = Arrays.copyOfRange(order, start, ends[bin]);
-          SelectionVectors.gather(block, chosen, chosen.length, vector);
-          bins.get(bin).add(vector, vector[width], chosen.length);
-        }
-      }
-    }
-  }
-
-  /** With the hash tables half full, and without the room for rows that wait. */
+  /** With the hash table a third full. */
   long bytes() {
-    return bins.stream().mapToLong(bin -> bin.totals.size() * (width + 2L) * Long.BYTES).sum();
-  }
-
-  /** Lists of each group's columns and its total. Nothing may be added afterwards. */
-  List<RowList> finish() {
-    for (int bin = 0; bin < bins.size(); bin++) {
-      takeTurn(bin);
-      bins.get(bin).index.close();
-    }
-    return bins.stream().<RowList>map(bin -> bin.totals).toList();
+    return totals.bytes() + 3L * Integer.BYTES * totals.size();
   }
 
   @Override
   public void close() {
-    bins.forEach(Bin::close);
-    waiting.close();
+    totals.close();
+    index.close();
   }
 }

@@ -23,11 +23,10 @@ public final class PartialAggregates implements AutoCloseable {
   private final GroupTotals counts;
   private final @Nullable Limbs limbs;
 
-  /** What is being read: the lists of counts, and then those of limbs. */
-  private final List<RowList> lists = new ArrayList<>();
+  private final long[] ones;
 
-  private int list;
-  private int row;
+/** How many rows have been read, first of the counts and then of the limbs. */
+ private int rowsRead;
 
   /** The totals of each group's {@link ExactSum}, by group and limb. */
   private final class Limbs implements ExactSum.LimbSink {
@@ -40,7 +39,7 @@ public final class PartialAggregates implements AutoCloseable {
 
     Limbs(Type type, ScratchBuffers scratch) {
       this.type = type;
-      totals = new GroupTotals(groupColumns + 1, true, scratch);
+      totals = new GroupTotals(groupColumns + 1, scratch);
     }
 
     void addLastColumn(long[][] columns, int count) {
@@ -48,7 +47,7 @@ public final class PartialAggregates implements AutoCloseable {
       for (sourceRow = 0; sourceRow < count; sourceRow++) {
         ExactSum.split(type, columns[columns.length - 1][sourceRow], this);
       }
-      totals.add(additions, size);
+      totals.add(additions, additions[groupColumns + 1], size);
       size = 0;
     }
 
@@ -60,7 +59,7 @@ public final class PartialAggregates implements AutoCloseable {
       additions[groupColumns][size] = limb;
       additions[groupColumns + 1][size] = amount;
       if (++size == fresh.length) {
-        totals.add(additions, size);
+        totals.add(additions, additions[groupColumns + 1], size);
         size = 0;
       }
     }
@@ -73,7 +72,9 @@ public final class PartialAggregates implements AutoCloseable {
     recent = new RecentRows(width, scratch);
     fresh = new int[scratch.vectorRows];
     distinct = new long[width][scratch.vectorRows];
-    counts = new GroupTotals(groupColumns, false, scratch);
+    counts = new GroupTotals(groupColumns, scratch);
+ ones = new long[scratch.vectorRows];
+ Arrays.fill(ones, 1);
     limbs = reduction.filter(Reduction::hasLimbs).map(sum -> new Limbs(sum.type(), scratch)).orElse(null);
   }
 
@@ -84,7 +85,7 @@ public final class PartialAggregates implements AutoCloseable {
       SelectionVectors.gather(columns, fresh, kept, distinct);
     }
     long[][] rows = kept < count ? distinct : columns;
-    counts.add(rows, kept);
+    counts.add(rows, ones, kept);
     if (limbs != null) {
       limbs.addLastColumn(rows, kept);
     }
@@ -99,28 +100,21 @@ public final class PartialAggregates implements AutoCloseable {
     return counts.bytes() + (limbs == null ? 0 : limbs.totals.bytes());
   }
 
-  /** Begins to read, from the first row. Nothing may be added afterwards. */
+  /** Begins to read, from the first row. */
   public void beginReading() {
-    if (lists.isEmpty()) {
-      lists.addAll(counts.finish());
-      lists.addAll(limbs == null ? List.of() : limbs.totals.finish());
-    }
-    list = 0;
-    row = 0;
-  }
+    rowsRead = 0; }
 
   /**
    * Reads at most a vector, and says how many rows: 0 at the end. A limb that has come to 0 is
    * among them, since it must supersede what smaller slices may have reported.
    */
   public int read(long slice, long[][] into) {
-    for (; list < lists.size() && row == lists.get(list).size(); row = 0) {
-      list++;
+    RowList totals = counts.rows();
+    int row = rowsRead;
+    if (row >= totals.size() && limbs != null) {
+      row -= totals.size();
+      totals = limbs.totals.rows();
     }
-    if (list == lists.size()) {
-      return 0;
-    }
-    RowList totals = lists.get(list);
     int count = Math.min(fresh.length, totals.size() - row);
     if (reduces) {
       Arrays.fill(into[groupColumns], 0, count, ExactSum.COUNT);
@@ -130,7 +124,7 @@ public final class PartialAggregates implements AutoCloseable {
     for (int column = 0; column < totals.width() - 1; column++) {
       totals.read(column, row, count, into[column]);
     }
-    row += count;
+    rowsRead += count;
     return count;
   }
 
