@@ -96,7 +96,7 @@ public final class SliceAggregator implements AutoCloseable {
     long groupWork;
 
     /** If so, its partial aggregates are being sent. */
- boolean complete;
+    boolean complete;
 
     long end() {
       return Math.min(start + length, positionsOf(members.getLast()).size());
@@ -169,7 +169,8 @@ public final class SliceAggregator implements AutoCloseable {
             || positionsOf(current.members.getLast()).firstPending() != current.start)) {
       chains.forEach(OperatorChain::abandon);
       close();
-    } else if (current != null && current.complete) { current.aggregates.beginReading();
+    } else if (current != null && current.complete) {
+      current.aggregates.beginReading();
     }
   }
 
@@ -183,7 +184,9 @@ public final class SliceAggregator implements AutoCloseable {
       }
       work +=
           1
-              + (current.complete ? send(current, outbox) : aggregate(current, budgetRows - work, among));
+              + (current.complete
+                  ? send(current, outbox)
+                  : aggregate(current, budgetRows - work, among));
     }
     return work;
   }
@@ -241,7 +244,8 @@ public final class SliceAggregator implements AutoCloseable {
     current.windowRows = window.next();
     if (current.windowRows == 0 && !grow(current, among)) {
       unitable.removeAll(current.members);
-      current.complete = true; current.aggregates.beginReading();
+      current.complete = true;
+      current.aggregates.beginReading();
     }
     return current.windowRows;
   }
@@ -316,10 +320,12 @@ public final class SliceAggregator implements AutoCloseable {
       }
       fired += current.positions;
       close();
-      return 0; } outbox.restrictToRestored(current.onlyForRestored);
+      return 0;
+    }
+    outbox.restrictToRestored(current.onlyForRestored);
     outbox.send(accumulation.number(), outgoing, count, outbox.generation(), last.number());
     outbox.restrictToRestored(false);
-    
+
     return count;
   }
 

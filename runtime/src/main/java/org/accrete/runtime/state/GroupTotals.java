@@ -1,10 +1,11 @@
 package org.accrete.runtime.state;
 
 import java.util.Arrays;
-import org.accrete.core.table.KeyColumns;
+import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
-import org.accrete.core.columns.SelectionVectors;
+import org.accrete.core.table.KeyColumns;
+
 /**
  * A total for each group, with the groups in order of their first arrival.
  *
@@ -27,7 +28,7 @@ final class GroupTotals implements AutoCloseable {
 
   private static final int FOURFOLD_BITS = 24;
 
- private final int width;
+  private final int width;
   private final Rows totals;
   private final RowHashIndex index;
   private final long[][] keys;
@@ -85,7 +86,9 @@ final class GroupTotals implements AutoCloseable {
     }
   }
 
-  /** Looks up the chosen rows and extends their matches. Chooses the rows at which those end early. */
+  /**
+   * Looks up the chosen rows and extends their matches. Chooses the rows at which those end early.
+   */
   private int matchFrom(int starts, long[][] columns, int count) {
     SelectionVectors.gather(columns, chosen, starts, keys);
     index.find(keys, starts, looked);

@@ -1,15 +1,14 @@
 package org.accrete.runtime.state;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import org.accrete.runtime.expression.ExactSum;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import org.accrete.core.plan.Reduction;
-import org.accrete.core.memory.RowList;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.Type;
+import org.accrete.core.memory.RowList;
+import org.accrete.core.plan.Reduction;
+import org.accrete.runtime.expression.ExactSum;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The counts or exact sums of one {@link Slice}'s distinct rows, by group. They are read as the
  * rows of {@link Reduction.Phase#PARTIAL}. Without a reduction, it gives just the distinct rows.
@@ -25,8 +24,8 @@ public final class PartialAggregates implements AutoCloseable {
 
   private final long[] ones;
 
-/** How many rows have been read, first of the counts and then of the limbs. */
- private int rowsRead;
+  /** How many rows have been read, first of the counts and then of the limbs. */
+  private int rowsRead;
 
   /** The totals of each group's {@link ExactSum}, by group and limb. */
   private final class Limbs implements ExactSum.LimbSink {
@@ -73,9 +72,13 @@ public final class PartialAggregates implements AutoCloseable {
     fresh = new int[scratch.vectorRows];
     distinct = new long[width][scratch.vectorRows];
     counts = new GroupTotals(groupColumns, scratch);
- ones = new long[scratch.vectorRows];
- Arrays.fill(ones, 1);
-    limbs = reduction.filter(Reduction::hasLimbs).map(sum -> new Limbs(sum.type(), scratch)).orElse(null);
+    ones = new long[scratch.vectorRows];
+    Arrays.fill(ones, 1);
+    limbs =
+        reduction
+            .filter(Reduction::hasLimbs)
+            .map(sum -> new Limbs(sum.type(), scratch))
+            .orElse(null);
   }
 
   /** Adds at most a vector of rows, but none that has come since {@link #forgetRows}. */
@@ -102,7 +105,8 @@ public final class PartialAggregates implements AutoCloseable {
 
   /** Begins to read, from the first row. */
   public void beginReading() {
-    rowsRead = 0; }
+    rowsRead = 0;
+  }
 
   /**
    * Reads at most a vector, and says how many rows: 0 at the end. A limb that has come to 0 is

@@ -1,15 +1,15 @@
 package org.accrete.runtime.state;
 
-import org.accrete.core.columns.SelectionVectors;
 import java.util.stream.Stream;
 import org.accrete.core.columns.SecretHash;
+import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.table.KeyColumns;
 
 /**
- * A set of rows that is emptied often, and so usually stays in the processor's cache. 
+ * A set of rows that is emptied often, and so usually stays in the processor's cache.
  *
  * <p>Rows are numbered on from one emptying to the next, and a slot with an old number is free. So
  * emptying costs nothing. A small set is kept so sparse that few rows need to be compared at all.
@@ -27,17 +27,19 @@ final class RecentRows implements AutoCloseable {
   /** The number of the first of the {@link #rows}. */
   private int first = 1;
 
-  
   RecentRows(int width, ScratchBuffers scratch) {
     this.width = width;
     this.scratch = scratch;
-    rows = Stream.generate(() -> new NativeArray(scratch.memory)).limit(width).toArray(NativeArray[]::new);
+    rows =
+        Stream.generate(() -> new NativeArray(scratch.memory))
+            .limit(width)
+            .toArray(NativeArray[]::new);
     slots = new NativeArray(scratch.memory);
-    
   }
 
   void clear() {
-    first += size; size = 0;
+    first += size;
+    size = 0;
     if (first > Rows.MAX_ROWS) {
       first = 1;
       slots.clearInts(mask + 1);
@@ -87,7 +89,9 @@ final class RecentRows implements AutoCloseable {
         return slot;
       }
       int column = 0;
-      while (column < width && vector[column][row] == (other < size ? rows[column].get(other) : vector[column][fresh[other - size]])) {
+      while (column < width
+          && vector[column][row]
+              == (other < size ? rows[column].get(other) : vector[column][fresh[other - size]])) {
         column++;
       }
       if (column == width) {
@@ -105,7 +109,8 @@ final class RecentRows implements AutoCloseable {
     slots.clearInts(mask + 1);
     for (int row = 0; row < size; row++) {
       long hash = SecretHash.SEED;
-      for (int column = 0; column < width; column++) { hash = SecretHash.extend(hash, rows[column].get(row));
+      for (int column = 0; column < width; column++) {
+        hash = SecretHash.extend(hash, rows[column].get(row));
       }
       int slot = (int) hash & mask;
       while (slots.getInt(slot) != 0) {

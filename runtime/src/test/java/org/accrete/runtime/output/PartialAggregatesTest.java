@@ -122,7 +122,7 @@ class PartialAggregatesTest {
       }
       long[][] columns = new long[widthOf(reduction)][VECTOR_ROWS];
       aggregates.beginReading();
- for (int count; (count = aggregates.read(slice, columns)) > 0; ) {
+      for (int count; (count = aggregates.read(slice, columns)) > 0; ) {
         IntStream.range(0, count)
             .filter(_ -> arrives.getAsBoolean())
             .forEach(row ->
