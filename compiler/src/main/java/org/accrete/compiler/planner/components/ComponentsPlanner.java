@@ -13,10 +13,7 @@ import org.accrete.compiler.planner.worklist.Worklist;
  * until what is left is small enough for {@link VertexElimination}.
  */
 final class ComponentsPlanner {
-  /**
-   * What a contraction leaves is few up to this many times {@code propagatedEdges}, or up to that
-   * for each partition.
-   */
+  /** Links so many times fewer than {@code propagatedEdges} need not even a spanning forest. */
   private static final int FEW_LINKS_TO_PROPAGATED = 64;
 
   /** A flood both ways is followed by another only if it left at most this share of the links. */
@@ -62,10 +59,7 @@ final class ComponentsPlanner {
 
   private void reduce(ComponentsProblem problem, RelationStats links, Level level) {
     long propagatedEdges = worklist.context().thresholds().propagatedEdges();
-    long fewLinks =
-        level.isFirst()
-            ? propagatedEdges
-            : propagatedEdges * Math.max(FEW_LINKS_TO_PROPAGATED, worklist.context().partitions());
+    long fewLinks = propagatedEdges * (level.isFirst() ? 1 : worklist.context().partitions());
     if (links.rows() <= propagatedEdges / FEW_LINKS_TO_PROPAGATED) {
       // Even as a path they take only a hundred hops.
       problem.propagate(worklist);

@@ -42,7 +42,9 @@ record FloodIndex(IndexCatalogue indexes, RelationStats links) {
 
   private double cost(RelationStats directed) {
     double vertices = links.distinct(key());
-    double centres = vertices - directed.mirrored().distinct(key());
+    double targets = directed.mirrored().distinct(key());
+    // A centre whose cell meets no other would be needed in any direction.
+    double centres = Math.min(vertices, (double) directed.rows()) - targets;
     double leaves = vertices - directed.distinct(key());
     return (existing(directed).isPresent() ? 1 : 2) * (double) directed.rows()
         + COST_PER_CENTRE * centres
