@@ -53,8 +53,6 @@ public final class DeltaScheduler {
   /** Each append to a relation is an input. Beyond this many, idle ones keep no vectors. */
   private static final int MOST_INPUTS_KEPT = 64;
 
-  private static final int ROWS_SKIPPED_PER_FACT = 16;
-
   private static final class SourceState {
     final int number;
     final List<PlanFragment> fragments;
@@ -166,7 +164,7 @@ public final class DeltaScheduler {
                 .map(detector -> new HotKeyDebouncer(detector, partitions.size(), clock))
                 .orElse(null);
         if (fragmentedPlan.firesWithoutKeys(fromStore.store())) {
-          queuesOf(number).forEach(FiringQueue::leaveOutKeys);
+          partitions.forEach(each -> each.firingSources().get(number).leaveOutKeys());
         }
         if (ComputedValues.feed(fragmentedPlan.plan(), fromStore.store())) {
           queuesOf(number).forEach(windowedQueues::add);
@@ -379,11 +377,12 @@ public final class DeltaScheduler {
     if (current.marked) {
       mark(current, FiringMarks.ENDED, Optional.empty());
     }
+    int effort = current.pending().effort();
     current.pending().fired(outbox.generation());
     fired += current.facts;
     long fitting = (long) current.facts * firingRows / (current.work + 1);
     current.source.limit = Math.clamp(fitting, 1, Math.min(vectorRows, 8 * current.source.limit));
     firing = null;
-    return Math.max(1, current.facts + current.pending().skipped() / ROWS_SKIPPED_PER_FACT);
+    return Math.max(1, current.facts + effort);
   }
 }

@@ -221,6 +221,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
    * From now on {@link #takenGroups} stands in for the keys. A fact that fires alone keeps its key,
    * by which {@link FiringMarks} know it.
    */
+  @Override
   public void leaveOutKeys() {
     firstColumn = facts.indexedKeys() > 0 ? facts.keyWidth() : 0;
   }

@@ -16,12 +16,30 @@ import org.accrete.core.plan.Store;
  * partition, so the invariant holds for all offers that a checkpoint covers. A partition that loses
  * a vertex may give it another cell. That fires like any new fact, and meets the old cell at the
  * vertex's neighbours.
+ *
+ * <p>Offers wait in a {@link HashOrderedBuffer} until there are enough for a pass over the index. A
+ * checkpoint begins by settling them all.
  */
 public final class FirstValueStore extends KeyedStore {
   private static final int RECENT_CONTACTS_PER_VECTOR_ROW = 4;
 
+  /**
+   * About how many passes a flood makes over a large index. More would leave fewer cells, but each
+   * pass would find fewer offers for a page, and send smaller messages.
+   */
+  private static final int PASSES = 256;
+
+  /** A pass has from this fraction of the wanted backlog to this multiple of it. */
+  private static final int PASS_SPREAD = 4;
+
+  /** How many offers and pending facts the flood aims to have here. */
+  final int wantedBacklog;
+
   final Optional<IndexKeys> index;
   private final RowList.Sink contacts;
+  private final HashOrderedBuffer offers;
+  private final PendingOffers pending;
+  private boolean expectsCentres;
 
   /** A direct-mapped cache of contacts, two longs each. Large cells meet over and over. */
   private long[] recent = {};
@@ -31,10 +49,46 @@ public final class FirstValueStore extends KeyedStore {
     super(types, types.size() - 1, null, true, index, scratch);
     this.index = index;
     this.contacts = contacts;
+    int keys = index.map(IndexKeys::count).orElse(0);
+    wantedBacklog = Math.max(keys / PASSES, (int) Math.ceil(Math.sqrt(keys)));
+    offers = new HashOrderedBuffer(types, facts.keyWidth(), scratch);
+    pending = new PendingOffers(this, offers, firingQueue);
   }
 
   @Override
   public void merge(long[][] columns, int count) {
+    offers.add(columns, count);
+    while (offers.size() > PASS_SPREAD * wantedBacklog) {
+      settleSomeOffers();
+    }
+  }
+
+  @Override
+  public PendingFacts pending() {
+    return pending;
+  }
+
+  @Override
+  public void beginCheckpoint() {
+    while (offers.size() > 0) {
+      settleSomeOffers();
+    }
+    super.beginCheckpoint();
+  }
+
+  /** While centres are left to begin, more offers are sure to come, and a few may wait for them. */
+  void setExpectsCentres(boolean expects) {
+    expectsCentres = expects;
+  }
+
+  boolean hasOffersDue() {
+    return offers.isInPass() || offers.size() > (expectsCentres ? wantedBacklog / PASS_SPREAD : 0);
+  }
+
+  /** Each offer gives its vertex a cell, makes a contact, or changes nothing. */
+  void settleSomeOffers() {
+    long[][] columns = scratch.columns(facts.width());
+    int count = offers.take(columns);
     int[] found = scratch.rows;
     int[] chosen = scratch.chosen;
     long[] offered = columns[facts.keyWidth()];
@@ -78,5 +132,11 @@ public final class FirstValueStore extends KeyedStore {
   /** Whether the index's key of this number is known to have a cell. */
   boolean hasCell(int key) {
     return key < facts.indexedKeys() && facts.exists(key);
+  }
+
+  @Override
+  public void close() {
+    offers.close();
+    super.close();
   }
 }

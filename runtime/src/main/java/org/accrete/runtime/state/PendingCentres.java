@@ -19,14 +19,13 @@ import org.jspecify.annotations.Nullable;
  * pending facts. A slow or paused worker piles facts up, and so holds back everyone's centres.
  */
 public final class PendingCentres implements PendingFacts {
-  /**
-   * The backlog that is aimed at, over the square root of the number of keys. Hops cost time in
-   * inverse proportion to the backlog, and what is left costs time in proportion to it.
-   */
-  private static final double BACKLOG_PER_ROOT = 1;
+  /** The share of the wanted backlog that a wave admits when a shortage begins. */
+  private static final double FIRST_ADMISSION = 0.25;
 
   /** How much more each wave admits while the shortage lasts, so that tiny cells take few waves. */
   private static final double GROWTH = 1.25;
+
+  private static final int KEYS_PASSED_PER_ROW = 16;
 
   /** Numbers that fit an int take less memory in the store. */
   private static final long FIRST_CELL = Integer.MIN_VALUE;
@@ -36,7 +35,7 @@ public final class PendingCentres implements PendingFacts {
   private final int partition;
   private final int partitions;
   private final int keys;
-  private final int wantedBacklog;
+  private final double firstAdmission;
 
   private int cursor;
   private int takenUpTo;
@@ -50,8 +49,8 @@ public final class PendingCentres implements PendingFacts {
     this.partition = Objects.checkIndex(partition, partitions);
     this.partitions = partitions;
     keys = cells.index.map(IndexKeys::count).orElse(0);
-    wantedBacklog = (int) Math.ceil(BACKLOG_PER_ROOT * Math.sqrt(keys));
-    nextAdmission = wantedBacklog;
+    firstAdmission = Math.ceil(Math.max(FIRST_ADMISSION * cells.wantedBacklog, Math.sqrt(keys)));
+    nextAdmission = firstAdmission;
   }
 
   /**
@@ -59,9 +58,9 @@ public final class PendingCentres implements PendingFacts {
    * partition is then short of its share, which is negative if it has more.
    */
   public long admit(boolean isShortOfWork) {
-    long shortfall = wantedBacklog - cells.pending().count() - (isDue() ? admitted : 0);
+    long shortfall = cells.wantedBacklog - cells.pending().count() - (isDue() ? admitted : 0);
     if (!isShortOfWork) {
-      nextAdmission = wantedBacklog;
+      nextAdmission = firstAdmission;
     } else if (admitted <= 0) {
       admitted = (int) nextAdmission;
       nextAdmission *= GROWTH;
@@ -71,7 +70,7 @@ public final class PendingCentres implements PendingFacts {
 
   @Override
   public long count() {
-    return keys - cursor;
+    return (long) keys - cursor;
   }
 
   @Override
@@ -117,8 +116,8 @@ public final class PendingCentres implements PendingFacts {
   }
 
   @Override
-  public int skipped() {
-    return takenUpTo - cursor - taken;
+  public int effort() {
+    return (takenUpTo - cursor) / KEYS_PASSED_PER_ROW;
   }
 
   @Override
@@ -131,6 +130,7 @@ public final class PendingCentres implements PendingFacts {
   public void fired(int generation) {
     admitted -= taken;
     cursor = takenUpTo;
+    cells.setExpectsCentres(cursor < keys);
     taken = 0;
   }
 
@@ -138,7 +138,7 @@ public final class PendingCentres implements PendingFacts {
   public long rewind(int point, int ahead) {
     cursor = 0;
     admitted = 0;
-    nextAdmission = wantedBacklog;
+    nextAdmission = firstAdmission;
     putBack();
     return 0;
   }

@@ -23,10 +23,13 @@ public interface PendingFacts {
   /** Copies up to {@code limit} of the best pending facts, and says how many. */
   int take(int limit, long[][] columns);
 
-  /** How many rows the last {@link #take} passed over, which is work too. */
-  default int skipped() {
+  /** What the last {@link #take} did besides copying facts, in rows. */
+  default int effort() {
     return 0;
   }
+
+  /** Allows {@link #takenGroups} to stand in for the keys. */
+  default void leaveOutKeys() {}
 
   /** Gives up the firing of the facts that were last taken. */
   void putBack();
