@@ -226,10 +226,7 @@ final class StageLifecycle {
         isGathered ? made.unrouted() : made,
         written.parts().stream().map(DurablePart::part).toList());
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, stage.query());
-    // A sealed preview was not merged with its snapshots, and may be behind them.
-    boolean isSealedPreview = seal.role() instanceof Seal.Preview && isSealed;
-    if (seal.role() instanceof Seal.Visible visible
-        && !(isSealedPreview && watermark.latest().containsKey(visible.relation()))) {
+    if (seal.role() instanceof Seal.Visible visible) {
       workingState.put(
           watermark.with(visible.relation(), new SnapshotWatermark.Latest(table, stage.id())));
     }

@@ -12,8 +12,6 @@ import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
-import org.accrete.control.state.RunningStage;
-import org.accrete.core.query.QueryState;
 import org.junit.jupiter.api.Test;
 
 class SnapshottingTest extends QueryScenario {
@@ -37,25 +35,6 @@ class SnapshottingTest extends QueryScenario {
     QueryResult last =
         cluster.ask(new LeaderRequest.TakeSnapshot(ADA, query), LeaderReply.Outputs.class).result();
     assertTrue(last.complete() && last.sequence() > second.sequence());
-  }
-
-  @Test
-  void aLaterPreviewBuildsOnTheSealedOneOrOnTheSnapshotThatWasShownOfIt() {
-    String components =
-        """
-        .decl edge(x: number, y: number) .input edge
-        .decl cc(x: number, min label: number) .output cc
-        cc(x, x), cc(y, y) :- edge(x, y).
-        cc(y, c) :- cc(x, c), (edge(x, y) ; edge(y, x)).
-        """;
-    for (boolean shownEarly : List.of(false, true)) {
-      long query = submit(ADA, request(components));
-      RunningStage uniting = outputStage(query);
-      long expected = shownEarly ? shownTable(snapshot(query, List.of())) : uniting.id();
-      seal(uniting);
-      assertFalse(snapshot(query, List.of(expected)).complete());
-      assertEquals(QueryState.COMPLETE, finish(query).state());
-    }
   }
 
   private static long shownTable(QueryResult result) {

@@ -42,12 +42,6 @@ public record Seal(
   public record Output(String relation, boolean isLast) implements Visible {}
 
   /**
-   * As {@link Temporary}, and each value that a key ever has is one that the output relation will
-   * better or keep. Snapshots show these until the relation is sealed.
-   */
-  public record Preview(String relation, Store.Merge merge) implements Visible {}
-
-  /**
    * Derived from data set tables alone: kept for all queries until one of those is dropped.
    *
    * @param survivesAppends it is still of use once rows have been appended to its relations

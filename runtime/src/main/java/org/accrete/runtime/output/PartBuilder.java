@@ -86,10 +86,7 @@ public record PartBuilder(RunContext context) {
   /** Merges the facts with the previous snapshot's, so the result is at least as good as either. */
   WrittenRun snapshot(
       Store store, RowCursor facts, List<TableFile> previous, Consumer<MemorySegment> output) {
-    Store.Merge merge =
-        store.seal().orElseThrow().role() instanceof Seal.Preview preview
-            ? preview.merge()
-            : store.merge().ofFacts();
+    Store.Merge merge = store.merge().ofFacts();
     ScratchBuffers scratch =
         new ScratchBuffers(context.memory(), context.symbols(), RowList.BLOCK_ROWS);
     try (StoreState merged = StoreState.of(merge, store.readTypes(), false, scratch)) {

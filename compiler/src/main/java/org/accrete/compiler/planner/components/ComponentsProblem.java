@@ -16,7 +16,6 @@ import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression.Register;
-import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store.Merge;
 
 /**
@@ -119,13 +118,6 @@ record ComponentsProblem(
             .orElse(
                 List.of(Goal.match(vertices, head.at(0)), new Goal.Define(head.at(1), head.at(0))));
     return clause(head, Lists.concat(seed, List.of(tests)));
-  }
-
-  /** How snapshots treat a table that gives vertices other vertices of their components. */
-  Seal.Role previewRole() {
-    return seeds.isEmpty() && labels.role() instanceof Seal.Output(String relation, _)
-        ? new Seal.Preview(relation, labels.merge())
-        : new Seal.Temporary();
   }
 
   /** Defines the labels by clauses that agree on each vertex, so that nothing needs merging. */

@@ -60,7 +60,8 @@ record ComponentsStageBuilder(
   /** Adds a store that is partitioned by its first column, and sealed with that as its key. */
   int store(Shape shape, Store.Merge merge, long rows) {
     List<Integer> key = keys.columns(FIRST);
-    Optional<Seal> seal = Optional.of(new Seal(shape.name(), key, shape.role(), Optional.empty()));
+    Optional<Seal> seal =
+        Optional.of(new Seal(shape.name(), key, new Seal.Temporary(), Optional.empty()));
     return stage.add(
         new Store(
             StageBuilder.displayName(shape.name()),
@@ -87,14 +88,10 @@ record ComponentsStageBuilder(
   }
 
   /** What a store is to become. */
-  record Shape(String name, List<Type> types, Seal.Role role) {
-    Shape as(Seal.Role newRole) {
-      return new Shape(name, types, newRole);
-    }
-  }
+  record Shape(String name, List<Type> types) {}
 
   Shape links(String name) {
-    return new Shape(name, List.of(vertexType, vertexType), new Seal.Temporary());
+    return new Shape(name, List.of(vertexType, vertexType));
   }
 
   /** The source must be one of this builder's. */

@@ -33,10 +33,7 @@ final class VertexElimination {
         name,
         () ->
             ComponentsStageBuilder.build(
-                worklist,
-                problem,
-                name,
-                plan -> eliminate(plan, plan.links(name).as(problem.previewRole()), links)));
+                worklist, problem, name, plan -> eliminate(plan, plan.links(name), links)));
     return name;
   }
 
