@@ -105,7 +105,13 @@ final class StageKindDrills {
         DrillPrograms.EDGES + rules, Map.of("edge", DrillPrograms.tree(random, 1_200, 400)), tries);
   }
 
-  /** Both runs load their own input, so they have the same stages. */
+  /** How many floods a graph needs depends on the schedule, so the stages cannot just be counted. */
+  private static long repeats(QueryReport query) {
+    return query.stages().size()
+        - query.stages().stream().filter(QueryReport.Stage::sealed).map(QueryReport.Stage::title).distinct().count();
+  }
+
+  /** Both runs load their own input, so they begin with the same stages. */
   private static Cost crashLate(DrillCluster cluster, Example job) {
     QueryReport undisturbed = cluster.finish(cluster.submit(job));
     List<QueryReport.Stage> stages = undisturbed.stages();
@@ -126,7 +132,7 @@ final class StageKindDrills {
 
     QueryReport ended = cluster.finish(query);
     double cost = waited - undisturbed.seconds();
-    cluster.assertAtMost("stages run again", ended.stages().size() - stages.size(), 0);
+    cluster.assertAtMost("stages run again", repeats(ended) - repeats(undisturbed), 0);
     cluster.assertAtMost("seconds that the crash cost", cost, MINUTE);
     return new Cost(
         cost, ended.recoveries().stream().mapToDouble(QueryReport.Recovery::lostSeconds).sum());

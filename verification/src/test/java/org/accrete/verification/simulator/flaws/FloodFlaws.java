@@ -26,6 +26,10 @@ final class FloodFlaws {
               drill("FAULTS_IN_FLOODS"),
               edit("PendingCentres", "cursor = 0;", "")),
           new Flaw(
+              "WAITING_OFFERS_ARE_NOT_CHECKPOINTED",
+              drill("FAULTS_IN_FLOODS"),
+              edit("FirstValueStore", "while (offers.size() > 0)", "while (offers.size() < 0)")),
+          new Flaw(
               "CENTRES_DO_NOT_WAIT",
               drill("FLOOD_AFTER_A_CRASH"),
               edit("StageCoordinator", "frontier().shortfall() >= 0", "frontier() != null")),
