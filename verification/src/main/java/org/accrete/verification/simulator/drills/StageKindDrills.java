@@ -105,10 +105,16 @@ final class StageKindDrills {
         DrillPrograms.EDGES + rules, Map.of("edge", DrillPrograms.tree(random, 1_200, 400)), tries);
   }
 
-  /** How many floods a graph needs depends on the schedule, so the stages cannot just be counted. */
+  /**
+   * How many floods a graph needs depends on the schedule, so the stages cannot just be counted.
+   */
   private static long repeats(QueryReport query) {
     return query.stages().size()
-        - query.stages().stream().filter(QueryReport.Stage::sealed).map(QueryReport.Stage::title).distinct().count();
+        - query.stages().stream()
+            .filter(QueryReport.Stage::sealed)
+            .map(QueryReport.Stage::title)
+            .distinct()
+            .count();
   }
 
   /** Both runs load their own input, so they begin with the same stages. */
