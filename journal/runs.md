@@ -70,7 +70,20 @@ These changes together gave 185; only the last was timed by itself.
 We also expected a verified copy in memory to stay worth having. After the changes above it took 220 ns, no less than the file, since the cost is in decoding. It was replaced by unpacking
 each column that is probed often into words. A probe of 30,000 keys then takes 30 ns, where the old copy took 44 and the packed file takes 139. With 8 million keys it takes 105, which is the cost of five misses.
 
-Interleaving the columns of narrow rows would save one read in five, and nothing for a probe that reads one column. It was not built.
+### At the density of a real node
+
+Sixteen runs of 9 million forest rows, 2.4 GB in all, probed in turn. To *fire* is to read a group's rows by its ordinal.
+
+| keys at a time | find | fire one column | fire two |
+| --- | --- | --- | --- |
+| 1,024, in pages of 4 KiB | 122 | 84 | 125 |
+| 1,024, in huge pages | 104 | 66 | 94 |
+| 64, in pages of 4 KiB | 135 | 97 | 146 |
+| 8, in pages of 4 KiB | 223 | 195 | 268 |
+
+A second layout, with a narrow row's key and values in one line, would fire with one read. One read alone takes 43 ns here, so it would save at most 40 ns for one column and 80 for two.
+On eight machines at `49617126` a fired edge cost about 1,750 ns, and waiting for these lines was 18% of the workers' samples. So it was not built: it would gain under 5% there, and perhaps 10% once the rest is halved.
+Larger batches and huge pages each gain as much. A table of guesses an eighth the size, meant to keep the directory in the cache, gained nothing that could be measured.
 
 ## Sorting and merging
 
@@ -96,6 +109,8 @@ Three of 25 random columns, 10 million rows, three times each. The disk reads 8 
 | a run of only those three | 256 MB | 142 to 156, and 270 before compiling | 69 to 86 |
 | each column in stretches of 2.6 MB | 938 MB | 416 to 447 | 68 to 80 |
 | **that, and the scan asks for its next 16 blocks** | 258 MB | 173 to 176 | 77 to 89 |
+
+In whole queries over cached files (`bin/benchmark --scenarios wide-rows --rows 10M`, eight pairs on one node), wide rows took 1.07 times as long as narrow ones, with a standard error of 0.05.
 
 ## Spilled memory, symbols and large runs
 

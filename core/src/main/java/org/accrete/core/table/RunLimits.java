@@ -42,7 +42,8 @@ public record RunLimits(int blockRows, int batchRows, int mergeWays, int runRows
   }
 
   int blockBits(int width) {
-    int rows = Math.clamp(BLOCK_VALUES / Math.max(1, width), 2, blockRows);
+    // With fewer rows than a vector has, the descriptors would outgrow the values.
+    int rows = Math.min(blockRows, Math.max(RowList.BLOCK_ROWS, BLOCK_VALUES / Math.max(1, width)));
     return Integer.numberOfTrailingZeros(Integer.highestOneBit(rows));
   }
 

@@ -193,7 +193,11 @@ public final class RunWriter implements RowList.Sink, AutoCloseable {
     }
     symbols.finish();
     ByteSink end = new ByteSink();
-    series.forEach(each -> Arrays.stream(each.finish()).forEach(end::putLong));
+    series.forEach(SeriesWriter::finish);
+    for (SeriesWriter each : series) {
+      each.descriptors().forEach(end::putLong);
+      write(end.take());
+    }
     new RunHeader(
             schema,
             ordered,
@@ -203,8 +207,7 @@ public final class RunWriter implements RowList.Sink, AutoCloseable {
             symbols.size(),
             extra(RunHeader.Extra.TEXT).size())
         .write(end);
-    byte[] bytes = end.take();
-    out.write(bytes, bytes.length);
+    write(end.take());
     Footer footer = out.finish();
     return new WrittenRun(
         Lines.fileBytes(footer.bodyBytes()),
@@ -213,6 +216,10 @@ public final class RunWriter implements RowList.Sink, AutoCloseable {
             ? Statistics.counted(rows)
             : collector.result(
                 series.stream().limit(schema.width()).map(SeriesWriter::bounds).toList()));
+  }
+
+  private void write(byte[] bytes) {
+    out.write(bytes, bytes.length);
   }
 
   private SeriesWriter extra(RunHeader.Extra which) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
@@ -86,13 +87,16 @@ final class SeriesWriter implements AutoCloseable {
     }
   }
 
-  /** Writes all that is left, and returns the blocks' descriptors. */
-  long[] finish() {
+  /** Writes all that is left. */
+  void finish() {
     if (filled > 0) {
       endBlock();
     }
     writeWaiting();
-    return Arrays.copyOf(descriptors, blocks * BlockDescriptor.WORDS);
+  }
+
+  LongStream descriptors() {
+    return Arrays.stream(descriptors, 0, blocks * BlockDescriptor.WORDS);
   }
 
   private void endBlock() {

@@ -152,6 +152,14 @@ class TableFileTest {
     assertEquals(3.0 / 25, (double) asked.get() / file.bytes(), 0.001);
   }
 
+  @Test
+  void thousandsOfConstantColumnsTakeLittleRoom() {
+    long[][] columns = new long[5000][];
+    Arrays.fill(columns, new long[2000]);
+    long bytes = TableImage.unordered(numbers(columns), memory).bytes().byteSize();
+    assertTrue(bytes < 100L * columns.length, bytes + " bytes");
+  }
+
   private TableFile index(long[]... columns) {
     return image(columns).open(symbols);
   }
