@@ -2,7 +2,7 @@
 
 **Outcome.** Every table is a [run](../docs/storage-format.md#runs): columnar, totally ordered, and written as a stream. Against the format before it, sealing
 a forest's index takes about a third of the time, a probe about half, and a scan a third. Sealing in spilled memory takes a thirteenth. A probe is still five dependent
-cache misses, and about twice as long as those alone.
+cache misses, and about twice as long as those alone. Sealing power-law keys is no quicker, and [whole queries gained little](#whole-queries) from the format by itself.
 
 ## The problem
 
@@ -32,6 +32,21 @@ A *seal* goes from unsorted rows to a finished file, with statistics and without
 | hub | 9.5 / 7.6 / 7.6 | 133 / 117 / 94 | 11 / 5.0 / 4.4 | 192 / 178 / 103 |
 
 The old seal kept its file in memory and the new one's output was discarded, which spares it a copy of 2 to 3 ns. The old seal did not order a key's rows.
+
+## Whole queries
+
+The commit before runs (`61e64634`) against `de51abb2`, in turns on a quiet 32-core EPYC: first runs over 100 million rows, on eight fresh nodes of two threads with TLS. Every answer was exact.
+
+| | before | with runs |
+| --- | --- | --- |
+| deep paths, seconds | 9.92, 8.99, 8.80 | 8.63, 8.35, 9.04 |
+| deep paths, bytes a row sent and written | 42 and 48 | 36 and 37 |
+| power-law shortest paths, seconds | 3.59, 3.57, 3.76 | 4.09, 3.64, 3.87 |
+| power-law shortest paths, ns of processor a row | 706, 707, 724 | 835, 764, 793 |
+
+We had expected a clear gain, and the power-law graph lost 8%. At that commit an index's rows were still binned and packed on arrival, and then copied to the new sorter; `1e2618f4` removed that pass, which we take for the cause but did not time by itself.
+Compiling is not the cause: in a fresh process the new seal reaches full speed sooner. Once compiled, both seals take about 100 ns a row of power-law keys, since ordering each key's rows costs what the rest saves.
+Its profile is flat, and a cheaper search for full buckets gained nothing. What runs are worth to a query comes from the plans that their order allows.
 
 ## Verifying
 
