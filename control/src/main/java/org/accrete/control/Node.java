@@ -230,6 +230,11 @@ public final class Node implements Network.Receiver {
     return dispatcher.isCrowded();
   }
 
+  /** If so, its workers keep their own packets few, and a budget would only lengthen each hop. */
+  public boolean runsOneStageOnFewNodes() {
+    return dispatcher.runsOneStageOnFewNodes();
+  }
+
   /** Why this node's folder keeps it out of the cluster, if it does. */
   public Optional<String> obstacle() {
     return obstacle;

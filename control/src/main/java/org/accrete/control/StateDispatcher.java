@@ -53,6 +53,7 @@ final class StateDispatcher {
   private volatile Manifest manifest = Manifest.UNKNOWN;
   private volatile List<Long> running = List.of();
   private volatile boolean crowded;
+  private volatile boolean oneStageOnFewNodes;
   private volatile Optional<ClusterPolicy> policy = Optional.empty();
   private List<ReplicaSet> replicaSet = List.of();
   private volatile Consumer<NodeId> departed = _ -> {};
@@ -108,6 +109,10 @@ final class StateDispatcher {
     return crowded;
   }
 
+  boolean runsOneStageOnFewNodes() {
+    return oneStageOnFewNodes;
+  }
+
   /** Whether the leader may be waiting for this node's next report. */
   boolean owesReport() {
     return admitted
@@ -154,6 +159,10 @@ final class StateDispatcher {
     }
     policy = Optional.of(state.policy());
     running = state.all(RunningStage.class).stream().map(RunningStage::query).toList();
+    oneStageOnFewNodes =
+        running.size() == 1
+            && ClusterSize.isSmall(next.live().size())
+            && !Boolean.getBoolean("limit");
     crowded = running.size() > 1 && !ClusterSize.isSmall(next.live().size());
     manifest = ordersBuilder.manifest(state, dispatchedVersion);
     usage.follow(state);

@@ -47,7 +47,7 @@ final class FrameDispatcher implements Network.Receiver, LinkListener {
 
   @Override
   public boolean limitsPackets() {
-    return node.isCrowded() || threads.workersAreBusy();
+    return node.isCrowded() || (!node.runsOneStageOnFewNodes() && threads.workersAreBusy());
   }
 
   @Override

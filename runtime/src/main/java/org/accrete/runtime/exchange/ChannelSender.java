@@ -193,6 +193,10 @@ final class ChannelSender implements AutoCloseable {
     }
   }
 
+  int bufferedRows() {
+    return size;
+  }
+
   void flush() {
     if (size == 0) {
       return;

@@ -51,6 +51,7 @@ final class FrameWriter {
   private long bytesSent;
   private long textBytesInStep;
   int hops;
+  long rowsWritten;
 
   /** The frames that it has started hold about {@code shareBytes} at most. */
   FrameWriter(
@@ -80,6 +81,7 @@ final class FrameWriter {
       int[] chosen,
       int count) {
     batchCounter.sent(generation);
+    rowsWritten += count;
     if (hasLongSymbols(channel)
         && (textBytesInStep > mostTextBytesPerStep || isDeferring(channel.level()))) {
       long[][] copy = new long[rows.length][count];

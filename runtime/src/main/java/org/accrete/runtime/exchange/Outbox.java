@@ -56,6 +56,8 @@ public final class Outbox implements RowSender, AutoCloseable {
   private boolean onlyForRestored;
   private int generation;
   private int senderCount;
+  private long rowsReceived;
+  private long rowsFlushed;
 
   /**
    * {@code beforeGrowth} hears roughly how much heap each sender beyond the usual few is about to
@@ -202,6 +204,7 @@ public final class Outbox implements RowSender, AutoCloseable {
   /** Counts a batch as received, once all its consequences are merged or buffered here. */
   public void consumed(Batch batch) {
     batchCounter.received(batch.generation());
+    rowsReceived += batch.rows();
 
     int level = channels.get(batch.channel()).level();
     int due = credits.consume(batch, level);
@@ -225,7 +228,22 @@ public final class Outbox implements RowSender, AutoCloseable {
         sender.flush();
       }
     }
+    rowsFlushed = frameWriter.rowsWritten;
     return frameWriter.flush();
+  }
+
+  /** How many rows it has taken since the last flush, apart from those that it has dropped. */
+  public long rowsSinceFlush() {
+    long rows = frameWriter.rowsWritten - rowsFlushed;
+    for (ChannelSender sender : senders) {
+      rows += sender == null ? 0 : sender.bufferedRows();
+    }
+    return rows;
+  }
+
+  /** After a flush, the sum over all workers is the number of rows in transit. */
+  public long rowsSentLessReceived() {
+    return frameWriter.rowsWritten - rowsReceived;
   }
 
   /** Rows that are still buffered are in no batch, so {@link #flush} before reading it. */

@@ -15,12 +15,19 @@ import org.accrete.runtime.port.StageOrder;
  * stage of one pass, such as an index build, sends its rows again only to the lost partitions, so
  * it bears a few faults while it is young. So does a deep recursion, whose survivors sweep their
  * facts once. Any other stage bears none.
+ *
+ * <p>A deep recursion may also wait longer, since its cost is known better. At worst one backup
+ * does all of the lost node's work again, and the sweep takes as long as the rules have so far.
+ * Merging, ordering and waiting for hops are not repeated.
  */
 final class CheckpointPolicy {
   /** In generations, as is the next. The state of a younger pass cannot be judged yet. */
   private static final int YOUNG_PASS = 80;
 
   private static final int YOUNG_STAGE = 200;
+
+  /** What recovery by a sweep may cost at worst. The rest is for noticing the loss. */
+  private static final int LONGEST_SWEEP = 450;
 
   /** Recomputing begins at the start each time, so a run of faults needs checkpoints. */
   private static final int MOST_RECOMPUTATIONS = 2;
@@ -30,7 +37,7 @@ final class CheckpointPolicy {
 
   private final RuntimeLimits limits;
   private final boolean isOnePass;
-  private final int mostRecomputations;
+  private final boolean sweeps;
   private final int nodes;
   private final long startNanos;
   private boolean checkpoints;
@@ -39,23 +46,28 @@ final class CheckpointPolicy {
   CheckpointPolicy(ClusterOrders orders, StagePlan plan, RuntimeLimits limits, long startNanos) {
     this.limits = limits;
     isOnePass = new FragmentedPlan(plan).isOnePass();
-    mostRecomputations =
-        isOnePass || plan.depth() == StagePlan.Depth.DEEP ? MOST_RECOMPUTATIONS : 0;
+    sweeps = plan.depth() == StagePlan.Depth.DEEP && !isOnePass;
     nodes = orders.members().size();
     this.startNanos = startNanos;
+  }
+
+  /** The stage began under another leader, and may have used up its time without checkpoints. */
+  void assumeUnknownAge() {
+    checkpoints |= sweeps;
   }
 
   boolean checkpoints() {
     return checkpoints;
   }
 
-  void observe(StageOrder order, long stateBytes, long nowNanos) {
+  /** {@code shareInRules} is the fraction of the workers' busy time that went on rules. */
+  void observe(StageOrder order, long stateBytes, double shareInRules, long nowNanos) {
     double age = (double) (nowNanos - startNanos) / limits.generationNanos();
     int recoveries = order.rewinds().size() - 1;
     double chunksPerNode = (double) stateBytes / nodes / limits.checkpointChunkBytes();
     checkpoints |=
-        age > YOUNG_STAGE
-            || recoveries > mostRecomputations
+        age > (sweeps ? LONGEST_SWEEP / (1 + shareInRules) : YOUNG_STAGE)
+            || recoveries > (isOnePass || sweeps ? MOST_RECOMPUTATIONS : 0)
             || (isOnePass && age > YOUNG_PASS && chunksPerNode < CHEAP_CHUNKS * age);
   }
 }

@@ -61,6 +61,7 @@ final class StageCoordinator {
   private long waves;
   private boolean admitsCentres;
   private int checkpointed = Rewind.NOTHING;
+  private long circulatingRows;
   private long effort = -1;
   private long effortNanos;
   private long observedNanos;
@@ -95,6 +96,9 @@ final class StageCoordinator {
     usageNanos = nowNanos;
     update(order, nowNanos);
     publish.accept(metrics.record(epoch, phase, WaveReport.NONE, 0));
+    if (!metrics.hasWatchedSince(order.rewinds().getFirst().epoch())) {
+      checkpointPolicy.assumeUnknownAge();
+    }
   }
 
   long epoch() {
@@ -139,6 +143,7 @@ final class StageCoordinator {
         window.horizon(),
         window.ordersByAge(),
         admitsCentres,
+        circulatingRows,
         snapshot,
         gather,
         metrics.usageForNextLeader(orders));
@@ -167,7 +172,8 @@ final class StageCoordinator {
       pacer.delay(nowNanos, SECOND_NANOS);
     } else if (complete) {
       settleSnapshot(wave, report, nowNanos);
-      checkpointPolicy.observe(order, report.workload().memoryBytes(), nowNanos);
+      checkpointPolicy.observe(
+          order, report.workload().memoryBytes(), metrics.shareInRules(), nowNanos);
       switch (phase) {
         case RECOVERING -> chooseRewind(report, nowNanos);
         case RUNNING -> watchForFixpoint(wave, report, nowNanos);
@@ -200,6 +206,7 @@ final class StageCoordinator {
         nowNanos - metrics.startNanos,
         nowNanos);
     checkpointed = report.workload().checkpointed();
+    circulatingRows = report.workload().circulatingRows();
     admitsCentres = report.workload().frontier().shortfall() >= 0;
     window.observe(report.workload().frontier(), nowNanos);
     if (window.binds() || termination.awaitsConfirmation() || generations.awaitsConfirmation()) {

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.PipelineStats;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageUsage;
 import org.accrete.runtime.progress.WaveReport.NodeUsage;
@@ -25,6 +26,7 @@ final class StageMetrics {
   private NodeUsage unclaimed;
 
   private long peakBytes;
+  private long firstEpoch = Long.MAX_VALUE;
   private boolean changed;
 
   /** Starts from the last leader's {@link #usageForNextLeader}. */
@@ -53,6 +55,7 @@ final class StageMetrics {
 
   StageProgress record(
       long epoch, StageProgress.Phase phase, WaveReport report, long generationNanos) {
+    firstEpoch = Math.min(firstEpoch, epoch);
     if (!report.usage().isEmpty()) {
       report.usage().forEach(this::note);
       changed = true;
@@ -84,6 +87,16 @@ final class StageMetrics {
         total.hubs(),
         workload.copyingPercent() / Math.max(1, workload.busyWorkers()),
         generationNanos);
+  }
+
+  boolean hasWatchedSince(long epoch) {
+    return firstEpoch <= epoch;
+  }
+
+  /** The fraction of the workers' busy time that went on rules; 1 while that is unknown. */
+  double shareInRules() {
+    long nanos = total.pipelines().stream().mapToLong(PipelineStats::nanos).sum();
+    return nanos == 0 ? 1 : Math.min(1, (double) nanos / (double) total.busyNanos());
   }
 
   /** A node that left and has joined again counts from nothing. */

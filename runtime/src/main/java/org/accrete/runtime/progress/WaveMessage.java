@@ -34,6 +34,7 @@ public sealed interface WaveMessage {
    *     DeltaSteppingWindow}
    * @param ordersByAge whether those stores must give up firing their best facts first
    * @param admitsCentres whether floods are short of pending facts, and so should begin more cells
+   * @param circulatingRows what the last wave counted, from which workers size their batches
    * @param snapshot the {@code firstTable} of the snapshot being taken, or {@link #NO_SNAPSHOT}
    * @param usageForNextLeader now and then, what nobody would report to the next leader if this one
    *     were lost
@@ -48,6 +49,7 @@ public sealed interface WaveMessage {
       long horizon,
       boolean ordersByAge,
       boolean admitsCentres,
+      long circulatingRows,
       long snapshot,
       Gather gather,
       Map<NodeId, WaveReport.NodeUsage> usageForNextLeader)

@@ -108,6 +108,7 @@ public record WaveReport(
    * @param paused firing is waiting for a checkpoint
    * @param checkpointed every partition's backups hold a checkpoint that covers this generation
    * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
+   * @param circulatingRows roughly how many are in transit, or due to fire in stores
    * @param holdsBatches some worker has batches that it cannot deal with yet
    * @param copyingPercent the time that busy workers are losing to checkpoints for new backups,
    *     summed
@@ -118,6 +119,7 @@ public record WaveReport(
       int checkpointed,
       long redoneEpoch,
       long pending,
+      long circulatingRows,
       long memoryBytes,
       List<Long> rowsByStore,
       FrontierStats frontier,
@@ -131,6 +133,7 @@ public record WaveReport(
           Math.min(checkpointed, other.checkpointed),
           Math.min(redoneEpoch, other.redoneEpoch),
           pending + other.pending,
+          circulatingRows + other.circulatingRows,
           memoryBytes + other.memoryBytes,
           add(rowsByStore, other.rowsByStore, Long::sum),
           frontier.plus(other.frontier),
@@ -231,6 +234,7 @@ public record WaveReport(
             false,
             Generation.EVERYTHING,
             Long.MAX_VALUE,
+            0,
             0,
             0,
             List.of(),

@@ -208,6 +208,15 @@ public final class DeltaScheduler {
     return pending;
   }
 
+  /** The pending facts of those stores that have any that may fire now. */
+  public long dueInStores() {
+    return stores.stream()
+        .flatMap(store -> partitions.stream().map(each -> each.firingSources().get(store.number)))
+        .filter(PendingFacts::isDue)
+        .mapToLong(PendingFacts::count)
+        .sum();
+  }
+
   /** Moves the horizon of the stores that have one. */
   public FrontierStats setHorizon(long horizon) {
     return windowedQueues.stream()

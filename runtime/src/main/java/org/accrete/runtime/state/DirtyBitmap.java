@@ -11,12 +11,25 @@ final class DirtyBitmap implements AutoCloseable {
   private int next;
   private int end;
 
+  /** Holds the result of reads that only warm the cache, so that they are not elided. */
+  @SuppressWarnings("unused")
+  private int touched;
+
   DirtyBitmap(Memory memory) {
     bits = new NativeArray(memory);
   }
 
   void reserve(int facts) {
     bits.reserve((facts >>> 6) + 1);
+  }
+
+  /** Overlaps the cache misses that marking these facts would meet. */
+  void prefetch(int[] facts, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += bits.touch(facts[i] >>> 6);
+    }
+    touched = sum;
   }
 
   void mark(int fact) {

@@ -92,7 +92,7 @@ final class KeyedFacts implements AutoCloseable {
    */
   int addIndexed(int[] facts, int count, int start) {
     makeRoom(count);
-    slots.prefetch(groupsOrZero(facts, count), count);
+    prefetch(facts, count);
     return slots.addAll(facts, count, scratch.chosen, start) - start;
   }
 
@@ -213,7 +213,11 @@ final class KeyedFacts implements AutoCloseable {
   /** Overlaps the cache misses of these facts' stamps, and of the values that lie beside them. */
   void prefetch(int[] facts, int count) {
     if (indexed > 0) {
-      slots.prefetch(groupsOrZero(facts, count), count);
+      int[] groups = groupsOrZero(facts, count);
+      slots.prefetch(groups, count);
+      if (tracksChanges && slots.isDense()) {
+        dirtySlots.prefetch(groups, count);
+      }
     } else {
       reserveSubset(count);
       for (int i = 0; i < count; i++) {

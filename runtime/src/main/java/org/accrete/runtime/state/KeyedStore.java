@@ -70,9 +70,10 @@ abstract non-sealed class KeyedStore implements StoreState {
     boolean indexed = changed[0] < facts.indexedKeys();
     out.putInt(indexed ? -count : count);
     if (indexed) {
+      facts.prefetch(changed, count);
       out.putInt(changed[0]);
       for (int i = 0; i < count; i++) {
-        scratch.values[i] = changed[i] - changed[Math.max(0, i - 1)];
+        scratch.values[i] = (long) changed[i] - changed[Math.max(0, i - 1)];
       }
       scratch.packValues(out, Type.NUMBER, count);
     }

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
-import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
@@ -35,6 +34,7 @@ import org.accrete.runtime.progress.termination.BatchCounter;
 import org.accrete.runtime.progress.termination.WorkerActivity;
 import org.accrete.runtime.recovery.ReplayProgress;
 import org.accrete.runtime.schedule.DeltaScheduler;
+import org.accrete.runtime.schedule.FlushPolicy;
 import org.accrete.runtime.schedule.SliceAggregator;
 import org.accrete.runtime.spill.SpillScheduler;
 import org.accrete.runtime.state.FrontierStats;
@@ -50,9 +50,6 @@ import org.jspecify.annotations.Nullable;
  * invariant true again by the rewind with which its successor begins.
  */
 final class EpochEvaluation implements AutoCloseable {
-  /** A busy worker flushes after this many steps, so that a thin channel is not kept waiting. */
-  private static final int STEPS_PER_FLUSH = 16;
-
   /** A generation that takes this many of the shortest to drain is overdue. */
   private static final int OVERDUE_GENERATIONS = 20;
 
@@ -83,8 +80,7 @@ final class EpochEvaluation implements AutoCloseable {
   private final ScratchBuffers scratch;
   private final WorkCounters counters;
 
-  private final int stepRows;
-  private final long budgetPerFlush;
+  private final FlushPolicy flushPolicy;
   private final ReplayProgress replay;
   private final long overdueNanos;
   private int draining = Rewind.NOTHING;
@@ -93,7 +89,6 @@ final class EpochEvaluation implements AutoCloseable {
   private boolean awaitsFlush;
   private boolean steppedSinceWave;
   private boolean waiting;
-  private long budgetSinceFlush;
 
   private final HeapBudget.Account heap;
   private long heapBytes;
@@ -122,8 +117,11 @@ final class EpochEvaluation implements AutoCloseable {
         assignment.fragmentedPlan.firesBestFirst()
             ? context.limits().forBestFirst(assignment.orders.members().size())
             : context.limits();
-    stepRows = limits.stepRows();
-    budgetPerFlush = (long) stepsPerFlush(assignment.orders.members().size()) * stepRows;
+    flushPolicy =
+        new FlushPolicy(
+            limits,
+            assignment.orders.members().size(),
+            (double) partitions.size() / assignment.orders.placement().size());
     overdueNanos = OVERDUE_GENERATIONS * limits.generationNanos();
     channels = assignment.fragmentedPlan.channels();
     inbox = assignment.inboxes.get(worker);
@@ -160,7 +158,7 @@ final class EpochEvaluation implements AutoCloseable {
             outbox,
             chains,
             limits.vectorRows(),
-            stepRows,
+            limits.stepRows(),
             limits.firingNanos(),
             context.scheduler()::nanos);
     assignment
@@ -182,16 +180,6 @@ final class EpochEvaluation implements AutoCloseable {
     ranUntilNanos = context.scheduler().nanos();
     outbox.enterGeneration(Generation.first(rewinds.size() - 1));
     deltaScheduler.setHorizon(Long.MIN_VALUE);
-  }
-
-  /**
-   * A flush is a packet to every node, so with more nodes it takes more work to pay for one. Waves
-   * flush too, which bounds the wait. With relays, links gather small writes by themselves.
-   */
-  private static int stepsPerFlush(int members) {
-
-    boolean manyLinks = ClusterSize.hasManyDirectLinks(members);
-    return STEPS_PER_FLUSH * (manyLinks ? members / 2 : 1);
   }
 
   private static RoutingTable routes(
@@ -217,7 +205,7 @@ final class EpochEvaluation implements AutoCloseable {
   }
 
   /** Handles about so many rows at most: waves and other queries get their turn even mid-hub. */
-  int step(int budgetRows, boolean mayFire) {
+  int step(int budgetRows, boolean mayFire, long nowNanos) {
     steppedSinceWave = true;
 
     countHops();
@@ -235,9 +223,7 @@ final class EpochEvaluation implements AutoCloseable {
     for (SliceAggregator aggregator : aggregators) {
       work += mayFire ? aggregator.run(budgetRows - work, spillScheduler.active(), outbox) : 0;
     }
-    budgetSinceFlush += budgetRows;
-    if (work == 0 || budgetSinceFlush >= budgetPerFlush) {
-      budgetSinceFlush = 0;
+    if (flushPolicy.isDue(budgetRows, work == 0, outbox.rowsSinceFlush(), nowNanos)) {
       work += outbox.flush();
     }
     work += paging;
@@ -245,6 +231,10 @@ final class EpochEvaluation implements AutoCloseable {
     counters.effort += work;
     counters.bytesSent += outbox.takeBytesSent();
     return work;
+  }
+
+  boolean holdsRows() {
+    return flushPolicy.holdsRows();
   }
 
   /** A batch adds a hop only if this worker had nothing else to do, so that its delay cost time. */
@@ -375,6 +365,7 @@ final class EpochEvaluation implements AutoCloseable {
     }
     overdue = wave.drained() < draining && nowNanos - drainingSinceNanos > overdueNanos;
     outbox.enterGeneration(wave.generation());
+    flushPolicy.onWave(wave.circulatingRows());
     // No consequence may hide in a buffer while the wave counts batches.
     outbox.flush();
     updateReplayProgress();
@@ -398,7 +389,9 @@ final class EpochEvaluation implements AutoCloseable {
         awaitsFlush
             || spillScheduler.isFull()
             || exchangeReaders.stream().anyMatch(reader -> reader.batch != null);
-    return new EvaluationStatus(pending(), replay.redoneEpoch(), frontier, holdsBatches);
+    long circulating = outbox.rowsSentLessReceived() + deltaScheduler.dueInStores();
+    return new EvaluationStatus(
+        pending(), circulating, replay.redoneEpoch(), frontier, holdsBatches);
   }
 
   /** Whether memory is so short that the partitions must be sealed one after another. */

@@ -117,6 +117,10 @@ final class StageTask implements AutoCloseable {
         && nowNanos - startedNanos < LIGHT_GENERATIONS * context.limits().generationNanos();
   }
 
+  boolean holdsRows() {
+    return evaluation != null && evaluation.holdsRows();
+  }
+
   int step(int budgetRows) {
     long startNanos = context.scheduler().nanos();
     int work =
@@ -222,7 +226,7 @@ final class StageTask implements AutoCloseable {
       // Waiting for a seal to end must not look like a lost message.
       counters.effort += owned.reopenForWaitingRows() ? 1 : 0;
     }
-    work += current.step(budgetRows, !lagging && !assignment.order.suspended());
+    work += current.step(budgetRows, !lagging && !assignment.order.suspended(), nowNanos);
     counters.copying.note(copyingWork, work, waitsForCopy);
     assignment.heap.check();
     return work;

@@ -91,6 +91,7 @@ final class WaveReporter {
                 .orElse(Generation.EVERYTHING),
             status.redoneEpoch(),
             status.pending(),
+            status.circulatingRows(),
             memoryBytes.getAsLong()
                 + partitions.stream().mapToLong(owned -> owned.partition.runBytes()).sum(),
             OwnedPartition.rowsByStore(partitions, assignment.order.plan()),

@@ -19,6 +19,7 @@ import org.accrete.runtime.progress.WaveMessage.Echo;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.WaveReport;
 import org.accrete.runtime.recovery.CheckpointMessage;
+import org.accrete.runtime.schedule.FlushPolicy;
 import org.accrete.runtime.schedule.LongQueryThrottle;
 
 /**
@@ -150,6 +151,8 @@ public final class Worker implements Agent {
   public long maxSleepNanos() {
     if (resting) {
       return Math.max(1, throttle.restNanos(context.scheduler().nanos()));
+    } else if (tasks.stream().anyMatch(scheduled -> scheduled.task.holdsRows())) {
+      return FlushPolicy.longestWaitNanos(context.limits());
     }
     return tasks.isEmpty() ? 1_000_000_000L : Agent.super.maxSleepNanos();
   }

@@ -8,8 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Store;
 import org.accrete.core.storage.Replicas;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.Rewind;
@@ -17,17 +22,23 @@ import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageOrder;
 import org.junit.jupiter.api.Test;
 
-/** A stage of one pass, on eight nodes. */
+/** A stage on eight nodes. */
 class CheckpointPolicyTest {
   private static final long SECOND = 1_000_000_000L;
   private static final long MUCH_STATE = 8L << 30;
 
   private static boolean checkpoints(int seconds, long bytes, int recoveries) {
+    return checkpoints(
+        new StagePlan("index", List.of(), List.of(), List.of()), seconds, bytes, recoveries, 1);
+  }
+
+  private static boolean checkpoints(
+      StagePlan plan, int seconds, long bytes, int recoveries, double shareInRules) {
     List<NodeId> nodes = IntStream.range(0, 8).mapToObj(node -> new NodeId("n:" + node)).toList();
     Replicas anywhere = new Replicas(nodes.getFirst(), List.of());
     ClusterOrders orders =
         new ClusterOrders(1, nodes.getFirst(), nodes, Collections.nCopies(48, anywhere), List.of());
-    StagePlan plan = new StagePlan("index", List.of(), List.of(), List.of());
+
     List<Rewind> rewinds = Collections.nCopies(1 + recoveries, Rewind.start(1));
 
     CheckpointPolicy policy = new CheckpointPolicy(orders, plan, RuntimeLimits.standard(), 0);
@@ -35,6 +46,7 @@ class CheckpointPolicyTest {
         new StageOrder(
             1, "", plan, Map.of(), 1, rewinds, 0, Optional.empty(), false, false, List.of()),
         bytes,
+        shareInRules,
         seconds * SECOND);
     return policy.checkpoints();
   }
@@ -52,6 +64,26 @@ class CheckpointPolicyTest {
   @Test
   void littleStateIsSavedSooner() {
     assertTrue(checkpoints(9, 1 << 20, 0));
+  }
+
+  @Test
+  void aDeepRecursionWaitsTheLongerTheCheaperItsRulesAre() {
+    Store store =
+        new Store(
+            "reach",
+            List.of(Type.NUMBER),
+            Store.Merge.SET,
+            new Route.Hashed(List.of(0)),
+            List.of(),
+            Optional.empty());
+    Pipeline rule = new Pipeline(0, List.of(), new Source.Fired(0, List.of()), List.of());
+    StagePlan plan = new StagePlan("reach", List.of(), List.of(store), List.of(rule));
+
+    assertFalse(checkpoints(plan, 35, MUCH_STATE, 0, 0.25));
+    assertTrue(checkpoints(plan, 37, MUCH_STATE, 0, 0.25));
+    assertTrue(checkpoints(plan, 23, MUCH_STATE, 0, 1));
+    assertFalse(checkpoints(plan, 19, MUCH_STATE, 2, 0.25));
+    assertTrue(checkpoints(plan, 1, MUCH_STATE, 3, 0.25));
   }
 
   @Test

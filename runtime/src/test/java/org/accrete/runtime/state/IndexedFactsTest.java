@@ -98,7 +98,7 @@ class IndexedFactsTest {
 
     long bytes = checkpoint(store, store(new NativeMemory(), Optional.of(index())));
 
-    assertEquals(INDEXED * INDEXED / VECTOR * (headersOfASection + VECTOR), bytes);
+    assertEquals((long) INDEXED * INDEXED / VECTOR * (headersOfASection + VECTOR), bytes);
   }
 
   @Test

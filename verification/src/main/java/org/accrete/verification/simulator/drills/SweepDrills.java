@@ -63,11 +63,27 @@ final class SweepDrills {
           even(y, d + w + x % 2) :- odd(x, d), edge(x, y, w).
           """);
 
+  /** Facts travel so quickly that workers often run out of them, and waves seldom flush them. */
+  private static final LatencyModel QUICK_FACTS =
+      new LatencyModel(
+          2 * MICROSECOND,
+          100,
+          MILLISECOND,
+          MILLISECOND,
+          2 * MILLISECOND,
+          500 * MICROSECOND,
+          MILLISECOND,
+          0);
+
   static final List<Drill> ALL =
       List.of(
           new Drill("SWEEPS", DrillSettings.slow(6).withVectorsOf(4), SweepDrills::amongFaults),
           new Drill("SWEEP_OF_A_DEEP_TREE", withHopsOf(25), SweepDrills::ofADeepTree),
           new Drill("CHECKPOINTS_BESIDE_AN_INDEX", DrillSettings.slow(5), SweepDrills::atAnyAge),
+          new Drill(
+              "PACKETS_OF_A_WIDE_FRONTIER",
+              DrillSettings.of(8).at(QUICK_FACTS),
+              SweepDrills::packetsOfAWideFrontier),
           new Drill("HOPS_OF_5_MS", withHopsOf(5), cluster -> overManyRoutes(cluster, 5, 140, 3)),
           new Drill(
               "HOPS_OF_25_MS", withHopsOf(25), cluster -> overManyRoutes(cluster, 25, 260, 1.5)));
@@ -131,6 +147,25 @@ final class SweepDrills {
         "percent of the time without a crash", 100 * ended.seconds() / calm.seconds(), 125);
     cluster.assertAtMost(
         "percent of the rows merged without a crash", 100.0 * merged(ended) / merged(calm), 140);
+  }
+
+  /**
+   * A thousand paths lie side by side. Rounds would take one packet on each link for each layer.
+   */
+  static void packetsOfAWideFrontier(DrillCluster cluster) {
+    int depth = 150;
+    int width = 1_000;
+    List<List<Value>> edges =
+        IntStream.rangeClosed(1, depth * width)
+            .mapToObj(to -> List.of(Value.of(Math.max(0, to - width)), Value.of(to), Value.of(1)))
+            .toList();
+    long query = cluster.submitClustered(distances(edges), "from");
+    long[] packets = {0};
+    cluster.network().watch(frame -> packets[0] += frame.traffic() == Traffic.FACTS ? 1 : 0);
+    cluster.finish(query);
+    int links = cluster.nodes().size() * (cluster.nodes().size() - 1);
+    cluster.assertAtMost(
+        "packets on a link for each layer", (double) packets[0] / links / depth, 3);
   }
 
   private static long merged(QueryReport report) {

@@ -30,7 +30,7 @@ final class WorkerFlaws {
               edit(
                   "EpochEvaluation",
                   "new WorkerActivity(pending() == 0,",
-                  "new WorkerActivity(pending() == 0 && budgetSinceFlush == 0,")),
+                  "new WorkerActivity(pending() == 0 && outbox.rowsSinceFlush() == 0,")),
           new Flaw(
               "OLD_EPOCHS_MESSAGES_COUNTED",
               drill("LATE_BATCHES"),
