@@ -159,10 +159,7 @@ final class StateDispatcher {
     }
     policy = Optional.of(state.policy());
     running = state.all(RunningStage.class).stream().map(RunningStage::query).toList();
-    oneStageOnFewNodes =
-        running.size() == 1
-            && ClusterSize.isSmall(next.live().size())
-            && !Boolean.getBoolean("limit");
+    oneStageOnFewNodes = running.size() == 1 && ClusterSize.isSmall(next.live().size());
     crowded = running.size() > 1 && !ClusterSize.isSmall(next.live().size());
     manifest = ordersBuilder.manifest(state, dispatchedVersion);
     usage.follow(state);

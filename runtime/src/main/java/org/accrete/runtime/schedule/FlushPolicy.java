@@ -18,7 +18,7 @@ public final class FlushPolicy {
   /** A busy worker flushes after this many steps, so that a thin channel is not kept waiting. */
   private static final int STEPS_PER_FLUSH = 16;
 
-  private static final double SHARE_HELD = Double.parseDouble(System.getProperty("held", "0.5"));
+  private static final double SHARE_HELD = 0.5;
   private static final int WAITS_PER_GENERATION = 50;
 
   private final long budgetPerFlush;

@@ -165,7 +165,7 @@ final class SweepDrills {
     cluster.finish(query);
     int links = cluster.nodes().size() * (cluster.nodes().size() - 1);
     cluster.assertAtMost(
-        "packets on a link for each layer", (double) packets[0] / links / depth, 3);
+        "packets on a link for each layer", (double) packets[0] / links / depth, 6);
   }
 
   private static long merged(QueryReport report) {

@@ -86,6 +86,22 @@ final class StateFlaws {
                   "aCheckpointDuringWhichTheFactsMoveStillHoldsAllThatCameBeforeIt"),
               edit("KeyedFacts", "dirtySlots.restartPass(slots.capacity());", "")),
           new Flaw(
+              "FACTS_IN_TRANSIT_ARE_ONLY_SWEPT",
+              drill("SWEEPS"),
+              edit("FiringQueue", "generation <= ahead ?", "generation < FIRING ?")),
+          new Flaw(
+              "A_SWEEP_GOES_TO_EVERY_PARTITION",
+              drill("SWEEP_OF_A_DEEP_TREE"),
+              edit("FiringQueue", "return takenBySweep;", "return false;")),
+          new Flaw(
+              "KEYS_THAT_A_RULE_READS_ARE_LEFT_OUT",
+              drill("SWEEPS"),
+              edit("FragmentedPlan", "&& !each.carriesAnyOf(keyWidth)", "")),
+          new Flaw(
+              "IDLE_WORKERS_FLUSH_AT_ONCE",
+              drill("PACKETS_OF_A_WIDE_FRONTIER"),
+              edit("FlushPolicy", "SHARE_HELD = 0.5", "SHARE_HELD = 0")),
+          new Flaw(
               "A_LATER_REWIND_ENDS_A_SWEEP",
               test("IndexedFactsTest", "aSweepThatWasCutShortGoesOnAfterARestoreAndALaterRewind"),
               edit("FiringQueue", "generation <= point", "stamp <= point")));

@@ -76,7 +76,7 @@ final class WorkerFlaws {
           new Flaw(
               "FLUSHES_AS_IF_NODES_WERE_FEW",
               drill("MANY_LINKS"),
-              edit("EpochEvaluation", "manyLinks ? members / 2 : 1", "1")),
+              edit("FlushPolicy", "? members / 2 : 1", "? 1 : 1")),
           new Flaw(
               "OVERDUE_ROWS_KEEP_THEIR_GENERATION",
               transcript("generation-overdue"),
