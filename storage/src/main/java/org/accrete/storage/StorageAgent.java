@@ -135,6 +135,11 @@ final class StorageAgent implements Agent {
       return;
     }
     repair.recheck(view.update(next));
+    // Files that were staged count as copies of input only once a check has fsynced them.
+    previous.staged().stream()
+        .filter(table -> !next.staged().contains(table) && next.irreplaceable().contains(table))
+        .flatMap(table -> next.committed().getOrDefault(table, List.of()).stream())
+        .forEach(local::markSuspect);
     if (!next.placement().equals(previous.placement())) {
       gc.placementChanged();
     }

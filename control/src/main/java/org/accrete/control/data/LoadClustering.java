@@ -26,7 +26,10 @@ import org.accrete.core.table.Part;
  * as it would for any part.
  */
 record LoadClustering(
-    WorkingState workingState, ReplicaTracker replicaTracker, Clusterings clusterings) {
+    WorkingState workingState,
+    ReplicaTracker replicaTracker,
+    Clusterings clusterings,
+    long unclusteredRows) {
   static void check(LoadRequest request) {
     for (String column : request.clusterBy()) {
       if (request.relations().stream().noneMatch(each -> each.columns().contains(column))) {
@@ -50,7 +53,7 @@ record LoadClustering(
                 column, request.relations().stream().map(DatasetManager::declaration).toList()));
   }
 
-  /** Starts the query, unless the load has no rows. Its tables must be final. */
+  /** Starts the query, unless the load has too few rows. Its tables must be final. */
   LoadEntry begin(LoadEntry load) {
     Catalogue state = workingState.state();
     LoadRequest request = load.request();
@@ -63,7 +66,10 @@ record LoadClustering(
     for (long blocks : load.tables()) {
       String relation = load.relationOf(blocks);
       Optional<DatasetEntry.StoredRelation> stored = Optional.ofNullable(existing.get(relation));
-      if (state.table(blocks).statistics().rows() > 0) {
+      // Staged blocks cannot be stored as they are.
+      boolean needsLayout =
+          request.repeatable() || stored.isPresent() || keys.containsKey(relation);
+      if (state.table(blocks).statistics().rows() > (needsLayout ? 0 : unclusteredRows)) {
         jobs.add(
             new ClusteringQueries.Job(
                 relation,

@@ -2,6 +2,7 @@ package org.accrete.control.data;
 
 import java.util.List;
 import java.util.Optional;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.LoadStatus;
@@ -51,7 +52,8 @@ public final class LoadManager {
       Rebalancer rebalancer,
       DatasetManager datasets,
       ClusteringQueries queries,
-      CatalogueGc catalogueGc) {
+      CatalogueGc catalogueGc,
+      PlannerThresholds thresholds) {
     this.workingState = workingState;
     this.state = workingState.state();
     this.replicaTracker = replicaTracker;
@@ -61,7 +63,10 @@ public final class LoadManager {
     recipes = new RestoredRecipes(workingState, datasets);
     clustering =
         new LoadClustering(
-            workingState, replicaTracker, new Clusterings(state, queries, catalogueGc));
+            workingState,
+            replicaTracker,
+            new Clusterings(state, queries, catalogueGc),
+            thresholds.unclusteredRows());
     registry = new LoadRegistry(workingState);
     blocks = new LoadBlocks(workingState, datasets, registry);
   }

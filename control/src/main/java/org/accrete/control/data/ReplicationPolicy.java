@@ -37,7 +37,9 @@ public final class ReplicationPolicy {
   /** Must be called after whatever may change a data set, and before that is committed. */
   public void step() {
     for (LoadEntry load : state.all(LoadEntry.class)) {
-      if (load.phase() == LoadEntry.Phase.CLOSING) {
+      if (load.phase() == LoadEntry.Phase.CLOSING && !load.replacesBlocks()) {
+        mark(load.tables());
+      } else if (load.phase() == LoadEntry.Phase.CLOSING) {
         state
             .find(RunningStage.class, load.query())
             .filter(stage -> !state.isIrreplaceable(stage.id()) && hasRoomAtOnce(stage))

@@ -71,7 +71,7 @@ public final class RewriteManager {
     this.replicaTracker = replicaTracker;
     this.datasets = datasets;
     clusterings = new Clusterings(state, queries, catalogueGc);
-    policy = new RewritePolicy(state, thresholds.largeRows());
+    policy = new RewritePolicy(state, thresholds);
     // What the owners had reported of these has gone with the last leader.
     state.all(Rewrite.class).stream()
         .filter(each -> each.isMerge() && !state.hasTable(each.id()))
@@ -180,7 +180,7 @@ public final class RewriteManager {
 
   private boolean isLarge(List<Long> segments) {
     return segments.stream().mapToLong(each -> state.table(each).statistics().rows()).sum()
-        > policy.largeRows();
+        > policy.thresholds().largeRows();
   }
 
   private boolean isAnyDiskFull() {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.core.plan.Derivation;
@@ -20,7 +21,7 @@ import org.accrete.core.plan.Table;
  * relation of n appends has about log n segments, and a row is merged about log n times. A relation
  * is merged whole only when it has stopped growing, which is judged by what the merge would cost.
  */
-record RewritePolicy(Catalogue state, long largeRows) {
+record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
   /** Fewer segments of like size are not worth a merge while more may come. */
   private static final int TIER = 4;
 
@@ -44,6 +45,13 @@ record RewritePolicy(Catalogue state, long largeRows) {
   /** From the first to the last segment that does not lie as the newest one with a layout does. */
   List<Table> toCluster(DatasetEntry.StoredRelation relation) {
     List<Table> segments = segmentsOf(relation);
+    Table first = segments.getFirst();
+    if (segments.size() == 1
+        && first.inRuns()
+        && relation.clusterBy().isEmpty()
+        && first.statistics().rows() <= thresholds.unclusteredRows()) {
+      return List.of();
+    }
     Optional<Table> model =
         segments.reversed().stream().filter(each -> hasItsKey(relation, each)).findFirst();
     List<Integer> misfits =
@@ -71,7 +79,8 @@ record RewritePolicy(Catalogue state, long largeRows) {
     } else if (idleMillis < quietMillis(laterRows)) {
       return List.of();
     }
-    return firstGroup(segments, laterRows > largeRows ? indexedVersions(relation) : List.of());
+    return firstGroup(
+        segments, laterRows > thresholds.largeRows() ? indexedVersions(relation) : List.of());
   }
 
   /** It grows with the square, or hourly appends would each have a huge relation merged whole. */

@@ -13,6 +13,7 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Rewrite;
+import org.accrete.core.columns.OffHeapSymbols;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * itself. For the control agent's thread.
  */
 public final class Compactor {
+  /** Further symbols go off the heap, so that no request or query is refused for them. */
+  private static final int HEAP_TO_SYMBOLS = 16;
+
   /** One partition of the table that a merge writes. */
   private record Job(long table, int partition, List<Part> runs) {}
 
@@ -131,9 +135,13 @@ public final class Compactor {
   }
 
   private CompletableFuture<LeaderRequest> merge(Job job, List<MemorySegment> files) {
+    OffHeapSymbols offHeap =
+        new OffHeapSymbols(resources.memory, resources.memory.pager().capacityBytes() / 2);
+    long mostHeapBytes = resources.heap.leasableBytes() / HEAP_TO_SYMBOLS;
     try (HeapBudget.Lease room = resources.heap.lease()) {
-      RunContext context =
-          new RunContext(resources.memory, new SymbolDictionary(room::grow), resources.limits);
+      SymbolDictionary symbols =
+          new SymbolDictionary(room::grow, more -> room.bytes() + more > mostHeapBytes, offHeap);
+      RunContext context = new RunContext(resources.memory, symbols, resources.limits);
       List<TableFile> runs = new ArrayList<>();
       files.forEach(
           file -> runs.add(TableFile.open(job.runs.get(runs.size()), file, context.symbols())));
@@ -158,6 +166,8 @@ public final class Compactor {
       LeaderRequest merged = new LeaderRequest.RecordMerge(job.table, parts, statistics);
       return CompletableFuture.allOf(stored.toArray(CompletableFuture<?>[]::new))
           .thenApply(_ -> merged);
+    } finally {
+      offHeap.close(Runnable::run);
     }
   }
 

@@ -92,7 +92,14 @@ public final class Leader {
     replication = new ReplicationPolicy(workingState, replicaTracker);
     catalogueGc = new CatalogueGc(workingState);
     loads =
-        new LoadManager(workingState, replicaTracker, rebalancer, datasets, queries, catalogueGc);
+        new LoadManager(
+            workingState,
+            replicaTracker,
+            rebalancer,
+            datasets,
+            queries,
+            catalogueGc,
+            context.thresholds());
     rewrites =
         new RewriteManager(
             workingState, replicaTracker, datasets, queries, catalogueGc, context.thresholds());

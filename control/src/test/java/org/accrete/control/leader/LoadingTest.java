@@ -70,6 +70,18 @@ class LoadingTest {
   }
 
   @Test
+  void aTinyUploadStaysInItsOneFile() {
+    LoadRequest request = new LoadRequest("tiny", "sky", List.of(LeaderFixture.EDGE), false);
+    long load =
+        cluster.ask(new LeaderRequest.BeginLoad(ADA, request), LeaderReply.Begun.class).load();
+    cluster.putBlock(load, 0, 1024);
+    commit(load, 1);
+    cluster.pass(10_000);
+    assertEquals(List.of(load), cluster.segmentsOf("sky"));
+    assertTrue(cluster.state().isIrreplaceable(load));
+  }
+
+  @Test
   void aLoadWithABlockMissingIsNotCommitted() {
     long load = cluster.beginLoad("sky", false);
     cluster.putBlock(load, 0, 100);

@@ -53,6 +53,20 @@ public record StagePlan(
     return new StagePlan(title, inputs, stores, pipelines, depth, other);
   }
 
+  /** Whether it only moves tables' rows to their partitions, as an index build does. */
+  public boolean onlyRepartitions() {
+    return pipelines.stream()
+            .allMatch(each ->
+                each.source() instanceof Source.Scan
+                    && each.steps().stream().allMatch(Step.Emit.class::isInstance))
+        && stores.stream()
+            .allMatch(store ->
+                store
+                    .seal()
+                    .filter(seal -> seal.derivation() instanceof Derivation.ByIndexing)
+                    .isPresent());
+  }
+
   public boolean recursive() {
     return pipelines.stream().anyMatch(pipeline -> pipeline.source() instanceof Source.Fired);
   }

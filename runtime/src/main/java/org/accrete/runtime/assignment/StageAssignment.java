@@ -72,7 +72,8 @@ public final class StageAssignment {
 
     stageSymbols =
         before == null || (before.epoch() != orders.epoch() && before.stageSymbols.isDamaged())
-            ? new StageSymbols(heapBudget, order.analyst(), memory, orders.members().size())
+            ? new StageSymbols(
+                heapBudget, order.analyst(), memory, orders.members().size(), order.plan())
             : before.stageSymbols;
     heap = stageSymbols.heap;
     symbols = stageSymbols.dictionary;

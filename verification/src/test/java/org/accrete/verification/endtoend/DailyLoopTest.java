@@ -55,8 +55,8 @@ class DailyLoopTest {
   }
 
   @Test
-  void aPreviewCountsTheRowsThatItCouldShow() throws Exception {
-    shell.write("twice/n.facts", "1\n1\n2\n3\n");
+  void aPreviewThatShowsDuplicatesCountsThem() throws Exception {
+    shell.write("twice/n.facts", "1\n1\n2\n");
     shell.json("load twice -e \".decl n(x: number) .input n\" -F twice");
     String shown = shell.run("preview n --dataset twice -n 2").expect(0).out();
     assertTrue(shown.contains("2 of 3 rows"), shown);

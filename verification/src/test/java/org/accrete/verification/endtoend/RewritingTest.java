@@ -73,6 +73,21 @@ class RewritingTest {
         shell.json("datasets").findValues("clustered_by").toString());
   }
 
+  @Test
+  void symbolsThatOutgrowTheHeapAreClusteredAndMerged() throws Exception {
+    shell.json("cluster start --dir cluster --nodes 1 --threads 2 --memory 512M");
+    for (String options : List.of("", "--append")) {
+      shell
+          .script("seq 1000000 | sed 's/.*/&\tthe rather long name of galaxy &/' >name.facts")
+          .expect(0);
+      shell.json(
+          "load sky -e \".decl name(id: number, text: symbol) .input name\" -F . " + options);
+    }
+    JsonNode merged = shell.until("datasets", now -> now.findValue("segments").asInt() == 1);
+    assertEquals("[\"id\"]", merged.findValue("clustered_by").toString());
+    assertEquals(1_000_000, merged.findValue("rows").asInt());
+  }
+
   private void load(int first, String options) throws Exception {
     shell.write(
         "link.facts",

@@ -92,6 +92,14 @@ public record PlannerThresholds(
         recursionRows);
   }
 
+  /**
+   * A new relation of no more rows is stored as it came. Clustering would make a file of it in
+   * every partition, and queries copy it to all partitions anyway.
+   */
+  public long unclusteredRows() {
+    return broadcastRows >> 7;
+  }
+
   /** What a pass that usually requires this ratio of the data requires here. */
   public long requiredRatio(long usual) {
     return Math.min(usual, maxRequiredRatio);
