@@ -18,9 +18,10 @@ const boundTokens = new Map();
 let ownPid;
 
 export class Refusal extends Error {
-  constructor(status, { message, diagnostics = [] }) {
+  constructor(status, { kind, message, diagnostics = [] }) {
     super(message);
     this.status = status;
+    this.kind = kind;
     this.diagnostics = diagnostics;
   }
 }
@@ -93,6 +94,7 @@ async function call(method, path, body, silence) {
       else if (error instanceof Refusal) reason = error.message;
       origins.delete(origin);
       origins.add(origin);
+      if (error.kind === "no_quorum") break;
     }
   }
   const message = `The cluster cannot answer now: ${reason}.`;

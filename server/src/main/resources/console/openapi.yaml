@@ -23,6 +23,12 @@ paths:
       responses: &cluster
         "200": {description: The cluster, content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}}
         default: &problem {$ref: "#/components/responses/ErrorResponse"}
+  /api/v1/readiness:
+    get:
+      summary: Whether this node reaches a leader and is not sick. If not it answers 503
+      responses:
+        "200": {description: It is worth sending work here}
+        default: *problem
   /api/v1/nodes/{node}/drain:
     parameters: [{name: node, in: path, required: true, schema: &string {type: string}}]
     get:
@@ -509,7 +515,7 @@ components:
           schema:
             type: object
             properties:
-              kind: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, precondition_failed, precondition_required, failed, unavailable, stalled]}
+              kind: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, precondition_failed, precondition_required, failed, unavailable, stalled, no_quorum]}
               message: *string
               diagnostics: *diagnostics
   schemas:
@@ -576,6 +582,7 @@ components:
               stale_reason: {type: [string, "null"]}
               clustered_by: {type: array, items: {type: string}, description: The columns by which it is its own index. It is empty while the relation waits to be clustered}
               segments: {type: integer, description: How many tables hold it. An append adds one and compaction merges them}
+              lost: {type: boolean, description: Whether a part of it is on no node that is up}
         indexes: *integer
         index_bytes: *integer
         simulation: *simulation
@@ -600,6 +607,7 @@ components:
         coordinators: *integer
         coordinators_voting: *integer
         warnings: {type: array, items: *string}
+        lost: {type: array, description: Relations of which a part is on no node that is up, items: {type: object, properties: {dataset: *string, relation: *string}}}
         redundancy_warning: {type: [string, "null"], description: Why the loss of some one host would be too much}
         nodes:
           type: array
@@ -619,6 +627,8 @@ components:
               partitions: *integer
               owned: {type: array, items: *integer}
               held: *integer
+              sick: {enum: [processor, disk, link, null]}
+              sick_reason: {type: [string, "null"]}
     Submission:
       type: object
       required: [program]

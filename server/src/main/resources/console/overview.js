@@ -45,10 +45,13 @@ export function overviewPage() {
 export function health(cluster) {
   const up = cluster.nodes.filter((node) => node.state === "up").length;
   const all = cluster.nodes.length;
+  const sick = cluster.nodes.filter((node) => node.sick).length;
   return [
     badge(up === all ? "up" : "joining", `${up} of ${several(all, "node")} up`),
     !cluster.redundant && badge("joining", "no redundancy"),
     cluster.degraded && badge("down", "degraded"),
+    cluster.lost.length > 0 && badge("down", "data lost"),
+    sick > 0 && badge("down", `${several(sick, "node")} sick`),
     cluster.coordinators_voting < cluster.coordinators &&
       badge("joining", `${cluster.coordinators_voting} of ${cluster.coordinators} coordinators voting`),
     cluster.under_replicated > 0 &&
@@ -65,9 +68,10 @@ function tile(node) {
   return h(
     "div",
     { class: `node ${node.state}` },
-    h("div.row", h("strong.grow", node.id), badge(node.state)),
+    h("div.row", h("strong.grow", node.id), node.sick ? badge("down", "sick") : badge(node.state)),
     h("div.quiet", `${node.host} · ${role}${node.draining ? " · draining" : ""}`),
     h("div.quiet", `${several(node.threads, "thread")} · ${several(node.partitions, "partition")}`),
+    node.sick && h("div", node.sick_reason),
   );
 }
 
@@ -96,7 +100,13 @@ function datasetTable(datasets) {
     dataset.relations.map((relation, i) => [
       i === 0 && h("a", { href: `#/datasets/${dataset.name}` }, dataset.name),
       i === 0 && dataset.owner,
-      h("span", h("code", declaration(relation)), " ", relation.stale && badge("stalled", "stale")),
+      h(
+        "span",
+        h("code", declaration(relation)),
+        " ",
+        relation.stale && badge("stalled", "stale"),
+        relation.lost && badge("down", "lost"),
+      ),
       rowCount(relation),
       bytes(relation.bytes),
     ]),

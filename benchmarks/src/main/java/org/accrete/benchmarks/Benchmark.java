@@ -92,7 +92,9 @@ public final class Benchmark implements Callable<Integer> {
       }
       if (!options.scenarios.isEmpty()) {
         for (ContentionScenario scenario : options.scenarios) {
-          scenario.run(new ScenarioContext(testbed, options.rows, options.repeats, losing));
+          scenario.run(
+              new ScenarioContext(
+                  testbed, options.rows, options.repeats, losing, options.programs));
         }
         return 0;
       }

@@ -63,7 +63,7 @@ public final class BenchmarkCluster {
               List.of(),
               null,
               0,
-              0,
+              options.hostsPerRack,
               0);
       Client client = temporary.startProcesses(options.nodes, size, terminal);
       return new BenchmarkCluster(client, Optional.of(temporary.processes()), options, terminal);
@@ -122,6 +122,7 @@ public final class BenchmarkCluster {
           && (status.underReplicated() == 0 || !status.redundant())
           && status.moving() == 0
           && up.size() + lostForGood >= status.nodes().size()
+          && up.stream().allMatch(Member::takesWork)
           && isBalanced(up)) {
         return up;
       }

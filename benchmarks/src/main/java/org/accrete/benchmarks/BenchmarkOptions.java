@@ -52,7 +52,7 @@ final class BenchmarkOptions {
   @Option(
       names = "--programs",
       paramLabel = "PATTERN",
-      description = "For --optimiser and --library: only those that match.")
+      description = "For --optimiser, --library and the scenario sick: only those that match.")
   String programs = ".*";
 
   @Option(
@@ -98,6 +98,13 @@ final class BenchmarkOptions {
       converter = OptionConverters.Bytes.class,
       description = "Of each node. Default: 4G.")
   long memoryBytes = 4L << 30;
+
+  @Option(
+      names = "--hosts-per-rack",
+      paramLabel = "K",
+      converter = OptionConverters.Positive.class,
+      description = "Default: no racks.")
+  int hostsPerRack;
 
   @Option(names = "--partitions", paramLabel = "P", description = "Default: the cluster's choice.")
   int partitions;

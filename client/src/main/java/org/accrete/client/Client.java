@@ -59,6 +59,11 @@ public final class Client {
     return connection.discoverNodes();
   }
 
+  /** As {@link #cluster}, but without a quorum it fails at once, and names the missing nodes. */
+  public ClusterStatus clusterNow() {
+    return connection.statusNow();
+  }
+
   /** Starts to move a node's partitions to the others. */
   public void drain(String node) {
     String path = "nodes/" + escape(node) + "/drain";

@@ -42,8 +42,12 @@ final class ClusterConnection {
 
   /** Calls with different turns begin at different nodes. */
   <T> T call(ApiRequest request, Class<T> type, int turn) {
+    return decode(request, type, call(request, turn));
+  }
+
+  private static <T> T decode(ApiRequest request, Class<T> type, byte[] body) {
     try {
-      return Json.decode(type, call(request, turn));
+      return Json.decode(type, body);
     } catch (IllegalArgumentException e) {
       throw new ClusterError(
           ErrorResponse.Kind.UNAVAILABLE,
@@ -52,7 +56,18 @@ final class ClusterConnection {
   }
 
   byte[] call(ApiRequest request, int turn) {
-    HedgedCall call = new HedgedCall(transport, knownNodes, request, turn);
+    return run(new HedgedCall(transport, knownNodes, request, turn));
+  }
+
+  /** Asks for the cluster's status, but does not wait for a quorum to return. */
+  ClusterStatus statusNow() {
+    // Several nodes may be silent, so the next is asked soon.
+    ApiRequest request = ApiRequest.get("cluster").heldFor(Duration.ofMillis(50));
+    HedgedCall call = new HedgedCall(transport, knownNodes, request, 0).unlessNoQuorum();
+    return decode(request, ClusterStatus.class, run(call));
+  }
+
+  private byte[] run(HedgedCall call) {
     Duration longer = timeout.multipliedBy(TIMEOUT_FACTOR_ONCE_CONNECTED);
     byte[] body =
         answered
@@ -67,12 +82,12 @@ final class ClusterConnection {
     return knownNodes.slack();
   }
 
-  /** Asks for the cluster's status, and from then on uses every node that is up. */
+  /** Asks for the cluster's status, and from then on uses every node that is up and well. */
   ClusterStatus discoverNodes() {
     ClusterStatus status = call(ApiRequest.get("cluster"), ClusterStatus.class);
     for (ClusterStatus.Member member : status.nodes()) {
       knownNodes.add(member.id());
-      if (member.state() != ClusterStatus.State.UP) {
+      if (!member.takesWork()) {
         knownNodes.suspect(member.id());
       }
     }

@@ -19,6 +19,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request, sent to as many nodes as it takes to get an answer.
@@ -31,14 +32,18 @@ import org.accrete.client.api.HttpReply;
  */
 final class HedgedCall {
   private static final int MOST_ATTEMPTS_AT_ONCE = 4;
+  private static final int MOST_ASKED_FOR_QUORUM = 32;
   private static final int MOST_ERRORS_SHOWN = 5;
   private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(100);
   private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
 
   private static final Duration FIRST_REPEAT = Duration.ofSeconds(60);
 
-  /** Needs the leader, but unlike the cluster's status does not grow with the number of nodes. */
-  private static final ApiRequest PROBE = ApiRequest.get("datasets");
+  /** The node that finds no quorum may be cut off, so another has this long to answer. */
+  private static final Duration TIMEOUT_WITHOUT_QUORUM = Duration.ofMillis(100);
+
+  /** Needs the leader, and is refused by a sick node, so that long work goes elsewhere. */
+  private static final ApiRequest PROBE = ApiRequest.get("readiness");
 
   private sealed interface Event {}
 
@@ -71,6 +76,9 @@ final class HedgedCall {
   private final Map<String, String> refusals = new LinkedHashMap<>();
 
   private volatile boolean stalled;
+  private boolean needsQuorum;
+  private volatile long noQuorumNanos;
+  private volatile @Nullable ClusterError noQuorum;
   private long nextHedgeNanos = System.nanoTime();
   private long lastHeardNanos = System.nanoTime();
   private long lastSentNanos = System.nanoTime();
@@ -92,6 +100,12 @@ final class HedgedCall {
     this.turn = turn;
   }
 
+  /** Makes the call give up soon after a node says that there is no quorum. */
+  HedgedCall unlessNoQuorum() {
+    needsQuorum = true;
+    return this;
+  }
+
   /**
    * The body of the first success.
    *
@@ -103,6 +117,9 @@ final class HedgedCall {
       while (true) {
         Duration limit = absent.containsAll(knownNodes.order(0)) ? timeoutIfAbsent : timeout;
         long leftNanos = limit.toNanos() - (System.nanoTime() - lastHeardNanos);
+        if (noQuorum != null) {
+          leftNanos = TIMEOUT_WITHOUT_QUORUM.toNanos() - (System.nanoTime() - noQuorumNanos);
+        }
         if (isRefusedEverywhere() || leftNanos < 0) {
           throw giveUp();
         }
@@ -185,7 +202,7 @@ final class HedgedCall {
   }
 
   private void start(String node) {
-    if (attempts.size() == MOST_ATTEMPTS_AT_ONCE) {
+    if (attempts.size() == (needsQuorum ? MOST_ASKED_FOR_QUORUM : MOST_ATTEMPTS_AT_ONCE)) {
       // The newest goes, since the older ones may be slow rather than silent, and nearly done.
       String newest = attempts.keySet().stream().reduce((_, later) -> later).orElseThrow();
       Objects.requireNonNull(attempts.remove(newest)).abandon();
@@ -248,6 +265,11 @@ final class HedgedCall {
         if (error.kind().status() == ErrorResponse.Kind.UNAVAILABLE.status()) {
           if (error.kind() == ErrorResponse.Kind.STALLED) {
             stalled = true;
+          } else if (error.kind() == ErrorResponse.Kind.NO_QUORUM
+              && needsQuorum
+              && noQuorum == null) {
+            noQuorumNanos = System.nanoTime();
+            noQuorum = error;
           }
           return new Missed(node, error.getMessage(), false);
         }
@@ -269,6 +291,10 @@ final class HedgedCall {
   }
 
   private ClusterError giveUp() {
+    ClusterError explained = noQuorum;
+    if (explained != null) {
+      return explained;
+    }
     if (isRefusedEverywhere()) {
       return new ClusterError(
           ErrorResponse.Kind.UNAUTHENTICATED, refusals.values().iterator().next());

@@ -54,12 +54,13 @@ final class FakeNodes implements ClientTransport {
     HttpReply status =
         HttpReply.json(
             new ClusterStatus(
-                "", 0, true, 0, 0, 0, true, 1, 1, List.of(), "", false, 1, 1, List.of(), null));
+                "", 0, true, 0, 0, 0, true, 1, 1, List.of(), "", false, 1, 1, List.of(), List.of(),
+                null));
     HttpReply datasets = HttpReply.json(new DatasetInfo.Listing(List.of()));
     return request ->
         switch (request.target()) {
           case "/api/v1/cluster" -> status;
-          case "/api/v1/datasets" -> datasets;
+          case "/api/v1/datasets", "/api/v1/readiness" -> datasets;
           default -> rest.answer(request);
         };
   }

@@ -118,7 +118,7 @@ class HedgedCallTest {
             .with(
                 "busy",
                 request -> {
-                  if (request.target().endsWith("/datasets")) {
+                  if (request.target().endsWith("/readiness")) {
                     probes.countDown();
                   }
                   return busy.answer(request);

@@ -63,7 +63,21 @@ class LoaderTest {
         });
     ClusterStatus.Member worker =
         new ClusterStatus.Member(
-            "one", "", null, 0, "", ClusterStatus.State.UP, true, true, false, 1, 1, List.of(), 1);
+            "one",
+            "",
+            null,
+            0,
+            "",
+            ClusterStatus.State.UP,
+            true,
+            true,
+            false,
+            1,
+            1,
+            List.of(),
+            1,
+            null,
+            null);
     HttpReply status =
         HttpReply.json(
             new ClusterStatus(
@@ -81,6 +95,7 @@ class LoaderTest {
                 false,
                 1,
                 1,
+                List.of(),
                 List.of(),
                 null));
     FakeNodes nodes =

@@ -3,27 +3,33 @@ package org.accrete.control;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.accrete.control.api.Attendance;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.gateway.BlockUploader;
 import org.accrete.control.gateway.Compactor;
 import org.accrete.control.gateway.DistinctRowCounter;
 import org.accrete.control.gateway.Gateway;
 import org.accrete.control.gateway.LeaderClient;
+import org.accrete.control.health.HealthMonitor;
 import org.accrete.control.leader.Leader;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.ControlSender;
+import org.accrete.control.message.HealthMessage;
 import org.accrete.control.planning.PlannerWarmUp;
 import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.FolderIdentity;
+import org.accrete.control.port.Hardware;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.tree.CoordinatorDirectory;
 import org.accrete.control.tree.PeerMonitor;
+import org.accrete.control.tree.RollCall;
 import org.accrete.control.tree.TreeNode;
 import org.accrete.control.tree.TreeRouter;
 import org.accrete.core.env.Agent;
@@ -68,7 +74,9 @@ public final class Node implements Network.Receiver {
   private final Engine engine;
   private final FusedEngine fusedEngine;
   private final PeerMonitor peerMonitor;
+  private final HealthMonitor health;
   private final TreeNode treeNode;
+  private final RollCall rollCall;
   private final StateDispatcher dispatcher;
   private final LeaderClient leaderClient;
   private final ClusterService service;
@@ -95,6 +103,7 @@ public final class Node implements Network.Receiver {
       Network network,
       Disk disk,
       Memory memory,
+      Hardware hardware,
       Supplier<ResourceUsage> totals,
       FolderIdentity folder,
       Consensus consensus,
@@ -111,9 +120,20 @@ public final class Node implements Network.Receiver {
     sender = new ControlSender(network, treeRouter, (to, _, frame) -> treeRouter.reply(to, frame));
     committedState = new CommittedState(scheduler::nanos);
     peerMonitor = new PeerMonitor(self, timings, scheduler, sender);
+    health =
+        new HealthMonitor(
+            self.id(),
+            timings,
+            scheduler,
+            network,
+            sender,
+            disk,
+            hardware,
+            () -> mailbox.execute(() -> {}));
     Network watched =
         (to, traffic, frame) -> {
           peerMonitor.contacted(to);
+          health.sent(to, traffic, frame.length);
           network.send(to, traffic, frame);
         };
     storage =
@@ -203,6 +223,9 @@ public final class Node implements Network.Receiver {
             dispatcher::manifest,
             dispatcher::policy,
             dispatcher::wasRunning);
+    rollCall =
+        new RollCall(
+            coordinators, () -> treeNode.sharedState().state(), timings, scheduler, sender);
     planningPool = new PlanningPool(scheduler, mailbox);
     lifecycle = new LeaderLifecycle(context(settings, scheduler, wallClock), treeNode);
     mailbox.open(scheduler, "control", new Control());
@@ -219,6 +242,7 @@ public final class Node implements Network.Receiver {
 
   @Override
   public void receive(NodeId from, Network.Traffic traffic, byte[] frame) {
+    health.received(from, traffic, frame.length);
     router.receive(from, traffic, frame);
   }
 
@@ -238,6 +262,18 @@ public final class Node implements Network.Receiver {
   /** Why this node's folder keeps it out of the cluster, if it does. */
   public Optional<String> obstacle() {
     return obstacle;
+  }
+
+  /** Asks the other nodes whether they are there, which needs no leader. */
+  public CompletableFuture<Attendance> takeRollCall() {
+    CompletableFuture<Attendance> outcome = new CompletableFuture<>();
+    mailbox.execute(() -> rollCall.take(outcome));
+    return outcome;
+  }
+
+  /** Whether this node is sick, and others do its work. */
+  public boolean isRelieved() {
+    return dispatcher.manifest().sick().contains(self.id());
   }
 
   public Router router() {
@@ -268,6 +304,7 @@ public final class Node implements Network.Receiver {
 
   private void dispatch(NodeId from, Network.Traffic traffic, byte[] frame) {
     switch (traffic) {
+      case LINK_CHECKS, FACT_LINK_CHECKS, URGENT_LINK_CHECKS -> health.check(from, frame);
       case CONTROL, LARGE_REPLIES -> mailbox.execute(() -> open(from, frame));
       case PARTS -> storage.receive(from, frame);
       case SMALL_QUERIES -> fusedEngine.receive(from, frame);
@@ -327,6 +364,17 @@ public final class Node implements Network.Receiver {
       }
       case ControlMessage.Suspicion doubt ->
           ifLeading(leader -> leader.membership().suspicion(from, doubt));
+      case ControlMessage.Health(HealthMessage.TestRequest request) ->
+          health.requested(from, request);
+      case ControlMessage.Health(HealthMessage news) ->
+          ifLeading(leader -> leader.membership().health(from, news));
+      case ControlMessage.WhoIsThere _ ->
+          sender.send(
+              from,
+              new ControlMessage.Here(
+                  coordinators.isCoordinator(self.id()) && consensus.caughtUp(),
+                  lifecycle.leader().isPresent()));
+      case ControlMessage.Here here -> rollCall.answered(from, here);
       case ControlMessage.Call call -> ifLeading(leader -> leader.ask(from, call));
       case ControlMessage.CallReply callReply -> leaderClient.onReply(from, callReply);
       case ControlMessage.Forwarded _ -> {} // The tree router has unwrapped it.
@@ -382,6 +430,8 @@ public final class Node implements Network.Receiver {
       lifecycle.reasonNotToLead().ifPresent(Node.this::keptOut);
       treeNode.step();
       peerMonitor.step();
+      rollCall.step();
+      health.step(treeNode.sharedState().state().view());
       if (dispatcher.epoch().number() != epoch) {
         obstacle = Optional.empty();
         epoch = dispatcher.epoch().number();

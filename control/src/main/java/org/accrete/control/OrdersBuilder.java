@@ -93,6 +93,7 @@ final class OrdersBuilder {
         placement,
         hosts,
         domains,
+        view.sick().stream().filter(Member::isRelieved).map(Member::id).collect(Collectors.toSet()),
         view.copies(),
         committed,
         open,

@@ -153,7 +153,9 @@ final class StateDispatcher {
       List<Member> all =
           state.members().stream().sorted(Comparator.comparing(Member::host)).toList();
       int hosts = (int) all.stream().map(Member::host).distinct().count();
-      router.update(all.stream().map(Member::id).toList(), next.liveIds(), hosts);
+      List<NodeId> relays =
+          next.live().stream().filter(member -> !member.isRelieved()).map(Member::id).toList();
+      router.update(all.stream().map(Member::id).toList(), relays, hosts);
       replicaSet =
           next.placement().stream().filter(s -> s.allHolders().contains(self.id())).toList();
     }

@@ -173,7 +173,9 @@ public final class NodeProcess implements AutoCloseable {
             settings.expectedNodes(),
             allowed,
             obstacle,
-            nodeRuntime.threads()::longestStep);
+            nodeRuntime.threads()::longestStep,
+            nodeRuntime.node()::takeRollCall,
+            nodeRuntime.node()::isRelieved);
     api.complete(
         new HttpApi(nodeRuntime.node().service(), nodeRuntime.reader(), tokens, localNode));
   }

@@ -18,6 +18,8 @@ import org.accrete.core.usage.ResourceUsage;
 import org.accrete.server.process.BuildId;
 import org.accrete.server.process.DataFolder;
 import org.accrete.server.process.FatalExit;
+import org.accrete.server.process.MachineHardware;
+import org.accrete.server.process.MeteredDisk;
 import org.accrete.server.process.StoreLimit;
 import org.accrete.server.process.ThreadScheduler;
 import org.accrete.server.routes.PartRowReader;
@@ -51,6 +53,7 @@ record NodeRuntime(
             FatalExit::withoutDisk);
     BudgetedMemory memory =
         new BudgetedMemory(MemoryPlan.of(settings.memoryBytes()).budgetBytes(), disk);
+    MeteredDisk metered = new MeteredDisk(disk);
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     Node node =
         new Node(
@@ -72,8 +75,9 @@ record NodeRuntime(
             threads,
             InstantSource.system(),
             network,
-            disk,
+            metered,
             memory,
+            new MachineHardware(threads, metered, settings.threads()),
             () ->
                 new ResourceUsage(
                     networkBytes.getAsLong(), disk.writtenBytes(), system.getProcessCpuTime()),

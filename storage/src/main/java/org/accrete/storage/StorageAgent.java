@@ -143,7 +143,7 @@ final class StorageAgent implements Agent {
     if (!next.placement().equals(previous.placement())) {
       gc.placementChanged();
     }
-    if (!next.hosts().equals(previous.hosts())) {
+    if (!next.hosts().equals(previous.hosts()) || !next.sick().equals(previous.sick())) {
       downloads.nodesChanged();
     }
   }

@@ -1,6 +1,7 @@
 package org.accrete.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -52,6 +53,31 @@ class RepairTest {
     assertEquals(Set.of(cluster.node(0).id), cluster.addressed);
     cluster.runFor(10);
     assertTrue(cluster.addressed.contains(cluster.node(3).id));
+  }
+
+  @Test
+  void aSickNodeIsAskedOnlyForItsLastCopies() {
+    cluster.sick.add(cluster.node(0).id);
+    cluster.place(1, 2);
+    cluster.addressed.clear();
+    cluster.runUntil(() -> cluster.holders(part).contains(2));
+    assertFalse(cluster.addressed.contains(cluster.node(0).id));
+    assertEquals(List.of(0, 1, 2), cluster.holders(part));
+
+    cluster.node(1).kill();
+    cluster.node(2).kill();
+    cluster.place(3);
+    assertOpens(3);
+  }
+
+  @Test
+  void aPartThatCanBeMadeAgainIsNotFetchedFromASickNode() {
+    cluster.sick.add(cluster.node(0).id);
+    cluster.staged.add(part.table());
+    cluster.node(1).kill();
+    cluster.place(2, 3);
+    cluster.runUntil(() -> cluster.node(2).storage.report().unavailable().contains(part));
+    assertFalse(cluster.holders(part).contains(2));
   }
 
   @Test

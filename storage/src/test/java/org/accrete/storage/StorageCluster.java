@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,7 @@ final class StorageCluster {
   final Map<Long, List<Part>> committed = new LinkedHashMap<>();
   final Set<Long> open = new TreeSet<>();
   final Set<Long> staged = new TreeSet<>();
+  final Set<NodeId> sick = new HashSet<>();
   final Set<Long> irreplaceable = new TreeSet<>();
   final Map<NodeId, String> racks = new HashMap<>();
   final Set<NodeId> addressed = new TreeSet<>();
@@ -117,6 +119,7 @@ final class StorageCluster {
             placement,
             hosts,
             domains,
+            Set.copyOf(sick),
             2,
             new LinkedHashMap<>(committed),
             Set.copyOf(open),

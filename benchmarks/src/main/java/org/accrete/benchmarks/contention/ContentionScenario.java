@@ -10,7 +10,8 @@ public enum ContentionScenario {
   LOOKUPS,
   GALAXIES,
   CROWD,
-  WIDE_ROWS;
+  WIDE_ROWS,
+  SICK;
 
   public void run(ScenarioContext context) throws IOException, InterruptedException {
     switch (this) {
@@ -19,6 +20,7 @@ public enum ContentionScenario {
       case LOOKUPS -> new TreeLookupScenario(context).run();
       case GALAXIES -> new GalaxyScenario(context).run();
       case CROWD -> new ConcurrentAnalystsScenario(context).run();
+      case SICK -> new SickNodeScenario(context).run();
       case WIDE_ROWS -> new WideRowsScenario(context).run();
     }
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import org.accrete.benchmarks.BenchmarkCluster;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.client.Client;
@@ -18,7 +19,13 @@ import org.accrete.client.api.QueryStatus;
 import org.accrete.core.rows.RowSource;
 
 /** What every scenario needs: a cluster, a size, and somewhere to write. */
-public record ScenarioContext(BenchmarkCluster testbed, long rows, int repeats, boolean losing) {
+public record ScenarioContext(
+    BenchmarkCluster testbed, long rows, int repeats, boolean losing, String cases) {
+  /** Whether the command line asks for this case of a scenario. */
+  boolean includes(String name) {
+    return Pattern.compile(cases).matcher(name).find();
+  }
+
   Client client() {
     return testbed.client();
   }

@@ -92,7 +92,7 @@ public final class ErrorReporter {
     return switch (refusal.kind()) {
       case INVALID, NOT_FOUND, UNAUTHENTICATED, FORBIDDEN -> BAD_INPUT;
       case FAILED, CONFLICT, PRECONDITION_FAILED, PRECONDITION_REQUIRED -> FAILED;
-      case UNAVAILABLE, STALLED -> UNAVAILABLE;
+      case UNAVAILABLE, STALLED, NO_QUORUM -> UNAVAILABLE;
     };
   }
 

@@ -29,7 +29,9 @@ public final class TextReports {
           node.id(),
           node.host() + (node.rack() == null ? "" : " in " + node.rack()),
           node.pid(),
-          word(node.state()) + (node.draining() ? ", draining" : ""),
+          word(node.state())
+              + (node.sick() == null ? "" : ", sick " + word(node.sick()))
+              + (node.draining() ? ", draining" : ""),
           node.leader() ? "leader" : node.coordinator() ? "coordinator" : "worker",
           node.threads(),
           node.partitions());
@@ -64,7 +66,11 @@ public final class TextReports {
   }
 
   private static String copies(ClusterStatus cluster) {
-    if (cluster.underReplicated() > 0) {
+    if (!cluster.lost().isEmpty()) {
+      return "Data is LOST: "
+          + Units.plural(cluster.lost().size(), "relation")
+          + " cannot be read whole.";
+    } else if (cluster.underReplicated() > 0) {
       return "Waiting for a copy: " + Units.plural(cluster.underReplicated(), "partition") + ".";
     } else if (!hasEveryCopy(cluster)) {
       return "Loaded and saved data is on only %d of %d hosts, until another is up and has room."
@@ -97,7 +103,9 @@ public final class TextReports {
             dataset.owner(),
             rows(relation),
             Units.bytes(relation.bytes()),
-            columns + (relation.stale() ? "  STALE: " + relation.staleReason() : ""));
+            columns
+                + (relation.lost() ? "  LOST: a part is on no node that is up" : "")
+                + (relation.stale() ? "  STALE: " + relation.staleReason() : ""));
       }
       if (dataset.indexes() > 0) {
         grid.row(

@@ -17,6 +17,7 @@ class TextReportsTest {
   private static String rows(long rows, boolean exact, long loaded) {
     return TextReports.rows(
         new DatasetInfo.Stored(
-            "edge", List.of(), rows, exact, loaded, 0, "1", "1", false, false, null, List.of(), 1));
+            "edge", List.of(), rows, exact, loaded, 0, "1", "1", false, false, null, List.of(), 1,
+            false));
   }
 }

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param redundant false on a one-host cluster, where no second copy can exist
  * @param copies on how many hosts loaded and saved data should be
  * @param copiesPossible less than {@code copies} while too few hosts are up and have room
- * @param degraded whether some data lacks a copy, the log is on one host, or a coordinator cannot
- *     vote
- * @param warnings for the operator: full disks, coordinators that cannot vote, and nodes that are
- *     kept out
+ * @param degraded whether a node is sick, some data lacks a copy, the log is on one host, or a
+ *     coordinator cannot vote
+ * @param warnings for the operator: lost data, full disks, sick nodes, coordinators that cannot
+ *     vote, and nodes that are kept out
  * @param redundancyWarning why the loss of some one host would be too much, if it would
  */
 public record ClusterStatus(
@@ -34,8 +34,12 @@ public record ClusterStatus(
     boolean degraded,
     int coordinators,
     int coordinatorsVoting,
+    List<LostRelation> lost,
     List<String> warnings,
     @Nullable String redundancyWarning) {
+
+  /** A stored relation of which some part is on no node that is up. */
+  public record LostRelation(String dataset, String relation) {}
 
   /**
    * One node.
@@ -45,6 +49,7 @@ public record ClusterStatus(
    * @param owned their numbers, by which its files and the reasons for a stall name them
    * @param held how many it keeps files of; a draining node may be stopped when this is 0, it is no
    *     coordinator, and nothing is under-replicated
+   * @param sick what is slow or hung in it, if anything is
    */
   public record Member(
       String id,
@@ -59,7 +64,21 @@ public record ClusterStatus(
       int threads,
       int partitions,
       List<Integer> owned,
-      int held) {}
+      int held,
+      @Nullable Resource sick,
+      @Nullable String sickReason) {
+    /** Whether it is up and not sick, and so worth sending work to. */
+    public boolean takesWork() {
+      return state == State.UP && sick == null;
+    }
+  }
+
+  /** What can be slow or hung in a sick node. */
+  public enum Resource {
+    PROCESSOR,
+    DISK,
+    LINK
+  }
 
   /** Whether a node takes part in queries. */
   public enum State {

@@ -40,6 +40,7 @@ public record DatasetInfo(
    * @param version the data set's version at which its rows last changed
    * @param saved whether a query made it, and its {@link RecipeInfo} is known
    * @param stale whether something that it was made from has changed since
+   * @param lost whether a part of it is on no node that is up
    * @param clusteredBy the columns by which it is its own index; none until it has been converted
    * @param segments how many tables hold it. An append adds one, and compaction merges them.
    */
@@ -56,7 +57,8 @@ public record DatasetInfo(
       boolean stale,
       @Nullable String staleReason,
       List<String> clusteredBy,
-      int segments) {}
+      int segments,
+      boolean lost) {}
 
   /**
    * {@code GET /api/v1/datasets/NAME/relations/RELATION}: some rows, and the relation as it was

@@ -28,7 +28,10 @@ public record ErrorResponse(Kind kind, String message, List<Diagnostic> diagnost
     /** No answer now: try again, here or at another node. */
     UNAVAILABLE(503),
     /** As {@link #UNAVAILABLE}, about a query that was running when this node last heard. */
-    STALLED(503);
+    STALLED(503),
+
+    /** As {@link #UNAVAILABLE}, about the cluster's status: too many coordinators are missing. */
+    NO_QUORUM(503);
 
     private final int status;
 

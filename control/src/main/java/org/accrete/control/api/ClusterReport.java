@@ -1,9 +1,9 @@
 package org.accrete.control.api;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 
 /**
@@ -24,9 +24,13 @@ public record ClusterReport(
     List<NodeStatus> nodes,
     Coordination coordination) {
 
-  /** Whether a copy or a vote is missing, or one of several hosts has every copy of the log. */
+  /**
+   * Whether a node is sick, a copy or a vote is missing, or one of several hosts has every copy of
+   * the log.
+   */
   public boolean degraded() {
     return underReplicated > 0
+        || nodes.stream().anyMatch(node -> node.sickness().isPresent())
         || copies.possible() < copies.wanted()
         || !copies.warnings().isEmpty()
         || coordination.voting() < coordination.coordinators()
@@ -64,9 +68,26 @@ public record ClusterReport(
         .findFirst();
   }
 
-  /** For the operator: copies that cannot be made, and then the coordinators' warnings. */
+  /**
+   * For the operator: copies that cannot be made, sick nodes, and then the coordinators' warnings.
+   */
   public List<String> warnings() {
-    return Stream.concat(copies.warnings().stream(), coordination.warnings().stream()).toList();
+    List<String> warnings = new ArrayList<>(copies.warnings());
+    nodes.forEach(node -> node.sickness().ifPresent(found -> warnings.add(warning(node, found))));
+    warnings.addAll(coordination.warnings());
+    return warnings;
+  }
+
+  private static String warning(NodeStatus node, Sickness sickness) {
+    return "node %s on host %s is sick: %s. %s"
+        .formatted(
+            node.id(),
+            node.host(),
+            sickness.reason(),
+            sickness.relieved()
+                ? "The others do its work until it recovers"
+                : "The cluster cannot spare it now, so queries wait for it; mend it, or add a"
+                    + " node");
   }
 
   private List<String> coordinatorsHosts() {
@@ -80,7 +101,10 @@ public record ClusterReport(
    * @param possible less than that while too few hosts are up and have room
    * @param warnings why some copy will not be made until the operator acts
    */
-  public record Copies(int wanted, int possible, List<String> warnings) {}
+  public record Copies(int wanted, int possible, List<LostRelation> lost, List<String> warnings) {}
+
+  /** A stored relation of which some part is on no live node. */
+  public record LostRelation(String dataset, String relation) {}
 
   /**
    * The state of the coordinators.
@@ -110,7 +134,8 @@ public record ClusterReport(
       boolean leader,
       boolean draining,
       List<Integer> owned,
-      int held) {}
+      int held,
+      Optional<Sickness> sickness) {}
 
   /**
    * A node is joining from when it is heard until it has checked its files, and can vote if it is a

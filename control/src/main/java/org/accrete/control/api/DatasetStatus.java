@@ -66,8 +66,10 @@ public record DatasetStatus(
    *
    * @param created the version since which it has only gained rows
    * @param staleness why it is stale, if it is
+   * @param lost whether some of the rows are on no live node
    */
-  public record Provenance(long created, long version, boolean saved, Optional<String> staleness) {}
+  public record Provenance(
+      long created, long version, boolean saved, Optional<String> staleness, boolean lost) {}
 
   public DatasetStatus with(List<Relation> others) {
     return new DatasetStatus(name, owner, version, others, views, simulation, load);

@@ -1,10 +1,12 @@
 package org.accrete.control.data;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.control.api.DatasetStatus;
@@ -18,7 +20,7 @@ import org.accrete.core.plan.Table;
 import org.accrete.core.table.Part;
 
 /** Describes data sets to clients. */
-record DatasetListing(Catalogue state, Staleness staleness) {
+record DatasetListing(Catalogue state, Staleness staleness, Set<Long> lostTables) {
   /** A larger relation takes more than a second or so to count, which is for a query to do. */
   private static final long MOST_COUNTED_VALUES = 16 << 20;
 
@@ -93,7 +95,8 @@ record DatasetListing(Catalogue state, Staleness staleness) {
             stored.created(),
             stored.version(),
             state.recipe(stored.created()).isPresent(),
-            staleness.reason(dataset, stored.name())),
+            staleness.reason(dataset, stored.name()),
+            !Collections.disjoint(lostTables, stored.tables())),
         layout(stored, tables));
   }
 

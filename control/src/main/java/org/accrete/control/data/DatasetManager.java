@@ -54,6 +54,7 @@ public final class DatasetManager {
 
   private final WorkingState workingState;
   private final Catalogue state;
+  private final ReplicaTracker replicaTracker;
   private final DatasetBudget budget;
   private final DiskShares diskShares;
   private @Nullable Staleness staleness;
@@ -62,6 +63,7 @@ public final class DatasetManager {
   public DatasetManager(WorkingState workingState, ReplicaTracker replicaTracker) {
     diskShares = new DiskShares(workingState, replicaTracker);
     this.workingState = workingState;
+    this.replicaTracker = replicaTracker;
     this.state = workingState.state();
     OlderFormats.upgrade(workingState);
     budget = new DatasetBudget(workingState);
@@ -311,11 +313,12 @@ public final class DatasetManager {
   }
 
   public LeaderReply list(String after, long mostBytes) {
-    return new DatasetListing(state, staleness()).list(after, mostBytes);
+    return new DatasetListing(state, staleness(), replicaTracker.unavailable())
+        .list(after, mostBytes);
   }
 
   DatasetStatus status(DatasetEntry dataset) {
-    return new DatasetListing(state, staleness()).status(dataset);
+    return new DatasetListing(state, staleness(), replicaTracker.unavailable()).status(dataset);
   }
 
   public List<RelationSchema> schemas(String name) {

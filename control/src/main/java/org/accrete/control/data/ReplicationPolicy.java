@@ -1,8 +1,10 @@
 package org.accrete.control.data;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -12,6 +14,7 @@ import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.IrreplaceableTable;
 import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.Member;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.Rewrite;
@@ -23,6 +26,8 @@ import org.accrete.core.env.NodeId;
  * load is about to add to one. Any other table can be computed again.
  */
 public final class ReplicationPolicy {
+  private static final int MOST_NAMED = 20;
+
   private final WorkingState workingState;
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
@@ -68,10 +73,44 @@ public final class ReplicationPolicy {
             .min()
             .orElseGet(() -> view.hosts(view.liveIds().stream()));
     int wanted = view.irreplaceableCopies();
+    List<ClusterReport.LostRelation> lost = lostRelations();
     return new ClusterReport.Copies(
         wanted,
         (int) Math.min(wanted, placed),
-        Stream.of(oneRack(), fullDisk(), lostAnswers()).flatMap(Optional::stream).toList());
+        lost,
+        Stream.of(describe(lost), oneRack(), fullDisk(), lostAnswers())
+            .flatMap(Optional::stream)
+            .toList());
+  }
+
+  private List<ClusterReport.LostRelation> lostRelations() {
+    Set<Long> lost = replicaTracker.unavailable();
+    return state.all(DatasetEntry.class).stream()
+        .flatMap(dataset ->
+            dataset.relations().stream()
+                .filter(stored -> !Collections.disjoint(lost, stored.tables()))
+                .map(stored -> new ClusterReport.LostRelation(dataset.name(), stored.name())))
+        .toList();
+  }
+
+  private Optional<String> describe(List<ClusterReport.LostRelation> lost) {
+    if (lost.isEmpty()) {
+      return Optional.empty();
+    }
+    String names =
+        lost.stream()
+                .limit(MOST_NAMED)
+                .map(each -> each.relation() + " in data set " + each.dataset())
+                .collect(Collectors.joining(", "))
+            + (lost.size() > MOST_NAMED
+                ? " and " + (lost.size() - MOST_NAMED) + " more relations"
+                : "");
+    return Optional.of(
+        state.members().stream().map(Member::id).allMatch(state.view()::isWell)
+            ? "data is lost: no node has a copy of part of %s. Load it again with --replace, or restore a backup"
+                .formatted(names)
+            : "data is lost unless a node that is down or sick returns with it (%s): part of %s"
+                .formatted(replicaTracker.describeDownNodes(), names));
   }
 
   /** Copies on too few hosts are reported as such. */

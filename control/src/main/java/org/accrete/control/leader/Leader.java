@@ -354,7 +354,8 @@ public final class Leader {
               node.id().equals(view.epoch().leader()),
               member.draining(),
               owned.getOrDefault(node.id(), List.of()),
-              held.getOrDefault(node.id(), 0)));
+              held.getOrDefault(node.id(), 0),
+              membership.sicknessOf(member)));
     }
     return new ClusterReport(
         view.epoch().number(),

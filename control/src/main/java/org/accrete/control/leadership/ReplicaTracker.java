@@ -74,10 +74,14 @@ public final class ReplicaTracker {
 
   /** Whether it also has the partition's checkpoints, of the running stages up to this one. */
   public boolean couldTakeOver(NodeId node, int partition, long lastStage) {
-    return hasItsParts(node, partition)
-        && hasReported(
-            node,
-            report -> report.uncheckpointed().getOrDefault(partition, Long.MAX_VALUE) > lastStage);
+    return hasItsParts(node, partition) && hasCheckpoints(node, partition, lastStage);
+  }
+
+  /** Whether the backup has those checkpoints, whatever parts it lacks. */
+  public boolean hasCheckpoints(NodeId node, int partition, long lastStage) {
+    return hasReported(
+        node,
+        report -> report.uncheckpointed().getOrDefault(partition, Long.MAX_VALUE) > lastStage);
   }
 
   /** Whether the node has every part of the partition that it should. */

@@ -23,8 +23,8 @@ import org.accrete.core.env.NodeId;
 
 /**
  * Keeps as many voting coordinators as {@link CoordinatorSpread} wants, on as many hosts and racks
- * as there are. A worker takes the place of one that stays away, or is being drained. Consensus
- * makes each change safely whatever is asked of it; this class only chooses.
+ * as there are. A worker takes the place of one that stays away, stays sick, or is being drained.
+ * Consensus makes each change safely whatever is asked of it; this class only chooses.
  *
  * <p>A replacement costs one copy of the log, and the old coordinator can return as a worker. So
  * there is no need to be sure that it is gone for good.
@@ -33,9 +33,13 @@ final class CoordinatorReplacer {
   /** Long enough for a restart, in failure timeouts: about ten seconds. */
   private static final int TIMEOUTS_BEFORE_REPLACEMENT = 7;
 
+  /** A sick coordinator's vote may be useless, but most sicknesses pass sooner than this. */
+  private static final long SICK_MILLIS_BEFORE_REPLACEMENT = 60_000;
+
   private final LeaderContext context;
   private final WorkingState workingState;
   private final Catalogue state;
+  private final SickNodes sickNodes;
   private final Map<NodeId, Long> absentSinceMillis = new HashMap<>();
   private final Map<NodeId, Integer> attempts = new HashMap<>();
   private List<NodeId> published = List.of();
@@ -43,7 +47,8 @@ final class CoordinatorReplacer {
   private long replaceAtMillis;
   private int referrals;
 
-  CoordinatorReplacer(LeaderContext context, WorkingState workingState) {
+  CoordinatorReplacer(LeaderContext context, WorkingState workingState, SickNodes sickNodes) {
+    this.sickNodes = sickNodes;
     this.context = context;
     this.workingState = workingState;
     this.state = workingState.state();
@@ -64,7 +69,8 @@ final class CoordinatorReplacer {
     if (mayReplace
         && now >= replaceAtMillis
         && (toReplace(voters, longAbsent).stream().anyMatch(leaving -> release(leaving, voters))
-            || (absent(voters).isEmpty() && improve(voters.members(), longAbsent)))) {
+            || (absent(voters).isEmpty()
+                && (replaceSick(voters) || improve(voters.members(), longAbsent))))) {
       replaceAtMillis = now + context.timings().silenceNanos() / 1_000_000;
     }
   }
@@ -187,6 +193,15 @@ final class CoordinatorReplacer {
         .toList();
   }
 
+  /** A sick coordinator keeps its vote unless a healthy worker can take it. */
+  private boolean replaceSick(Consensus.Voters voters) {
+    return voters.members().size() >= CoordinatorSpread.FEW
+        && voters.members().stream()
+            .filter(node -> sickNodes.sickMillis(node) >= SICK_MILLIS_BEFORE_REPLACEMENT)
+            .anyMatch(
+                node -> successor(node, voters).filter(next -> replace(node, next)).isPresent());
+  }
+
   private boolean isDraining(NodeId node) {
     return state.find(Member.class, node.address()).filter(Member::draining).isPresent();
   }
@@ -281,6 +296,7 @@ final class CoordinatorReplacer {
       List<NodeId> members, List<Member> staying, Predicate<Crowding> acceptable) {
     List<String> hosts = members.stream().map(state::hostOf).toList();
     return eligible()
+        .filter(node -> node.sickness().isEmpty())
         .filter(node -> !members.contains(node.id()) && acceptable.test(Crowding.of(node, staying)))
         .sorted(
             Comparator.comparing((Member node) -> attempts.getOrDefault(node.id(), 0))

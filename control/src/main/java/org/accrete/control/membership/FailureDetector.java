@@ -24,7 +24,7 @@ import org.accrete.core.env.Scheduler;
  * <p>It never takes another node's word: a suspicion only makes the leader probe for itself, both
  * the accused and the accuser. A member is lost if the leader's connection to it is refused, if it
  * stays silent to the leader too, or if it answers the leader but not its peers. The nodes of
- * {@link SlowHostDetector} are given longer, and those of {@link StutterDetector} less.
+ * {@link SlowHostDetector} are given longer.
  *
  * <p>It takes up only as many suspicions as its {@link ProbeRateLimiter} has room for. The others
  * are repeated for as long as they are true, and nobody is lost without having been probed.
@@ -72,7 +72,6 @@ final class FailureDetector {
   private final AdaptiveTimeout timeout;
   private final Map<NodeId, AdaptiveTimeout> timeoutByNode = new TreeMap<>();
   private final SlowHostDetector hosts;
-  private final StutterDetector stutters;
   private final PartialNetworkPartitions networkPartitions;
   private final Map<NodeId, Suspect> suspects = new TreeMap<>();
   private final Map<NodeId, Long> heardAt = new HashMap<>();
@@ -92,7 +91,6 @@ final class FailureDetector {
     this.sender = sender;
     this.timeout = new AdaptiveTimeout(timings);
     this.hosts = new SlowHostDetector(view, timings, heardAt);
-    this.stutters = new StutterDetector(timings);
     this.networkPartitions = new PartialNetworkPartitions(timings, hosts);
     this.parties = new ProbeRateLimiter(MOST_PARTIES, timings.suspicionNanos());
     this.bystanders = new ProbeRateLimiter(MOST_BYSTANDERS, timings.suspicionNanos());
@@ -181,7 +179,6 @@ final class FailureDetector {
       long waited = clock.nanos() - suspect.probedSince;
       timeout.observe(waited, clock.nanos());
       if (waited > timings.suspicionNanos()) {
-        stutters.silenceEnded(node, suspect.silentSince, clock.nanos());
         networkPartitions.forget(node);
       }
     }
@@ -289,13 +286,9 @@ final class FailureDetector {
       leastProbing = TIMEOUTS_FOR_A_MAJORITY * limit;
     }
     long silence = now - suspect.silentSince;
-    return silence >= (stutters(node, now) ? timings.silenceNanos() / 2 : limit + extra)
+    return silence >= limit + extra
         && now - suspect.probedSince >= leastProbing
         && (silence >= hosts.limitNanos() || !hosts.isSlow(node, now));
-  }
-
-  private boolean stutters(NodeId node, long now) {
-    return stutters.stutters(node, view.get().liveIds().size(), now);
   }
 
   /** Once an epoch must start anyway, those that are nearly out of time go in it too. */
@@ -305,10 +298,6 @@ final class FailureDetector {
       return Optional.empty();
     }
     long agoNanos = now - suspect.silentSince;
-    if (suspect.refusedAt > now && stutters(node, now)) {
-      stutters.evicted(node, now);
-      return Optional.of(new Failure(node, "node " + node + " keeps pausing", agoNanos, true));
-    }
     return Optional.of(
         suspect.refusedAt <= now
             ? new Failure(node, "node " + node + " died", agoNanos, false)

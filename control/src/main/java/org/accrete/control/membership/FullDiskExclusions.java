@@ -1,9 +1,11 @@
 package org.accrete.control.membership;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -17,9 +19,9 @@ import org.accrete.core.storage.DiskUsage;
 
 /**
  * The nodes that hold no partitions because their disks are too small: another program has filled
- * them, or they are smaller than the rest. So do those whose disks keep damaging what they hold.
- * They stay members, and supply their old copies until others have them. A new leader learns of
- * them afresh.
+ * them, or they are smaller than the rest. So do those whose disks keep damaging what they hold,
+ * and those that {@link SickNodes} has relieved. They stay members, and supply their old copies
+ * until others have them. A new leader learns of the disks afresh.
  *
  * <p>A disk that queries have filled is never a reason to move partitions, since the load would
  * only fill the next one. The two are told apart by {@link DiskUsage#capacityBytes}, which queries
@@ -59,9 +61,26 @@ final class FullDiskExclusions {
   /** The live members that may hold partitions: all of them, if the others are too few. */
   List<Member> eligible() {
     ClusterView view = state.view();
-    return excluded.isEmpty() || !areOthersEnough(view)
+    Set<NodeId> out = out();
+    return out.isEmpty() || !areOthersEnough(out)
         ? view.live()
-        : view.live().stream().filter(member -> !excluded.containsKey(member.id())).toList();
+        : view.live().stream().filter(member -> !out.contains(member.id())).toList();
+  }
+
+  /** Whether this node can be without partitions, as well as those that already are. */
+  boolean canDoWithout(NodeId node) {
+    Set<NodeId> out = out();
+    out.add(node);
+    long members = state.members().stream().filter(member -> !member.draining()).count();
+    return out.size() <= Math.max(1, members / MOST_EXCLUDED_DIVISOR)
+        && areOthersEnough(out)
+        && areTwoRacksLeft(out);
+  }
+
+  private Set<NodeId> out() {
+    Set<NodeId> out = new HashSet<>(excluded.keySet());
+    state.view().sick().stream().filter(Member::isRelieved).map(Member::id).forEach(out::add);
+    return out;
   }
 
   /** Takes back the nodes that have room, and says whether there were any. */
@@ -101,7 +120,7 @@ final class FullDiskExclusions {
         new Exclusion(workingState.millis(), state.counters().nextQuery(), forRoom);
     if (excluded.putIfAbsent(node, exclusion) != null) {
       return false;
-    } else if (areOthersEnough(state.view()) && areFew(state.view()) && areTwoRacksLeft()) {
+    } else if (areOthersEnough(out()) && areFew(state.view()) && areTwoRacksLeft(out())) {
       return true;
     }
     excluded.remove(node);
@@ -154,17 +173,17 @@ final class FullDiskExclusions {
   }
 
   /** Otherwise the copies would move into one rack, and be lost with it. */
-  private boolean areTwoRacksLeft() {
+  private boolean areTwoRacksLeft(Set<NodeId> out) {
     Stream<Member> others =
-        state.members().stream()
-            .filter(member -> !member.draining() && !excluded.containsKey(member.id()));
+        state.members().stream().filter(member -> !member.draining() && !out.contains(member.id()));
     return !state.view().spansDomains() || Member.domains(others) > 1;
   }
 
-  private boolean areOthersEnough(ClusterView view) {
+  private boolean areOthersEnough(Set<NodeId> out) {
+    ClusterView view = state.view();
     return view.hosts(
             view.live().stream()
-                .filter(member -> !member.draining() && !excluded.containsKey(member.id()))
+                .filter(member -> !member.draining() && !out.contains(member.id()))
                 .map(Member::id))
         >= view.copies();
   }

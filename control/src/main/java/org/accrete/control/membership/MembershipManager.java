@@ -12,10 +12,12 @@ import java.util.stream.Stream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Sickness;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.ControlMessage;
+import org.accrete.control.message.HealthMessage;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.Catalogue;
@@ -57,6 +59,7 @@ public final class MembershipManager {
   private final ListeningPeriod listening;
   private final CoordinatorReplacer coordinatorReplacer;
   private final BrokenLinks brokenLinks;
+  private final SickNodes sickNodes;
   private final NodeId predecessor;
   private final long takeoverFaultMillis;
   private final long awaitMembersUntilMillis;
@@ -82,11 +85,12 @@ public final class MembershipManager {
     this.detector =
         new FailureDetector(state::view, context.timings(), context.scheduler(), context.sender());
     this.brokenLinks = new BrokenLinks(workingState, detector);
+    this.sickNodes = new SickNodes(context, workingState, replicaTracker, rebalancer);
     this.joinRequests = new JoinRequests(context.sender(), context.timings());
     this.refusedNodes = new RefusedNodes(context, workingState);
     this.admission = new AdmissionRules(context, state, refusedNodes, this::isKnownToRun);
     this.listening = new ListeningPeriod(context.timings(), this::isMember);
-    this.coordinatorReplacer = new CoordinatorReplacer(context, workingState);
+    this.coordinatorReplacer = new CoordinatorReplacer(context, workingState, sickNodes);
     Epoch last = state.epoch();
     predecessor = last.leader();
     workingState.put(
@@ -149,7 +153,7 @@ public final class MembershipManager {
           ("node %s stays out: it has too little --memory for what the coordinators keep of queries"
                   + " and their answers. Give it as much as the others, or drop some queries")
               .formatted(identity.id()));
-    } else if (admission.allow(identity)) {
+    } else if (admission.allow(identity) && !sickNodes.keepsOut(identity)) {
       joinRequests.request(identity);
       listening.asked(identity);
     }
@@ -191,6 +195,10 @@ public final class MembershipManager {
         brokenLinks.broke(from, suspicion.peer());
       }
     }
+  }
+
+  public void health(NodeId from, HealthMessage message) {
+    sickNodes.handle(from, message);
   }
 
   /** This node's own connection to the peer was refused. */
@@ -262,6 +270,11 @@ public final class MembershipManager {
         || (member.coordinator() && !context.consensus().voters().voting().contains(node));
   }
 
+  /** As {@link SickNodes#sicknessOf}. */
+  public Optional<Sickness> sicknessOf(Member member) {
+    return sickNodes.sicknessOf(member);
+  }
+
   public ClusterReport.Coordination coordination() {
     Consensus.Voters voters = context.consensus().voters();
     return new ClusterReport.Coordination(
@@ -288,6 +301,7 @@ public final class MembershipManager {
       brokenLinks.takeDue().ifPresent(link -> startEpoch(link.cause(), link.atMillis()));
     }
     rebalancer.followDisks().ifPresent(cause -> startEpoch(cause, workingState.millis()));
+    relieveSickNodes();
     // A coordinator that was replaced would return as a worker, and vouch for its own log.
     coordinatorReplacer.step(!refusedNodes.awaitsAWitness());
     refusedNodes.step();
@@ -323,6 +337,14 @@ public final class MembershipManager {
       listening.skip();
     }
     awaitingMembers = false;
+  }
+
+  private void relieveSickNodes() {
+    List<String> causes = sickNodes.step();
+    causes.forEach(cause -> fault(cause, workingState.millis()));
+    if (!causes.isEmpty()) {
+      workingState.put(state.epoch().next());
+    }
   }
 
   private List<NodeIdentity> takeJoiners() {
@@ -377,6 +399,8 @@ public final class MembershipManager {
     workingState.put(
         Member.admitted(joiner)
             .withDraining(earlier.map(Member::draining).orElse(false))
+            .withSickness(
+                earlier.filter(same -> same.identity().equals(joiner)).flatMap(Member::sickness))
             .withCoordinator(context.consensus().voters().members().contains(joiner.id())));
     workingState.logAfterCommit("node " + joiner.id() + " joined");
     detector.forget(joiner.id());

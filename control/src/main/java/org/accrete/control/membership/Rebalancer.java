@@ -247,6 +247,11 @@ public final class Rebalancer {
     return fullDisks.exclude(node);
   }
 
+  /** As {@link FullDiskExclusions#canDoWithout}. */
+  boolean canDoWithout(NodeId node) {
+    return fullDisks.canDoWithout(node);
+  }
+
   /** Moves partitions off nodes that have proved slow, unless other copying is under way. */
   private void adjustForSpeeds() {
     if (speeds.learn(state.all(RunningStage.class), context.progress(), state.view().live())

@@ -85,6 +85,15 @@ public sealed interface ControlMessage {
   record Suspicion(NodeId peer, Symptom symptom, long epoch, long forNanos)
       implements ControlMessage {}
 
+  /** Asks for a {@link Here}, on behalf of an operator whom no leader answers. */
+  record WhoIsThere() implements ControlMessage {}
+
+  /** The answer to a {@link WhoIsThere}. */
+  record Here(boolean votes, boolean leads) implements ControlMessage {}
+
+  /** Carries a message about a node's speed. */
+  record Health(HealthMessage message) implements ControlMessage {}
+
   /** The trouble that one node has with another. */
   enum Symptom {
     SILENT,

@@ -38,6 +38,10 @@ public record ControlSender(Network direct, Network up, Network down) {
             .formatted(limit >> 20));
   }
 
+  public void send(NodeId to, HealthMessage message) {
+    send(to, new ControlMessage.Health(message));
+  }
+
   public void send(NodeId to, ControlMessage message) {
     send(List.of(to), message);
   }
@@ -47,6 +51,7 @@ public record ControlSender(Network direct, Network up, Network down) {
       Network network =
           switch (message) {
             case ControlMessage.Call _, ControlMessage.Suspicion _ -> up;
+            case ControlMessage.Health(HealthMessage.Strain _) -> up;
             case ControlMessage.CallReply _ -> down;
             default -> direct;
           };

@@ -82,6 +82,14 @@ public interface Consensus {
    */
   boolean replace(NodeId leaving, NodeId successor);
 
+  /** Whether this node, if it is a coordinator, has caught up since it started. */
+  default boolean caughtUp() {
+    return true;
+  }
+
+  /** Has the leader hand the lead to another coordinator. That may fail. */
+  default void handOver(NodeId successor) {}
+
   /** Whether the number of coordinators can change. If not, the next two methods do nothing. */
   default boolean isResizable() {
     return false;

@@ -27,7 +27,9 @@ final class SmallQueryPlaces {
   private int taken;
 
   SmallQueryPlaces(ClusterView view, Collection<SmallQuery> queries) {
+    boolean anyWell = view.sick().size() < view.live().size();
     view.live().stream()
+        .filter(member -> member.sickness().isEmpty() || !anyWell)
         .sorted(
             Comparator.comparing(Member::draining)
                 .thenComparing(member -> member.speed() < Member.USUAL_SPEED)

@@ -12,6 +12,7 @@ import org.accrete.core.table.Part;
 public final class ClusterView {
   private final Epoch epoch;
   private final List<Member> live;
+  private final List<Member> sick;
   private final List<NodeId> ids;
   private final List<NodeId> coordinators;
   private final Map<NodeId, Member> byId = new HashMap<>();
@@ -23,6 +24,7 @@ public final class ClusterView {
     this.epoch = epoch;
     this.live = members.stream().filter(Member::live).toList();
     this.ids = live.stream().map(Member::id).toList();
+    this.sick = live.stream().filter(member -> member.sickness().isPresent()).toList();
     this.placement = placement;
     this.coordinators = members.stream().filter(Member::coordinator).map(Member::id).toList();
     live.forEach(member -> byId.put(member.id(), member));
@@ -39,6 +41,16 @@ public final class ClusterView {
   /** In the order of their ids. */
   public List<Member> live() {
     return live;
+  }
+
+  /** The live members that are sick. */
+  public List<Member> sick() {
+    return sick;
+  }
+
+  /** Whether the node is live and not sick. */
+  public boolean isWell(NodeId node) {
+    return findLive(node).filter(member -> member.sickness().isEmpty()).isPresent();
   }
 
   public List<NodeId> liveIds() {

@@ -1,6 +1,8 @@
 package org.accrete.control.state;
 
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.accrete.control.api.Sickness;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Tag;
 
@@ -19,33 +21,43 @@ public record Member(
     @Tag(3) boolean draining,
     @Tag(4) int speed,
     @Tag(5) boolean coordinator,
-    @Tag(6) boolean retired)
+    @Tag(6) boolean retired,
+    @Tag(7) Optional<Sickness> sickness)
     implements CatalogueEntry {
   public static final int USUAL_SPEED = 20;
 
   /** A live worker that has not been found slower or faster than the rest. */
   public static Member admitted(NodeIdentity identity) {
-    return new Member(identity, true, false, USUAL_SPEED, false, false);
+    return new Member(identity, true, false, USUAL_SPEED, false, false, Optional.empty());
   }
 
   public Member evicted() {
-    return new Member(identity, false, draining, speed, coordinator, retired);
+    return new Member(identity, false, draining, speed, coordinator, retired, sickness);
   }
 
   public Member asRetired() {
-    return new Member(identity, false, true, speed, coordinator, true);
+    return new Member(identity, false, true, speed, coordinator, true, sickness);
   }
 
   public Member withDraining(boolean value) {
-    return new Member(identity, live, value, speed, coordinator, retired && value);
+    return new Member(identity, live, value, speed, coordinator, retired && value, sickness);
   }
 
   public Member withSpeed(int value) {
-    return new Member(identity, live, draining, value, coordinator, retired);
+    return new Member(identity, live, draining, value, coordinator, retired, sickness);
   }
 
   public Member withCoordinator(boolean value) {
-    return new Member(identity, live, draining, speed, value, retired);
+    return new Member(identity, live, draining, speed, value, retired, sickness);
+  }
+
+  public Member withSickness(Optional<Sickness> value) {
+    return new Member(identity, live, draining, speed, coordinator, retired, value);
+  }
+
+  /** Whether it has no work because it is sick. */
+  public boolean isRelieved() {
+    return sickness.filter(Sickness::relieved).isPresent();
   }
 
   public NodeId id() {

@@ -12,7 +12,7 @@ import org.accrete.core.routing.SpanningTree;
 /**
  * The live members as a tree under the leader. The other coordinators come first, so that they hear
  * the leader directly and know when it fell silent. The other parents are on as many hosts as can
- * be, so that a host that is lost or slow takes few subtrees with it.
+ * be, so that a host that is lost or slow takes few subtrees with it. Sick nodes come last.
  */
 public final class ControlTree {
   private ControlTree() {}
@@ -29,6 +29,7 @@ public final class ControlTree {
         view.live().stream()
             .sorted(
                 Comparator.comparing((Member member) -> !member.id().equals(leader))
+                    .thenComparing(member -> member.sickness().isPresent())
                     .thenComparing(member -> !member.coordinator())
                     .thenComparing(member -> placeOnHost.get(member.id())))
             .map(Member::id)

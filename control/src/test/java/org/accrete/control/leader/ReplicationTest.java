@@ -71,7 +71,7 @@ class ReplicationTest extends QueryScenario {
     cluster.kill(2);
     cluster.kill(3);
 
-    assertEquals(new ClusterReport.Copies(3, 2, List.of()), status().copies());
+    assertEquals(new ClusterReport.Copies(3, 2, List.of(), List.of()), status().copies());
     assertTrue(status().degraded());
   }
 

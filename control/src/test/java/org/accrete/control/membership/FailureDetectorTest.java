@@ -121,19 +121,6 @@ class FailureDetectorTest {
   }
 
   @Test
-  void aNodeWhosePausesGrowWithItsTimeoutIsLost() {
-    silent.add(Members.id(4));
-    List<NodeId> lost = List.of();
-    for (int pause = 0; pause < 8 && lost.isEmpty(); pause++) {
-      accuse(1, 4);
-      lost = run(Math.min(4_000, 1_000 + 500 * pause), () -> {});
-      detector.heard(Members.id(4));
-      clock.advance(500);
-    }
-    assertEquals(ids(4), lost);
-  }
-
-  @Test
   void aDisputeThatEndsByItselfBuysTheNextOneTime() {
     assertEquals(ids(), run(1_000, () -> accuse(1, 4)));
     assertEquals(ids(), run(2_500, () -> accuse(7, 5)));

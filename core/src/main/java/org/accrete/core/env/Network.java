@@ -17,6 +17,15 @@ public interface Network {
     CHECKPOINTS(false),
     PARTS(false),
     REQUESTS(false),
+
+    /** Frames that only measure a link. They travel with checkpoints and parts. */
+    LINK_CHECKS(false),
+
+    /** The same, but with facts. */
+    FACT_LINK_CHECKS(false),
+
+    /** The small frames that ask for those, or answer them. */
+    URGENT_LINK_CHECKS(true),
     /** Facts on their way through a relay. Only a router sees these. */
     RELAYED(false),
     /** Control messages that are dropped when their link is busy. Their calls are repeated. */
@@ -35,6 +44,11 @@ public interface Network {
 
     public boolean urgent() {
       return urgent;
+    }
+
+    /** Whether it queues with facts. All other traffic that is not urgent shares another queue. */
+    public boolean travelsWithFacts() {
+      return this == FACTS || this == RELAYED || this == FACT_LINK_CHECKS;
     }
   }
 

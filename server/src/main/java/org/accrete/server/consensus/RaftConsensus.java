@@ -185,6 +185,14 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
+  public void handOver(NodeId successor) {
+    // Ratis may hold a lock while it waits for a hung disk.
+    serving.execute(() -> {
+      var _ = whenProven(server -> server.client().handOver(successor));
+    });
+  }
+
+  @Override
   public boolean isResizable() {
     return true;
   }
@@ -231,7 +239,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   }
 
   /** Whether this node has its log open, and has caught up since it opened it. */
-  boolean caughtUp() {
+  @Override
+  public boolean caughtUp() {
     return proven().isPresent();
   }
 

@@ -20,11 +20,16 @@ final class AgentThread implements StuckThreadWatchdog.Watched {
   private static final long SPIN_NANOS =
       Runtime.getRuntime().availableProcessors() > 1 ? 30_000 : 0;
 
+  /** Busy processors wake a thread sooner than this, so one that wakes later was held up. */
+  private static final long LATE_NANOS = 25_000_000;
+
   private final Agent agent;
   private final Thread thread;
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicLong stepInHand = new AtomicLong();
   private final AtomicLong idleNanos = new AtomicLong();
+  private final AtomicLong oversleptNanos = new AtomicLong();
+  private volatile long startNanos = System.nanoTime();
   private volatile long idleSinceNanos;
   private volatile boolean asleep;
   private volatile boolean stopped;
@@ -60,7 +65,13 @@ final class AgentThread implements StuckThreadWatchdog.Watched {
     return idleNanos.get() + (asleep ? System.nanoTime() - idleSinceNanos : 0);
   }
 
+  /** How long it has had work in hand, or has been kept from waking, since it started. */
+  long wantedNanos() {
+    return System.nanoTime() - startNanos - idleNanos() + oversleptNanos.get();
+  }
+
   void start() {
+    startNanos = System.nanoTime();
     thread.start();
   }
 
@@ -101,10 +112,13 @@ final class AgentThread implements StuckThreadWatchdog.Watched {
       Thread.onSpinWait();
     }
     asleep = true;
-    if (!woken.get()) {
-      LockSupport.parkNanos(agent.maxSleepNanos());
-    }
+    long sleepNanos = woken.get() ? 0 : agent.maxSleepNanos();
+    LockSupport.parkNanos(sleepNanos);
     asleep = false;
-    idleNanos.addAndGet(System.nanoTime() - start);
+    long sleptNanos = System.nanoTime() - start;
+    idleNanos.addAndGet(sleptNanos);
+    if (sleptNanos - sleepNanos > LATE_NANOS) {
+      oversleptNanos.addAndGet(sleptNanos - sleepNanos);
+    }
   }
 }

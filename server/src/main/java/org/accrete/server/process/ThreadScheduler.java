@@ -85,6 +85,13 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     return workerLoad.isBusy(nanos());
   }
 
+  /** The agents whose steps compute, and make no calls to the disk as a rule. */
+  List<AgentThread> computingAgents() {
+    return agents.stream()
+        .filter(each -> each.agent() instanceof Worker || each.agent().isUrgent())
+        .toList();
+  }
+
   private long meanIdleNanosOfWorkers() {
     return (long)
         agents.stream()

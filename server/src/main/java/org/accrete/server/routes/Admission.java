@@ -20,7 +20,7 @@ import org.accrete.server.security.TokenSigner;
 record Admission(ClusterService service) {
   /** These take the token to the leader themselves, and have something to say if there is none. */
   private static final Pattern EXEMPT =
-      Pattern.compile("(/api/v1/queries/[^/?]+|/metrics)(\\?.*)?");
+      Pattern.compile("(/api/v1/queries/[^/?]+|/api/v1/cluster|/metrics)(\\?.*)?");
 
   /**
    * Refuses a revoked token, and a change whose client has gone.

@@ -12,6 +12,7 @@ import org.accrete.compiler.program.SourcePosition;
 import org.accrete.control.api.ClusterReport.NodeStatus;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadStatus;
+import org.accrete.control.api.Sickness;
 import org.accrete.core.usage.ResourceUsage;
 
 /** The control plane's records as the API shows them. */
@@ -36,6 +37,9 @@ final class ClusterResponses {
         status.degraded(),
         status.coordination().coordinators(),
         status.coordination().voting(),
+        status.copies().lost().stream()
+            .map(each -> new ClusterStatus.LostRelation(each.dataset(), each.relation()))
+            .toList(),
         status.warnings(),
         status.redundancyWarning().orElse(null));
   }
@@ -101,7 +105,8 @@ final class ClusterResponses {
         relation.provenance().staleness().isPresent(),
         relation.provenance().staleness().orElse(null),
         relation.layout().key(),
-        relation.layout().segments());
+        relation.layout().segments(),
+        relation.provenance().lost());
   }
 
   private static ClusterStatus.Member member(NodeStatus node) {
@@ -118,6 +123,10 @@ final class ClusterResponses {
         node.workers(),
         node.owned().size(),
         node.owned(),
-        node.held());
+        node.held(),
+        node.sickness()
+            .map(found -> ClusterStatus.Resource.valueOf(found.resource().name()))
+            .orElse(null),
+        node.sickness().map(Sickness::reason).orElse(null));
   }
 }

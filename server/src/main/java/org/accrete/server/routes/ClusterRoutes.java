@@ -4,11 +4,15 @@ import static org.accrete.server.routes.Futures.await;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.VersionInfo;
 import org.accrete.client.api.ViewInfo;
+import org.accrete.control.api.Attendance;
+import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.Refusal;
@@ -30,7 +34,8 @@ final class ClusterRoutes {
   }
 
   void addTo(RouteTable routeTable) {
-    routeTable.add("GET", "/api/v1/cluster", _ -> status());
+    routeTable.add("GET", "/api/v1/cluster", this::statusIfLed);
+    routeTable.add("GET", "/api/v1/readiness", _ -> readiness());
     routeTable.add("POST", "/api/v1/nodes/{node}/drain", request -> drain(request, true));
     routeTable.add("DELETE", "/api/v1/nodes/{node}/drain", request -> drain(request, false));
 
@@ -58,6 +63,27 @@ final class ClusterRoutes {
       throw Refusal.unavailable(
           "the cluster is waiting for " + localNode.expectedNodes() + " nodes to come up");
     }
+  }
+
+  private Object statusIfLed(RouteRequest request) {
+    CompletableFuture<ClusterReport> report = service.from(request.origin()).cluster();
+    Attendance found = LeaderWait.unlessAbsent(report, localNode).orElse(null);
+    if (found == null) {
+      return ClusterResponses.cluster(await(report), localNode);
+    }
+    return HttpReply.of(
+        found.lacksQuorum() && !found.starting()
+            ? ErrorResponse.Kind.NO_QUORUM
+            : ErrorResponse.Kind.UNAVAILABLE,
+        localNode.withObstacle(found.describe()));
+  }
+
+  private Object readiness() {
+    await(service.admit());
+    if (localNode.relieved().getAsBoolean()) {
+      throw Refusal.unavailable("node " + localNode.self() + " is sick; use another");
+    }
+    return RouteTable.DONE;
   }
 
   private ClusterStatus status() {

@@ -209,15 +209,12 @@ public final class HttpApi implements RequestHandler {
       case UNAUTHENTICATED -> HttpReply.of(ErrorResponse.Kind.UNAUTHENTICATED, message);
       case FORBIDDEN -> HttpReply.of(ErrorResponse.Kind.FORBIDDEN, message);
       case FAILED -> HttpReply.of(ErrorResponse.Kind.FAILED, message);
-      case UNAVAILABLE -> HttpReply.of(ErrorResponse.Kind.UNAVAILABLE, withObstacle(message));
+      case UNAVAILABLE ->
+          HttpReply.of(ErrorResponse.Kind.UNAVAILABLE, localNode.withObstacle(message));
       case CONFLICT -> HttpReply.of(ErrorResponse.Kind.CONFLICT, message);
       case PRECONDITION_FAILED -> HttpReply.of(ErrorResponse.Kind.PRECONDITION_FAILED, message);
       case PRECONDITION_REQUIRED -> HttpReply.of(ErrorResponse.Kind.PRECONDITION_REQUIRED, message);
-      case STALLED -> HttpReply.of(ErrorResponse.Kind.STALLED, withObstacle(message));
+      case STALLED -> HttpReply.of(ErrorResponse.Kind.STALLED, localNode.withObstacle(message));
     };
-  }
-
-  private String withObstacle(String message) {
-    return message + localNode.obstacle().get().map(why -> "; " + why).orElse("");
   }
 }

@@ -2,7 +2,10 @@ package org.accrete.server.routes;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.accrete.control.api.Attendance;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.server.security.AllowedFolders;
@@ -14,6 +17,7 @@ import org.accrete.storage.local.BudgetedMemory;
  * @param url where this node's console is
  * @param expectedNodes how many must have joined before the first table is made
  * @param obstacle why no leader can be elected or reached, if this node knows
+ * @param relieved whether this node is sick, and others do its work
  */
 public record LocalNode(
     NodeId self,
@@ -24,4 +28,10 @@ public record LocalNode(
     int expectedNodes,
     AllowedFolders allowedFolders,
     Supplier<Optional<String>> obstacle,
-    Supplier<Duration> longestStep) {}
+    Supplier<Duration> longestStep,
+    Supplier<CompletableFuture<Attendance>> rollCall,
+    BooleanSupplier relieved) {
+  String withObstacle(String message) {
+    return message + obstacle.get().map(why -> "; " + why).orElse("");
+  }
+}

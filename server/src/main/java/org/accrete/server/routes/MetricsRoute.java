@@ -17,12 +17,16 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.accrete.client.api.HttpReply;
+import org.accrete.control.api.Attendance;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.Refusal;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.query.QueryState;
 import org.accrete.storage.local.BudgetedMemory;
 
@@ -55,15 +59,21 @@ final class MetricsRoute {
     MetricSnapshots.Builder metrics = MetricSnapshots.builder();
     Jvm.REGISTRY.scrape().forEach(metrics::metricSnapshot);
     node().forEach(metrics::metricSnapshot);
-    int answers = 1;
+    int answers = 0;
     try {
-      cluster(await(service.from(request.origin()).cluster())).forEach(metrics::metricSnapshot);
-      queries(ListingRoom.await(request, service::queries)).forEach(metrics::metricSnapshot);
+      CompletableFuture<ClusterReport> report = service.from(request.origin()).cluster();
+      Optional<Attendance> leaderless = LeaderWait.unlessAbsent(report, localNode);
+      if (leaderless.isPresent()) {
+        withoutLeader(leaderless.get()).forEach(metrics::metricSnapshot);
+      } else {
+        cluster(await(report)).forEach(metrics::metricSnapshot);
+        queries(ListingRoom.await(request, service::queries)).forEach(metrics::metricSnapshot);
+        answers = 1;
+      }
     } catch (Refusal refusal) {
       if (refusal.kind() == Refusal.Kind.UNAUTHENTICATED) {
         throw refusal;
       }
-      answers = 0;
     }
     metrics.metricSnapshot(
         gauge("cluster_answers", "1 if this node got an answer from a leader", answers));
@@ -96,19 +106,68 @@ final class MetricsRoute {
         gauge(
             "partitions_under_replicated", "Partitions that lack a copy", status.underReplicated()),
         gauge("partitions_moving", "Partitions being handed over", status.moving()),
-        gauge(
-            "degraded",
-            "1 if a partition or the log lacks a copy, or a coordinator cannot vote",
-            status.degraded() ? 1 : 0),
-        gauge(
-            "coordinators",
-            "Coordinators that there should be",
-            status.coordination().coordinators()),
-        gauge("coordinators_voting", "Coordinators that can vote", status.coordination().voting()),
+        degraded(status.degraded()),
+        coordinators(status.coordination().coordinators()),
+        voting(status.coordination().voting()),
+        missingNodes(
+            status.nodes().stream()
+                .filter(node -> node.state() == ClusterReport.State.DOWN)
+                .map(ClusterReport.NodeStatus::id)),
+        lostRelations(status),
+        sickNodes(status),
         countByState(
             "nodes",
             ClusterReport.State.values(),
             status.nodes().stream().map(ClusterReport.NodeStatus::state).toList()));
+  }
+
+  private static Stream<GaugeSnapshot> withoutLeader(Attendance found) {
+    return Stream.of(
+        degraded(true),
+        coordinators(found.coordinators()),
+        voting(found.voting()),
+        missingNodes(
+            Stream.concat(found.missingCoordinators().stream(), found.missingWorkers().stream())));
+  }
+
+  private static GaugeSnapshot degraded(boolean degraded) {
+    return gauge(
+        "degraded", "1 if a node is sick, or a copy or a vote is missing", degraded ? 1 : 0);
+  }
+
+  private static GaugeSnapshot coordinators(int count) {
+    return gauge("coordinators", "Coordinators that there should be", count);
+  }
+
+  private static GaugeSnapshot voting(int count) {
+    return gauge("coordinators_voting", "Coordinators that can vote", count);
+  }
+
+  private static GaugeSnapshot missingNodes(Stream<NodeId> nodes) {
+    GaugeSnapshot.Builder gauge = named("node_missing", "1 for each node that is down or cut off");
+    nodes.forEach(node -> gauge.dataPoint(point(1, Labels.of("node", node.address()))));
+    return gauge.build();
+  }
+
+  private static GaugeSnapshot lostRelations(ClusterReport status) {
+    GaugeSnapshot.Builder gauge =
+        named("relation_lost", "1 for each relation of which a part is on no node that is up");
+    for (ClusterReport.LostRelation lost : status.copies().lost()) {
+      gauge.dataPoint(point(1, Labels.of("dataset", lost.dataset(), "relation", lost.relation())));
+    }
+    return gauge.build();
+  }
+
+  private static GaugeSnapshot sickNodes(ClusterReport status) {
+    GaugeSnapshot.Builder gauge = named("node_sick", "1 for each node that is slow or hung");
+    for (ClusterReport.NodeStatus node : status.nodes()) {
+      node.sickness()
+          .map(sickness -> sickness.resource().name().toLowerCase(Locale.ROOT))
+          .map(resource ->
+              Labels.of("node", node.id().address(), "host", node.host(), "resource", resource))
+          .ifPresent(labels -> gauge.dataPoint(point(1, labels)));
+    }
+    return gauge.build();
   }
 
   private static Stream<GaugeSnapshot> queries(List<QueryReport> queries) {

@@ -44,6 +44,9 @@ final class SendQueue {
    */
   static boolean isSheddable(Traffic traffic) {
     return traffic == Traffic.PARTS
+        || traffic == Traffic.LINK_CHECKS
+        || traffic == Traffic.FACT_LINK_CHECKS
+        || traffic == Traffic.URGENT_LINK_CHECKS
         || traffic == Traffic.CHECKPOINTS
         || traffic == Traffic.LARGE_REPLIES
         || traffic == Traffic.SMALL_QUERIES;

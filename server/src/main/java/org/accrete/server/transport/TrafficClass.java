@@ -35,6 +35,6 @@ enum TrafficClass {
     if (traffic.urgent()) {
       return URGENT;
     }
-    return traffic == Traffic.FACTS || traffic == Traffic.RELAYED ? FACTS : COPIES;
+    return traffic.travelsWithFacts() ? FACTS : COPIES;
   }
 }

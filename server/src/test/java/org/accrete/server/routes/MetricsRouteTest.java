@@ -36,7 +36,9 @@ class MetricsRouteTest {
             1,
             AllowedFolders.NONE,
             Optional::empty,
-            () -> Duration.ZERO);
+            () -> Duration.ZERO,
+            CompletableFuture::new,
+            () -> false);
     RouteTable routes = new RouteTable();
     new MetricsRoute(refusing(Refusal.Kind.UNAVAILABLE), node).addTo(routes);
     Origin revoked = Origin.of(new Caller("vera", false), 1);

@@ -50,7 +50,9 @@ class ResultCacheTest {
             1,
             AllowedFolders.NONE,
             Optional::empty,
-            () -> Duration.ZERO);
+            () -> Duration.ZERO,
+            CompletableFuture::new,
+            () -> false);
     ClusterService leader =
         (ClusterService)
             Proxy.newProxyInstance(

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.zip.CRC32C;
 import org.accrete.core.env.NodeId;
@@ -42,6 +43,9 @@ public final class Download {
   private static final long SOURCE_TIMEOUT_NANOS = SECOND;
   private static final long WINDOW_TIMEOUT_NANOS = 4 * SECOND;
 
+  /** After this long without a chunk, a sick node's copy counts as none, but is still asked for. */
+  private static final long SICK_SOURCE_TIMEOUT_NANOS = 3 * SECOND;
+
   /** A file that did not help may do so later, if it could not be read at the time. */
   private static final long MEND_AGAIN_NANOS = 60 * SECOND;
 
@@ -66,6 +70,7 @@ public final class Download {
   private boolean writing;
   private boolean ended;
   private long heardNanos;
+  private OptionalLong awaitsSickSince = OptionalLong.empty();
 
   Download(StorageIo io, ManifestView view, Part part, Priority priority, DownloadSink sink) {
     this.io = io;
@@ -94,11 +99,13 @@ public final class Download {
   }
 
   boolean hasNoSource() {
-    return source == null && !writing && search.isExhausted();
+    return !writing
+        && ((source == null && search.isExhausted())
+            || io.nanos() - awaitsSickSince.orElse(io.nanos()) > SICK_SOURCE_TIMEOUT_NANOS);
   }
 
   boolean isStuck() {
-    return source == null && search.isSlow();
+    return (source == null && search.isSlow()) || awaitsSickSince.isPresent();
   }
 
   long silentNanos() {
@@ -114,6 +121,9 @@ public final class Download {
     if (source == null) {
       source = node;
       heardNanos = io.nanos();
+      if (!view.isSick(node)) {
+        awaitsSickSince = OptionalLong.empty();
+      }
       for (int chunk = received; chunk < requested; chunk++) {
         if (!unwritten.containsKey(chunk)) {
           io.send(node, new StorageMessage.Want(part, chunk));
@@ -143,7 +153,7 @@ public final class Download {
 
   /** Other nodes may have the part than last time. */
   void nodesChanged() {
-    if (source == null || !view.isUp(source)) {
+    if (source == null || !view.isUp(source) || view.isSick(source)) {
       searchAgain();
       closeWindow();
     }
@@ -161,6 +171,7 @@ public final class Download {
         && bytes.byteSize() == io.chunking().length(part, chunk)) {
       unwritten.put(chunk, bytes);
       contributors.add(from);
+      awaitsSickSince = OptionalLong.empty();
       heardNanos = io.nanos();
     }
   }
@@ -189,6 +200,9 @@ public final class Download {
     if (source != null && requested == received + unwritten.size()) {
       heardNanos = io.nanos();
     } else if (source != null && silentNanos() > SOURCE_TIMEOUT_NANOS) {
+      if (view.isSick(source) && awaitsSickSince.isEmpty()) {
+        awaitsSickSince = OptionalLong.of(heardNanos);
+      }
       searchAgain();
     }
     if (source != null) {

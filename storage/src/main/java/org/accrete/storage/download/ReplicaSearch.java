@@ -12,7 +12,8 @@ import org.accrete.storage.message.StorageIo;
 import org.accrete.storage.message.StorageMessage;
 
 /**
- * Looks for a node that can supply a part: first among its replicas, then among all nodes.
+ * Looks for a node that can supply a part: first among its replicas, then among all healthy nodes,
+ * and last among the sick. Those are not asked for a part that can be made again.
  *
  * <p>Silence is not absence. A search is exhausted only when every node has denied having the part
  * in two rounds running; one round could miss a copy that moved while it was being asked for.
@@ -30,6 +31,8 @@ final class ReplicaSearch {
   private final Set<NodeId> awaited = new LinkedHashSet<>();
   private int rounds;
   private boolean askedAll;
+  private boolean asksSick;
+  private boolean leftOutSick;
   private int fruitlessRounds;
   private long nextRoundNanos;
 
@@ -53,6 +56,10 @@ final class ReplicaSearch {
     awaited.clear();
     awaited.addAll(askedAll ? view.manifest().hosts().keySet() : view.allReplicas(part));
     awaited.remove(io.self());
+    if (view.isStaged(part)) {
+      awaited.removeIf(view::isSick);
+    }
+    leftOutSick = !asksSick && awaited.removeIf(view::isSick);
     awaited.forEach(node -> io.send(node, new StorageMessage.Ask(part)));
     nextRoundNanos =
         io.nanos() + Math.min(LONGEST_PAUSE_NANOS, FIRST_PAUSE_NANOS << Math.min(rounds / 2, 8));
@@ -77,7 +84,8 @@ final class ReplicaSearch {
 
   private void countIfFruitless() {
     if (askedAll && awaited.isEmpty()) {
-      fruitlessRounds++;
+      asksSick = true;
+      fruitlessRounds += leftOutSick ? 0 : 1;
     }
   }
 }

@@ -208,6 +208,16 @@ public final class FileDisk implements Disk {
     return written.total(settledBytes.get(), KernelMemoryStats.dirtiedBytes());
   }
 
+  /** What the system has read from the device for this process, and written of its spills. */
+  public long pagedBytes() {
+    return KernelMemoryStats.readBytes() + Math.max(0, writtenBytes() - settledBytes.get());
+  }
+
+  /** The size that this node has given a file, or 0. It never waits for the disk. */
+  public long knownSize(String name) {
+    return sizes.getOrDefault(name, 0L);
+  }
+
   @Override
   public long revision(String name) throws IOException {
     // Unlike the time of modification, the time of change cannot be set back.

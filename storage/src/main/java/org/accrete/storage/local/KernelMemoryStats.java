@@ -17,9 +17,15 @@ final class KernelMemoryStats {
   private static final Pattern REFAULTS = Pattern.compile("workingset_refault(?:_file)? (\\d+)");
   private static final Pattern AVAILABLE = Pattern.compile("MemAvailable: +(\\d+)");
 
+  private static final Pattern READ = Pattern.compile("\\nread_bytes: (\\d+)");
   private static final Pattern WRITTEN = Pattern.compile("\\nwrite_bytes: (\\d+)");
 
   private KernelMemoryStats() {}
+
+  /** What this process has had read from devices, by its calls or through a mapping. */
+  static long readBytes() {
+    return read("/proc/self/io", READ).orElse(0);
+  }
 
   /** How often this process has waited for a mapped page to be read from disk. */
   static long majorFaults() {

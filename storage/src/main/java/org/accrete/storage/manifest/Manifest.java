@@ -18,6 +18,7 @@ import org.accrete.core.table.Part;
  * @param version rises with every change, and means the same on every node
  * @param hosts the host of each node that can be talked to now, in the same order everywhere
  * @param domains the rack of each of those nodes, or a name for its host if it has no rack
+ * @param sick those of the nodes that hold no partitions because they are slow or hung
  * @param copies on how many hosts a new part must be: 2, or 1 if the cluster only ever had one
  * @param committed every part to keep and repair, by {@link Part#table}; an open load lists some
  * @param open tables that are being written: by a load, a stage or a snapshot
@@ -31,6 +32,7 @@ public record Manifest(
     List<Replicas> placement,
     Map<NodeId, String> hosts,
     Map<NodeId, String> domains,
+    Set<NodeId> sick,
     int copies,
     Map<Long, List<Part>> committed,
     Set<Long> open,
@@ -40,7 +42,9 @@ public record Manifest(
 
   /** What a node assumes until it is told: nothing is wanted, and nothing is dead. */
   public static final Manifest UNKNOWN =
-      new Manifest(-1, List.of(), Map.of(), Map.of(), 2, Map.of(), Set.of(), Set.of(), Set.of(), 0);
+      new Manifest(
+          -1, List.of(), Map.of(), Map.of(), Set.of(), 2, Map.of(), Set.of(), Set.of(), Set.of(),
+          0);
 
   /** Once true, true by every later manifest too. */
   public boolean isDead(long table) {

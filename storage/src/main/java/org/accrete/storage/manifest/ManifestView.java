@@ -92,6 +92,10 @@ public final class ManifestView {
     return manifest.hosts().containsKey(node);
   }
 
+  public boolean isSick(NodeId node) {
+    return manifest.sick().contains(node);
+  }
+
   public Set<Part> committed(long table, int partition) {
     List<Part> parts = manifest.committed().get(table);
     if (parts == null) {

@@ -20,9 +20,15 @@ import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.SeededRandom;
 import org.accrete.verification.simulator.world.SimulatedNetwork.BlockedFrames;
+import org.accrete.verification.simulator.world.SimulatedProcess;
 
 /** Carries out each {@link FaultType}. */
 final class FaultInjector {
+  private static final int SLOWDOWN = 10;
+
+  /** Simulated data is a few thousand times smaller than real data. */
+  private static final long SLOW_BYTES_PER_SECOND = 200;
+
   private final SimulatedCluster cluster;
   private final SimulatedClient operator;
   private final PromiseMonitor monitor;
@@ -133,6 +139,19 @@ final class FaultInjector {
         victim.disk.setFull(true);
         yield () -> victim.disk.setFull(false);
       }
+      case SLOW_PROCESSORS -> {
+        victim.incarnation().ifPresent(it -> it.process().setSlowdown(SLOWDOWN));
+        yield () -> victim.incarnation().ifPresent(it -> it.process().setSlowdown(1));
+      }
+      case REPEATED_PAUSES -> {
+        CompletableFuture<Void> healed = new CompletableFuture<>();
+        long pauseNanos = random.logUniform(SECOND / 100, 10 * SECOND);
+        victim.incarnation().ifPresent(it -> keepPausing(it.process(), pauseNanos, healed));
+        yield () -> healed.complete(null);
+      }
+      case SLOW_DISK -> victim.diskQueue.limit(SLOW_BYTES_PER_SECOND);
+      case HUNG_DISK -> victim.diskQueue.limit(0);
+      case SLOW_LINK -> throttleLink(victim.id);
       case FULL_MEMORY -> {
         victim
             .incarnation()
@@ -140,6 +159,28 @@ final class FaultInjector {
         yield () -> victim.incarnation().ifPresent(incarnation -> incarnation.memory().refuse(0));
       }
     };
+  }
+
+  private void keepPausing(SimulatedProcess process, long nanos, CompletableFuture<Void> healed) {
+    if (!healed.isDone()) {
+      process.pause();
+      CompletableFuture<Void> over = new CompletableFuture<>();
+      var _ = over.runAfterEither(healed, process::resume);
+      cluster.timeline.after(nanos, () -> over.complete(null));
+      cluster.timeline.after(
+          nanos * SLOWDOWN / (SLOWDOWN - 1), () -> keepPausing(process, nanos, healed));
+    }
+  }
+
+  private Runnable throttleLink(NodeId node) {
+    boolean inward = random.chance(0.7);
+    boolean outward = !inward || random.chance(0.5);
+    return cluster.network.throttle(
+        frame ->
+            !frame.traffic().urgent()
+                && !frame.from().equals(frame.to())
+                && ((inward && frame.to().equals(node)) || (outward && frame.from().equals(node))),
+        SLOW_BYTES_PER_SECOND);
   }
 
   private Runnable powerOff(List<SimulatedMachine> machines, Consumer<SimulatedMachine> meanwhile) {

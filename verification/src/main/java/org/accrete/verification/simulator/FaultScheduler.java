@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class FaultScheduler {
   private static final long TIME_TO_SCRUB = 45 * SECOND;
 
+  /** Longer than the checkers would let a query wait for it. */
+  private static final long LONGEST_SICKNESS = 120 * SECOND;
+
   private final SimulatedCluster cluster;
   private final SimulatedClient operator;
   private final PromiseMonitor monitor;
@@ -151,7 +154,14 @@ final class FaultScheduler {
     SimulatedMachine victim =
         cluster.machine(random.chance(0.2) ? cluster.log.leader().orElse(suspect) : suspect);
     FaultType faultType = drawMishap();
-    long lasts = random.logUniform(50 * MILLISECOND, longest);
+    boolean sickness = faultType.severity == FaultSeverity.SICKNESS;
+    long lasts =
+        sickness
+            ? random.logUniform(2 * SECOND, LONGEST_SICKNESS)
+            : random.logUniform(50 * MILLISECOND, longest);
+    // Two hosts need each other, however slow one is.
+    FaultSeverity severity =
+        sickness && cluster.shape.hosts() < 3 ? FaultSeverity.DISTURBANCE : faultType.severity;
     boolean excessive = !isSurvivable(faultType);
     disaster |= excessive;
     cluster.timeline.log(
@@ -159,8 +169,7 @@ final class FaultScheduler {
             .formatted(faultType, victim, lasts / 1e9, excessive ? ", too much" : ""));
     monitor.count("faults: " + faultType, 1);
     monitor.observe(
-        new Observation.FaultInjected(
-            excessive ? FaultSeverity.DISASTER : faultType.severity, lasts));
+        new Observation.FaultInjected(excessive ? FaultSeverity.DISASTER : severity, lasts));
     cluster.timeline.after(lasts, injector.inject(faultType, victim));
     quietFrom = Math.max(quietFrom, cluster.timeline.now() + lasts + SECOND);
     if (faultType == FaultType.DESTRUCTION) {

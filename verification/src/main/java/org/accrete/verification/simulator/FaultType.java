@@ -41,7 +41,18 @@ public enum FaultType {
   DRAIN(2, FaultSeverity.DISTURBANCE),
   NEW_HOST(3, FaultSeverity.DISTURBANCE),
   FULL_DISK(3, FaultSeverity.SHORTAGE),
-  FULL_MEMORY(2, FaultSeverity.SHORTAGE);
+  FULL_MEMORY(2, FaultSeverity.SHORTAGE),
+
+  /** A node works at a tenth of its speed. */
+  SLOW_PROCESSORS(2, FaultSeverity.SICKNESS),
+
+  /** A node runs for a tenth of the time, between pauses of 10 ms to 10 s. */
+  REPEATED_PAUSES(2, FaultSeverity.SICKNESS),
+  SLOW_DISK(2, FaultSeverity.SICKNESS),
+  HUNG_DISK(3, FaultSeverity.SICKNESS),
+
+  /** Data crawls to a node, from it, or both, while heartbeats pass. */
+  SLOW_LINK(2, FaultSeverity.SICKNESS);
 
   private static final List<FaultType> WEIGHTED =
       Arrays.stream(values())

@@ -15,7 +15,6 @@ import org.accrete.verification.simulator.world.LatencyModel;
 import org.accrete.verification.simulator.world.SimulatedDisk;
 import org.accrete.verification.simulator.world.SimulatedLog;
 import org.accrete.verification.simulator.world.SimulatedNetwork;
-import org.accrete.verification.simulator.world.SimulatedProcess;
 import org.accrete.verification.simulator.world.Timeline;
 
 /** The machines of one simulation, and what they share. */
@@ -91,8 +90,7 @@ final class SimulatedCluster implements AutoCloseable {
 
   /** What the coordinators have committed. */
   Catalogue committedState() {
-    CommittedState state =
-        new CommittedState(new SimulatedProcess(timeline, latencies, new SeededRandom(0))::nanos);
+    CommittedState state = new CommittedState(timeline::now);
     log.entries().forEach(state::apply);
     Catalogue catalogue = new Catalogue();
     catalogue.apply(state.asLogEntry().edits());

@@ -10,6 +10,7 @@ import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.usage.ResourceUsage;
 import org.accrete.verification.programs.SeededRandom;
+import org.accrete.verification.simulator.world.DiskQueue;
 import org.accrete.verification.simulator.world.LogReplica;
 import org.accrete.verification.simulator.world.SimulatedDisk;
 import org.accrete.verification.simulator.world.SimulatedIdentity;
@@ -31,6 +32,8 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
   final String host;
   final String rack;
   final SimulatedDisk disk;
+  final DiskQueue diskQueue;
+
   private final SimulatedCluster cluster;
   private final Network network;
   private final SeededRandom random;
@@ -53,6 +56,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
     this.host = host;
     this.rack = rack;
     this.disk = disk;
+    this.diskQueue = new DiskQueue(cluster.timeline, disk::accessedBytes);
     this.random = random;
     Network attached = cluster.network.attach(id, this);
     this.network =
@@ -96,7 +100,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
     }
     powered = true;
     SimulatedProcess process =
-        new SimulatedProcess(cluster.timeline, cluster.latencies, random.fork());
+        new SimulatedProcess(cluster.timeline, cluster.latencies, random.fork(), diskQueue);
     SimulatedMemory memory =
         new SimulatedMemory(
             cluster.budgetBytes, what -> cluster.counters.merge(what, 1L, Long::sum));
@@ -130,6 +134,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
             network,
             disk,
             memory,
+            process,
             () -> new ResourceUsage(sentBytes, disk.writtenBytes(), 0),
             new SimulatedIdentity(disk),
             replica,

@@ -6,6 +6,7 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -131,7 +132,10 @@ class MembershipTest {
     assertEquals(up(formed), up(large.ask(ClusterService::cluster)));
   }
 
-  /** Some node of the host is always late, but none for as long as the limit. */
+  /**
+   * Some node of the host is always late, but none for as long as the limit. They are sick, so they
+   * give up their partitions, and nothing else happens.
+   */
   @Test
   void aHostWhoseNodesStallInTurnLosesNone() {
     SeededRandom random = new SeededRandom(2);
@@ -144,8 +148,16 @@ class MembershipTest {
         at += random.between(10, 200) * MILLISECOND;
       }
     }
+    int before = timeline.trace().size();
     timeline.runUntil(() -> false, 22 * SECOND);
-    assertEquals(formed.epoch(), large.ask(ClusterService::cluster).epoch());
+    String ofTheHost = ".*: node " + cluster.machines.getLast().host + ":\\d+ ";
+    List<String> news = new ArrayList<>(timeline.trace().stream().skip(before).toList());
+    long relieved = news.stream().filter(line -> line.matches(ofTheHost + "gave up.*")).count();
+    news.removeIf(line -> line.matches(ofTheHost + "(is sick|gave up).*|.*to even out the load"));
+    assertEquals(List.of(), news);
+    ClusterReport status = large.ask(ClusterService::cluster);
+    assertEquals(up(formed), up(status));
+    assertTrue(status.epoch() - formed.epoch() <= relieved);
   }
 
   private void assertEvicted(String fault, List<SimulatedMachine> victims, long withinNanos) {

@@ -56,7 +56,7 @@ public final class ClusterCommand {
   static final class Status extends OfCluster {
     @Override
     public Integer call() throws IOException {
-      ClusterStatus status = location().connect().cluster();
+      ClusterStatus status = location().connect().clusterNow();
       return done(status, TextReports.cluster(status));
     }
   }

@@ -14,9 +14,12 @@ public record Fault(long begun, long ended, Kind kind, List<String> nodes, Strin
 
   /** What the promises allow a fault to cost. */
   public enum Kind {
-    /** One machine dies, pauses or loses its disk. That may only cost time, a minute at most. */
+    /**
+     * One machine dies, pauses, is sick or loses its disk. That may only cost time, a minute at
+     * most.
+     */
     CRASH,
-    /** Delay, lost packets or a slow disk. That may only cost the time for which it lasts. */
+    /** Delay or lost packets. That may only cost the time for which it lasts. */
     NUISANCE,
     /** A clock is set wrong. It excuses nothing. */
     CLOCK,

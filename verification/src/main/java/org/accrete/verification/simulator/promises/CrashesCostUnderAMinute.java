@@ -16,10 +16,11 @@ import org.accrete.verification.reference.Outcome;
 import org.accrete.verification.simulator.promises.FaultLog.Fault;
 
 /**
- * Promise 4, by the client's clock: a query that meets a crash takes at most a minute longer than
- * it does on a cluster without faults. If each further fault were granted a minute too, frequent
- * faults would excuse any delay. So it excuses the time for which it lasted, and the recovery that
- * the cluster owned up to.
+ * Promise 4, by the client's clock: a query that meets a crash or a sick node takes at most a
+ * minute longer than it does on a cluster without faults. If each further fault were granted a
+ * minute too, frequent faults would excuse any delay. So it excuses the time for which it lasted,
+ * and the recovery that the cluster owned up to. A lone sick node excuses only the time to notice
+ * it.
  *
  * <p>The cluster's own {@code lost_seconds} can break the promise too, but never shows it kept.
  */
@@ -90,7 +91,10 @@ final class CrashesCostUnderAMinute extends QueryPromise {
 
   private void judgeWait(long query, long since, long now) {
     List<Fault> crashes = faults.since(since).stream().filter(Fault::isCrash).toList();
-    if (now - since > MINUTE && !crashes.isEmpty()) {
+    boolean metSickness =
+        faults.since(since).stream()
+            .anyMatch(fault -> fault.severity() == Observation.FaultSeverity.SICKNESS);
+    if (now - since > MINUTE && (metSickness || !crashes.isEmpty())) {
       judgeDelay(
           "query " + query + ", compared with a fault-free run,",
           now - since - honestWorkNanos(since),
@@ -138,7 +142,8 @@ final class CrashesCostUnderAMinute extends QueryPromise {
   private long explainedByFurtherCrashes(List<Fault> crashes, long workBegun) {
     LongSummaryStatistics costs =
         crashes.stream().mapToLong(crash -> explainedBy(crash, workBegun)).summaryStatistics();
-    return Math.max(costs.getSum() - costs.getMax(), FaultLog.overlap(crashes, 0) ? MINUTE : 0);
+    return Math.max(
+        costs.getSum() - Math.max(0, costs.getMax()), FaultLog.overlap(crashes, 0) ? MINUTE : 0);
   }
 
   private long explainedByOtherKinds(long from, long workBegun) {
@@ -158,6 +163,8 @@ final class CrashesCostUnderAMinute extends QueryPromise {
       case OUTAGE -> inForce + MINUTE;
       case LOST_CHECKPOINTS -> inForce + MINUTE + Math.max(0, fault.begun() - workBegun);
       case PARTITION, DISTURBANCE, SHORTAGE -> inForce + (noticeable ? admitted(fault) : 0);
+      case SICKNESS ->
+          (faults.isAlone(fault) ? Math.min(NOTICE, inForce) : inForce) + admitted(fault);
       case DISASTER -> Duration.ofDays(1).toNanos();
     };
   }

@@ -40,6 +40,16 @@ final class FaultLog {
         .anyMatch(next -> faults.get(next).begun() <= faults.get(next - 1).ended() + slackNanos);
   }
 
+  /** Whether no other fault kept a node from its work while this one was in force. */
+  boolean isAlone(Fault fault) {
+    return faults.stream()
+            .filter(other -> other.begun() <= fault.ended())
+            .filter(other ->
+                other.matters(fault.begun()) || other.severity() == FaultSeverity.DESTRUCTION)
+            .count()
+        == 1;
+  }
+
   int size() {
     return faults.size();
   }

@@ -87,6 +87,9 @@ public sealed interface Observation {
     LOST_CHECKPOINTS,
     /** Some nodes cannot reach others, so several may be evicted at once. */
     PARTITION,
+    /** A node is slow or hung, which excuses only the time that it takes to route round it. */
+    SICKNESS,
+
     /** Anything else that excuses only time. */
     DISTURBANCE,
     /** A disk or memory was full, which may fail the operation that met it. */

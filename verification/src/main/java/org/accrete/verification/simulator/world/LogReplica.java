@@ -105,6 +105,11 @@ public final class LogReplica implements Consensus {
   }
 
   @Override
+  public void handOver(NodeId successor) {
+    log.handOver(this, term, successor::equals);
+  }
+
+  @Override
   public void standBy() {}
 
   NodeId node() {

@@ -31,6 +31,7 @@ public final class SimulatedDisk implements Disk {
 
   private boolean full;
   private long writtenBytes;
+  private long accessedBytes;
   private long capacityBytes = Long.MAX_VALUE;
 
   /**
@@ -49,6 +50,7 @@ public final class SimulatedDisk implements Disk {
     MemorySegment.copy(bytes, JAVA_BYTE, 0, after, (int) position, length);
     files.put(name, after);
     writtenBytes += length;
+    accessedBytes += length;
     revisionsBeforeRot.remove(name);
     if (refused) {
       throw new IOException("No space left on device");
@@ -58,6 +60,7 @@ public final class SimulatedDisk implements Disk {
   @Override
   public void sync(String name) throws IOException {
     synced.put(name, contents(name));
+    accessedBytes++;
   }
 
   @Override
@@ -65,6 +68,7 @@ public final class SimulatedDisk implements Disk {
     if (position + into.byteSize() > size(name)) {
       throw new EOFException(name);
     }
+    accessedBytes += into.byteSize();
     MemorySegment.copy(contents(name), (int) position, into, JAVA_BYTE, 0, (int) into.byteSize());
   }
 
@@ -115,6 +119,11 @@ public final class SimulatedDisk implements Disk {
   /** All that has ever been written. */
   public long writtenBytes() {
     return writtenBytes;
+  }
+
+  /** All that has ever been written or read, and a byte for each sync. */
+  public long accessedBytes() {
+    return accessedBytes;
   }
 
   /** Beyond this, writes are refused as by a full disk. */

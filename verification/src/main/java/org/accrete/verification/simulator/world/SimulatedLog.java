@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
@@ -85,7 +86,7 @@ public final class SimulatedLog {
       return false;
     }
     if (lost.equals(asking.node())) {
-      handOver(asking, inTerm);
+      handOver(asking, inTerm, _ -> true);
       return true;
     }
     replacing = true;
@@ -106,12 +107,13 @@ public final class SimulatedLog {
   }
 
   /** A leader never replaces itself. */
-  private void handOver(LogReplica asking, long inTerm) {
+  void handOver(LogReplica asking, long inTerm, Predicate<NodeId> successors) {
     timeline.after(
         TICK,
         () ->
             replicas().stream()
                 .filter(other -> leads(asking, inTerm) && !other.equals(asking) && hasQuorum(other))
+                .filter(other -> successors.test(other.node()))
                 .findFirst()
                 .ifPresent(this::elect));
   }

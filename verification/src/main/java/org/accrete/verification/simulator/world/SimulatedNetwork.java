@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.env.Network;
@@ -58,6 +59,7 @@ public final class SimulatedNetwork {
   private final Map<NodeId, Endpoint> endpoints = new HashMap<>();
   private final List<LinkOutage> outages = new ArrayList<>();
   private final List<ToLongFunction<Frame>> delays = new ArrayList<>();
+  private final List<SlowLink> slowLinks = new ArrayList<>();
   private final Connections connections = new Connections();
   private Consumer<Frame> watcher = _ -> {};
   private long fingerprint;
@@ -85,6 +87,16 @@ public final class SimulatedNetwork {
     LinkOutage outage = new LinkOutage(links, kinds, blockedFrames);
     outages.add(outage);
     return outage;
+  }
+
+  /** Lets the frames that the predicate picks share so little speed. Returns what ends that. */
+  public Runnable throttle(Predicate<Frame> frames, long bytesPerSecond) {
+    SlowLink link = new SlowLink(timeline, frames, bytesPerSecond, this::carry);
+    slowLinks.add(link);
+    return () -> {
+      slowLinks.remove(link);
+      link.heal();
+    };
   }
 
   /** From now on, each frame takes this many nanoseconds longer. */
@@ -135,7 +147,9 @@ public final class SimulatedNetwork {
     if (destination.hasPower() && !destination.refuses()) {
       connections.open(frame);
     }
-    carry(frame);
+    if (slowLinks.stream().noneMatch(link -> link.offer(frame))) {
+      carry(frame);
+    }
   }
 
   private void disown(Frame swallowed) {

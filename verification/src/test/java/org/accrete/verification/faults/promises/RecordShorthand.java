@@ -67,7 +67,8 @@ final class RecordShorthand {
                     false,
                     null,
                     List.of(),
-                    1))
+                    1,
+                    false))
             .toList();
     return new DatasetInfo(name, "vera", "1", stored, 0, 0, null, null, null, null, null);
   }

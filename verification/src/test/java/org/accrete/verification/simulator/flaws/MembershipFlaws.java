@@ -32,8 +32,28 @@ final class MembershipFlaws {
               edit("Rebalancer", "!owners().equals(before)", "false")),
           new Flaw(
               "STUTTERING_IS_TOLERATED",
-              test("FailureDetectorTest", "aNodeWhosePausesGrowWithItsTimeoutIsLost"),
-              edit("StutterDetector", "return stutteredAt.containsKey(node)", "return false")),
+              drill("GROWING_PAUSES"),
+              edit("ProcessorGauge", "return pauses > 1", "return false")),
+          new Flaw(
+              "SICK_NODES_KEEP_THEIR_WORK",
+              drill("HUNG_DISK_IN_A_LOAD"),
+              edit("SickNodes", "&& areBackupsReady(member.id())", "&& false")),
+          new Flaw(
+              "A_SICK_LEADER_STAYS",
+              drill("SICK_LEADER_OF_THREE"),
+              edit("SickNodes", "if (!fit.isEmpty())", "if (false)")),
+          new Flaw(
+              "EVERY_SICK_NODE_IS_RELIEVED",
+              drill("MANY_SICK_NODES"),
+              edit("FullDiskExclusions", "members / MOST_EXCLUDED_DIVISOR", "members")),
+          new Flaw(
+              "ONE_SLOW_TEST_IS_ENOUGH",
+              drill("NOBODY_IS_SICK"),
+              edit("FailSlowDetector", "now - contradictedSince >= evidenceNanos", "true")),
+          new Flaw(
+              "SICK_NODES_ARE_NEVER_ASKED",
+              drill("LAST_COPY_ON_A_SICK_NODE"),
+              edit("ReplicaSearch", "asksSick = true;", "")),
           new Flaw(
               "YOUNG_STAGES_HOLD_UP_HANDOVERS",
               test(

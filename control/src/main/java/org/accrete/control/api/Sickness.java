@@ -1,0 +1,25 @@
+package org.accrete.control.api;
+
+import org.accrete.core.wire.Tag;
+
+/**
+ * What is wrong with a member that answers, but is far slower than the others.
+ *
+ * @param reason for the operator, as in "its disk has not answered for 5 s"
+ * @param relieved whether its work has been taken away, which the cluster cannot always afford
+ */
+public record Sickness(@Tag(1) Resource resource, @Tag(2) String reason, @Tag(3) boolean relieved) {
+  /** What can be slow. Slow processors make the others seem slow too. */
+  public enum Resource {
+    @Tag(1)
+    PROCESSOR,
+    @Tag(2)
+    DISK,
+    @Tag(3)
+    LINK
+  }
+
+  public Sickness withRelieved(boolean value) {
+    return new Sickness(resource, reason, value);
+  }
+}

@@ -1,0 +1,279 @@
+package org.accrete.control.health;
+
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.accrete.control.api.Sickness;
+import org.accrete.control.api.Sickness.Resource;
+import org.accrete.control.message.ControlSender;
+import org.accrete.control.message.HealthMessage;
+import org.accrete.control.message.HealthMessage.TestResult;
+import org.accrete.control.port.HeartbeatSettings;
+import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.NodeIdentity;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.env.Scheduler;
+
+/**
+ * Decides which members are sick, and when they are well again. Being wrong costs time and never an
+ * answer.
+ *
+ * <p>Invariant: a node is called sick only after every speed test of a few seconds has found it
+ * several times slower than peers that were tested at the same moment. Waiting for a resource only
+ * starts the tests. So a hub is not blamed, since a {@link SpeedTest} counts its work; nor is a
+ * starved cluster, whose peers are as slow; nor is a pause, which is over by the next test.
+ */
+public final class FailSlowDetector {
+  private static final int SICK_SLOWDOWN = 4;
+  private static final int WELL_SLOWDOWN = 2;
+
+  /**
+   * For how many failure timeouts the tests must fail. A node that passes is left alone as long.
+   */
+  private static final int TIMEOUTS_OF_EVIDENCE = 2;
+
+  private static final long SECOND = 1_000_000_000;
+  private static final long BETWEEN_CHECKUPS_NANOS = 2 * SECOND;
+
+  /** For how long a sick node must pass its tests. Each relapse adds as much again. */
+  private static final long PROBATION_NANOS = 10 * SECOND;
+
+  private static final int MOST_RELAPSES = 29;
+  private static final long RELAPSE_NANOS = 600 * SECOND;
+
+  /** For how long the peers' rate can clear a node, which spares them another test. */
+  private static final long BASELINE_NANOS = 20 * SECOND;
+
+  /** Takes the verdicts, which must show in the view from then on. */
+  public interface Listener {
+    void fellSick(Member member, Resource resource, String reason);
+
+    void recovered(Member member);
+  }
+
+  private record Subject(NodeId node, Resource resource) {}
+
+  private record Baseline(double rate, long atNanos) {}
+
+  private record Recovery(int relapses, long atNanos) {}
+
+  private final Supplier<ClusterView> view;
+  private final HeartbeatSettings timings;
+  private final Scheduler clock;
+  private final ControlSender sender;
+  private final Listener listener;
+  private final long evidenceNanos;
+  private final StrainReports strains = new StrainReports();
+  private final Map<Subject, Inquiry> inquiries = new LinkedHashMap<>();
+  private final Map<Subject, Long> clearedAt = new HashMap<>();
+  private final Map<Resource, Baseline> baselines = new EnumMap<>(Resource.class);
+  private final Map<NodeId, Recovery> recoveries = new HashMap<>();
+  private long nextTest;
+  private long lookAt;
+
+  /** Tests are numbered from {@code firstTest}, which should be far from any other term's. */
+  public FailSlowDetector(
+      Supplier<ClusterView> view,
+      HeartbeatSettings timings,
+      Scheduler clock,
+      ControlSender sender,
+      long firstTest,
+      Listener listener) {
+    this.view = view;
+    this.timings = timings;
+    this.clock = clock;
+    this.sender = sender;
+    this.listener = listener;
+    evidenceNanos =
+        TIMEOUTS_OF_EVIDENCE
+            * Math.max(timings.silenceNanos(), HeartbeatSettings.DEFAULT.silenceNanos());
+    nextTest = firstTest;
+    lookAt = clock.nanos();
+  }
+
+  public void handle(NodeId from, HealthMessage message) {
+    if (message instanceof HealthMessage.Strain strain) {
+      strains.add(from, strain, clock.nanos());
+    } else if (message instanceof TestResult result) {
+      inquiries.values().forEach(each -> each.round.ifPresent(round -> round.add(from, result)));
+    }
+  }
+
+  /** Whether the node has failed a test, and is being tested again. */
+  public boolean isFailing(NodeId node) {
+    return inquiries.values().stream()
+        .anyMatch(each -> each.subject.node().equals(node) && each.hasFailed);
+  }
+
+  /** Whether the sick node passed its latest test. */
+  public boolean isRecovering(NodeId node) {
+    return inquiries.values().stream()
+        .anyMatch(each -> each.subject.node().equals(node) && each.passedCheckup);
+  }
+
+  public void step() {
+    long now = clock.nanos();
+    if (now >= lookAt) {
+      lookAt = now + timings.heartbeatNanos();
+      clearedAt.values().removeIf(at -> now - at > evidenceNanos);
+      for (Member member : view.get().sick()) {
+        member.sickness().ifPresent(sickness -> open(member, sickness.resource(), now));
+      }
+      Stream.of(Resource.values()).forEach(resource -> openForSuspects(resource, now));
+    }
+    for (Inquiry inquiry : List.copyOf(inquiries.values())) {
+      inquiry.advance(now);
+    }
+  }
+
+  /** Tests take something from queries, so only a few nodes have them in any few seconds. */
+  private void openForSuspects(Resource resource, long now) {
+    ClusterView cluster = view.get();
+    long recent =
+        Stream.concat(inquiries.keySet().stream(), clearedAt.keySet().stream())
+            .filter(subject -> subject.resource() == resource && cluster.isWell(subject.node()))
+            .count();
+    strains.suspects(resource, cluster, now).stream()
+        .map(node -> new Subject(node, resource))
+        .filter(subject -> !clearedAt.containsKey(subject) && !inquiries.containsKey(subject))
+        .limit(Math.max(0, Math.max(2, cluster.live().size() / 8) - recent))
+        .flatMap(subject -> cluster.findLive(subject.node()).stream())
+        .toList()
+        .forEach(member -> open(member, resource, now));
+  }
+
+  private void open(Member member, Resource resource, long now) {
+    inquiries.computeIfAbsent(
+        new Subject(member.id(), resource), subject -> new Inquiry(subject, member, now));
+  }
+
+  private int relapses(NodeId node, long now) {
+    Recovery last = recoveries.get(node);
+    return last == null || now - last.atNanos() > RELAPSE_NANOS ? 0 : last.relapses() + 1;
+  }
+
+  /** Tests one resource of one process, until a healthy one passes or the verdict changes. */
+  private final class Inquiry {
+    private final Subject subject;
+    private final NodeIdentity process;
+    private final Optional<Resource> ailment;
+    private final int relapses;
+    private Optional<TestRound> round = Optional.empty();
+
+    /** Since when every test has contradicted the verdict. */
+    private long contradictedSince;
+
+    private long testAt;
+    private boolean hasFailed;
+    private boolean passedCheckup;
+
+    Inquiry(Subject subject, Member member, long now) {
+      this.subject = subject;
+      process = member.identity();
+      ailment = member.sickness().map(Sickness::resource);
+      relapses = relapses(member.id(), now);
+      contradictedSince = now;
+      testAt = ailment.isPresent() ? now + BETWEEN_CHECKUPS_NANOS : now;
+    }
+
+    void advance(long now) {
+      Member member = view.get().findLive(subject.node()).orElse(null);
+      if (member == null
+          || !member.identity().equals(process)
+          || !member.sickness().map(Sickness::resource).equals(ailment)) {
+        inquiries.remove(subject);
+        return;
+      }
+      if (round.isEmpty() && now >= testAt) {
+        beginRound(member, now);
+      }
+      round
+          .flatMap(each -> each.advance(sender, now))
+          .ifPresent(result -> judge(member, result, now));
+    }
+
+    private void beginRound(Member member, long now) {
+      Resource resource = subject.resource();
+      Optional<NodeId> partner =
+          strains.worstPeer(member.id()).filter(_ -> resource == Resource.LINK);
+      List<NodeId> peers =
+          TestRound.choosePeers(
+              view.get(),
+              member,
+              resource,
+              partner,
+              strains.suspects(resource, view.get(), now),
+              ++nextTest);
+      if (!peers.isEmpty()) {
+        boolean testsPeers = ailment.isPresent() ? baseline(now).isEmpty() : hasFailed;
+        round = Optional.of(new TestRound(nextTest, member.id(), resource, peers, testsPeers, now));
+      } else if (ailment.isPresent()) {
+        checkUp(member, true, now);
+      } else {
+        clear(now);
+      }
+    }
+
+    private void judge(Member member, TestResult result, long now) {
+      Optional<Double> ofPeers = round.flatMap(TestRound::rateOfPeers);
+      round = Optional.empty();
+      ofPeers
+          .filter(rate -> rate > 0)
+          .ifPresent(rate -> baselines.put(subject.resource(), new Baseline(rate, now)));
+      int tolerated = ailment.isPresent() || ofPeers.isEmpty() ? WELL_SLOWDOWN : SICK_SLOWDOWN;
+      boolean passed =
+          result.rate() >= Speeds.healthyRate(subject.resource())
+              || ofPeers
+                  .or(() -> baseline(now))
+                  .filter(rate -> tolerated * result.rate() >= rate)
+                  .isPresent();
+      if (ailment.isPresent()) {
+        checkUp(member, passed, now);
+      } else if (passed) {
+        clear(now);
+      } else if (ofPeers.isPresent() && isConclusive(result, now)) {
+        listener.fellSick(
+            member, subject.resource(), Speeds.describe(subject.resource(), result, ofPeers.get()));
+      } else {
+        hasFailed = true;
+      }
+    }
+
+    /** A stall is evidence from before the first test, which matters to a new leader. */
+    private boolean isConclusive(TestResult result, long now) {
+      Inquiry ofProcessors = inquiries.get(new Subject(subject.node(), Resource.PROCESSOR));
+      return (ofProcessors == null || ofProcessors.equals(this) || !ofProcessors.hasFailed)
+          && (now - contradictedSince >= evidenceNanos
+              || result.stalledNanos() >= evidenceNanos + timings.silenceNanos());
+    }
+
+    private void checkUp(Member member, boolean passed, long now) {
+      testAt = now + BETWEEN_CHECKUPS_NANOS;
+      passedCheckup = passed;
+      if (!passed) {
+        contradictedSince = now;
+      } else if (now - contradictedSince
+          >= PROBATION_NANOS * (1 + Math.min(relapses, MOST_RELAPSES))) {
+        recoveries.put(member.id(), new Recovery(relapses, now));
+        listener.recovered(member);
+      }
+    }
+
+    private void clear(long now) {
+      inquiries.remove(subject);
+      clearedAt.put(subject, now);
+    }
+
+    private Optional<Double> baseline(long now) {
+      return Optional.ofNullable(baselines.get(subject.resource()))
+          .filter(baseline -> now - baseline.atNanos() <= BASELINE_NANOS)
+          .map(Baseline::rate);
+    }
+  }
+}

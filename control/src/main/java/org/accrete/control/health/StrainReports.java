@@ -1,0 +1,96 @@
+package org.accrete.control.health;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.accrete.control.api.Sickness.Resource;
+import org.accrete.control.message.HealthMessage.Strain;
+import org.accrete.control.state.ClusterView;
+import org.accrete.core.env.NodeId;
+
+/** What the nodes have lately been waiting for. It only says whom to test. */
+final class StrainReports {
+  private static final long KEPT_NANOS = 3 * HealthMonitor.SAMPLE_NANOS;
+
+  /** How many times the median slowdown makes a suspect. */
+  private static final double LEAST_EXCESS = 2;
+
+  /** Among three nodes, a slow link counts only twice as much against its node as the others. */
+  private static final double LEAST_EXCESS_OF_LINKS = 1.5;
+
+  private record Report(Strain strain, long atNanos) {}
+
+  private final Map<NodeId, Report> latest = new TreeMap<>();
+
+  void add(NodeId from, Strain strain, long now) {
+    latest.put(from, new Report(strain, now));
+  }
+
+  /** The healthy nodes that seem slower than most, the slowest first. */
+  List<NodeId> suspects(Resource resource, ClusterView view, long now) {
+    latest.values().removeIf(report -> now - report.atNanos() > KEPT_NANOS);
+    Map<NodeId, Double> slowdowns = resource == Resource.LINK ? ofLinks(view) : own(resource, view);
+    // Starved processors make every disk seem as slow as they are.
+    double least =
+        resource == Resource.LINK
+            ? LEAST_EXCESS_OF_LINKS * median(slowdowns, view)
+            : LEAST_EXCESS
+                * Math.max(median(slowdowns, view), median(own(Resource.PROCESSOR, view), view));
+    return slowdowns.entrySet().stream()
+        .filter(each -> each.getValue() >= least)
+        .sorted(Map.Entry.<NodeId, Double>comparingByValue().reversed())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** The other end of the node's slowest link, in either direction. */
+  Optional<NodeId> worstPeer(NodeId node) {
+    Map<NodeId, Double> byPeer = new TreeMap<>();
+    latest.forEach((from, report) ->
+        report
+            .strain()
+            .slowLinks()
+            .forEach((to, slowdown) -> {
+              if (from.equals(node) || to.equals(node)) {
+                byPeer.merge(from.equals(node) ? to : from, slowdown, Math::max);
+              }
+            }));
+    return byPeer.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
+  }
+
+  private Map<NodeId, Double> own(Resource resource, ClusterView view) {
+    Map<NodeId, Double> slowdowns = new TreeMap<>();
+    latest.forEach((node, report) ->
+        slowdowns.put(node, report.strain().slowdowns().getOrDefault(resource, 1.0)));
+    slowdowns.keySet().removeIf(node -> !view.isWell(node));
+    return slowdowns;
+  }
+
+  /** A slow link counts against both of its ends, unless their starved processors explain it. */
+  private Map<NodeId, Double> ofLinks(ClusterView view) {
+    Map<NodeId, Double> starved = own(Resource.PROCESSOR, view);
+    Map<NodeId, Double> slowdowns = new TreeMap<>();
+    latest.forEach((from, report) ->
+        report
+            .strain()
+            .slowLinks()
+            .forEach((to, slowdown) -> {
+              double explained = starved.getOrDefault(from, 1.0) + starved.getOrDefault(to, 1.0);
+              if (slowdown > explained && view.isWell(from) && view.isWell(to)) {
+                slowdowns.merge(from, slowdown, Double::sum);
+                slowdowns.merge(to, slowdown, Double::sum);
+              }
+            }));
+    return slowdowns;
+  }
+
+  private static double median(Map<NodeId, Double> slowdowns, ClusterView view) {
+    return slowdowns.values().stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(view.live().size() / 2)
+        .findFirst()
+        .orElse(1.0);
+  }
+}

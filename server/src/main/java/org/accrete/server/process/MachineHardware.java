@@ -1,0 +1,107 @@
+package org.accrete.server.process;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.control.port.Hardware;
+
+/** What this process can measure of its real processors and disk. */
+public final class MachineHardware implements Hardware {
+  /** About 25 microseconds. */
+  private static final int MULTIPLICATIONS = 20_000;
+
+  /** One timing may be interrupted. */
+  private static final int TIMINGS = 3;
+
+  private final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final ThreadFactory testThreads =
+      ThreadPriority.lowered(Thread.ofPlatform().name("speed-test-", 0).daemon().factory());
+  private final AtomicLong quickestNanos = new AtomicLong(Long.MAX_VALUE);
+  private final ThreadScheduler threads;
+  private final MeteredDisk disk;
+  private final int workers;
+  private long cpuNanos;
+  private long usedNanos;
+
+  /** Keeps the compiler from dropping the multiplications. */
+  private volatile long product = 3;
+
+  public MachineHardware(ThreadScheduler threads, MeteredDisk disk, int workers) {
+    this.threads = threads;
+    this.disk = disk;
+    this.workers = workers;
+  }
+
+  @Override
+  public ProcessorTime processorTime() {
+    List<AgentThread> timed = threads.computingAgents();
+    long total =
+        timed.stream()
+            .mapToLong(each -> Math.max(0, threadClocks.getThreadCpuTime(each.thread().threadId())))
+            .sum();
+    usedNanos += (long) ((total - cpuNanos) * clockRate());
+    cpuNanos = total;
+    return new ProcessorTime(timed.stream().mapToLong(AgentThread::wantedNanos).sum(), usedNanos);
+  }
+
+  @Override
+  public DiskActivity diskActivity() {
+    return disk.activity();
+  }
+
+  /**
+   * A busy node's own threads lower the share that the test's threads get, and raise the process's
+   * share. The geometric mean of the two hardly depends on how busy it is.
+   */
+  @Override
+  public CompletableFuture<Double> testProcessors(long nanos) {
+    long startNanos = System.nanoTime();
+    long processBefore = system.getProcessCpuTime();
+    CompletableFuture<Long> spun = CompletableFuture.completedFuture(0L);
+    for (int i = 0; i < workers; i++) {
+      spun =
+          spun.thenCombine(
+              CompletableFuture.supplyAsync(
+                  () -> spinUntil(startNanos + nanos), task -> testThreads.newThread(task).start()),
+              Long::sum);
+    }
+    return spun.thenApply(ofTest -> {
+      double offeredNanos = (double) workers * (System.nanoTime() - startNanos);
+      double ofProcess = Math.max(ofTest, system.getProcessCpuTime() - processBefore);
+      return clockRate() * Math.min(1, Math.sqrt(ofTest * ofProcess) / offeredNanos);
+    });
+  }
+
+  /** Returns the processor time that this thread got. */
+  private long spinUntil(long endNanos) {
+    while (System.nanoTime() - endNanos < 0) {
+      timeMultiplications();
+    }
+    return threadClocks.getCurrentThreadCpuTime();
+  }
+
+  /** As a fraction of the best so far. An overheated processor gives all its time, but slowly. */
+  private double clockRate() {
+    long nanos = Long.MAX_VALUE;
+    for (int i = 0; i < TIMINGS; i++) {
+      nanos = Math.min(nanos, timeMultiplications());
+    }
+    return (double) quickestNanos.accumulateAndGet(nanos, Math::min) / nanos;
+  }
+
+  private long timeMultiplications() {
+    long startNanos = System.nanoTime();
+    long value = product;
+    for (int i = 0; i < MULTIPLICATIONS; i++) {
+      value = value * value + 1;
+    }
+    product = value;
+    return Math.max(1, System.nanoTime() - startNanos);
+  }
+}
