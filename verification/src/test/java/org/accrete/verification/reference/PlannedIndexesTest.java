@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import org.accrete.compiler.planner.Planner;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -62,6 +63,17 @@ class PlannedIndexesTest {
     start(905);
     run(program, 1);
     assertTrue(query.joined < members().size(), query.joined + " joins");
+  }
+
+  @Test
+  void aScanSendsOnlyTheRowsWithinTheBoundsOfWhatItJoins() {
+    String rules = ".decl held(p: number) .output held held(p) :- member(p, _, h), start(h).";
+    run(given(LINEAGE, "member", members(), LongStream.range(900, 960).toArray()), 1);
+ Program program = Compiler.compile(Example.FILE, TRACING + rules);
+    query.forget();
+    String plan = Planner.explain(program, query.context());
+    assertTrue(plan.contains("keep if h >= 900"), plan);
+    run(program, 1);
   }
 
   @Test
