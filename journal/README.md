@@ -35,6 +35,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [components](components.md) | Uniting links where they lie, in place of propagating labels |
 | [optimiser](optimiser.md) | Pure passes, errors that no plan can hide, cyclic joins, replanning, what each pass and policy gains, and the spellings that still cost |
 | [lineage](lineage.md) | A particle's rows together, counts kept whole, and what a hop costs |
+| [counting in slices](counting-in-slices.md) | Partial counts that replay cannot add twice, the hash table behind them, and every other stage of lineage |
 
 | the cluster | |
 | --- | --- |

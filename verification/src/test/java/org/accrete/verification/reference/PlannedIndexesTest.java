@@ -1,6 +1,5 @@
 package org.accrete.verification.reference;
 
-import org.accrete.compiler.planner.Planner;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -15,6 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
 import org.accrete.core.columns.Type;
@@ -69,7 +69,7 @@ class PlannedIndexesTest {
   void aScanSendsOnlyTheRowsWithinTheBoundsOfWhatItJoins() {
     String rules = ".decl held(p: number) .output held held(p) :- member(p, _, h), start(h).";
     run(given(LINEAGE, "member", members(), LongStream.range(900, 960).toArray()), 1);
- Program program = Compiler.compile(Example.FILE, TRACING + rules);
+    Program program = Compiler.compile(Example.FILE, TRACING + rules);
     query.forget();
     String plan = Planner.explain(program, query.context());
     assertTrue(plan.contains("keep if h >= 900"), plan);

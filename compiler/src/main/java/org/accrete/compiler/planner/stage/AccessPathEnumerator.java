@@ -287,7 +287,8 @@ public final class AccessPathEnumerator {
             && before.joinsDone() == 1
             && !(index.table().route() instanceof Route.Everywhere)
             && !before.location().equals(Optional.of(atom.at(index.key())));
-    double inRange = sendsScan ? RangeFilter.apply(partial, atom, relations, indexes.thresholds()) : 1;
+    double inRange =
+        sendsScan ? RangeFilter.apply(partial, atom, relations, indexes.thresholds()) : 1;
     partial.routeTo(atom, index, partitions);
     // The estimates below already leave out the rows that were out of range.
     partial.updateEstimate(cost -> cost.times(1 / inRange));
