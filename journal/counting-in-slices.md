@@ -44,15 +44,62 @@ One thread counted one worker's 75 million of the 1.2 billion rows. Nanoseconds 
 
 | | `universe` | `realistic-universe` |
 | --- | --- | --- |
-| `RowHashIndex`, as every store has it. **Chosen** | 63 to 74 | 46 to 50 |
+| `RowHashIndex`, as every store has it | 63 to 74 | 46 to 50 |
 | each group remembers its successor, and that guess is tried first (`f70c848f`) | 60 | 68 |
 | the same with prefetching and unrolled comparisons; it looks up 27% and 50% of the rows | 55 | 54 |
 | slots of 64 bits that grow without reading the rows | 60 | 39 to 41 |
 | both | 53 | 51 |
 
 The guess was expected to gain threefold, since particles that stay together pass through the same haloes. But the lookups that remain are the cold ones, and real particles leave their haloes too often. Wider slots gain a seventh for a fifth more memory.
-Partitioning the rows by radix first was worked out and not built: it copies each row twice, and came to the same figure.
+So the plain table landed first. On 8 machines the counts then took 22.8 s of a first run's 32.8, at 190 ns and 3.3 bytes a row. Profiles of other queries there put a random read at 55 to 100 ns, so the table was tried again.
+These figures include removing repeats and adding, and each pair ran side by side:
+
+| | `universe` | `realistic-universe` |
+| --- | --- | --- |
+| 128 small tables, for which rows wait in bins (`f3e66077`) | 103, against 80 | 69, against 49 |
+| no successors, but a match is extended through the groups that arrived next; the index grows fourfold. **Chosen** (`GroupTotals`) | 45, against 77 | 46, against 50 |
+
+Bins lost with pages of 4 KB too (97 against 82), since they save misses of the TLB but not of the cache. They were not tried on the 8 machines. Extending matches needs no pointer, so its reads do not wait for each other.
+It switches itself off on the realistic data, so that gain is only for runs in which particles stay bound for long.
 
 Counts are of distinct rows, and two rules may derive the same one. A set of the current window's rows removes those. With rows in its slots it took 15 to 22 ns, and with row numbers in a sparse table 9 to 11 (`RecentRows`).
 A proof that no row repeats would save that, but the library's rules for gaps do overlap.
 
+## The other stages
+
+| change | by itself |
+| --- | --- |
+| The check of ids reads the counts. A particle with no halo just before counts for its own, so the counts show every halo and snapshot. | It had sent all of `member`, in repeats too: 4.4 bytes a row at 40 million rows of `universe`. Now 0.1. |
+| The rules for gaps are rules of `shared`. A view may be joined through small relations (`LookupTables`), and is named after their definitions (`ViewIdentity`). | With a gap, a repeat joins 0.12 rows for each of the input's. Nothing that crossed a gap had been cached. |
+| `DropImpliedGuards` sees through an inlined rule, and reads `matched` from `ancestor`. | One recursion for two: 1,300 to 1,800 hops for 3,300. |
+| The counts are sealed by the later halo. | No index of them: one stage and 0.4 bytes a row fewer. |
+| A lone seek halves its group, and a `min` takes a group's first row (`ValueSearch`, `GroupOrder`). | On the realistic data, the stages of confirmed candidates and of `origin` fell from 64 and 71 ns a row to 38 each. |
+| `DirectKeys` finds a snapshot in a small table by subtraction. | Hashing took 28 ns of each such probe's 42. Not timed afterwards. |
+| `RangeFilter` tests a scan against the bounds of what it is sent to. | For 200 machines, where a million galaxies are too many to copy. On paper it keeps back 98% of the realistic rows, and none with random ids. Not timed. |
+
+**Why 2 million rows were as slow as 40.** After `galaxy(g)` had selected one halo in 200, the estimate let `ancestor(g, a)` do so again. So joining every particle with every ancestor of its galaxy seemed cheap.
+At 40 million, `SpeculativeTop1` hid that. A probe now narrows its variable's domain: 2.7 million rows are joined for 44, and 4.6 bytes a row sent for 99.
+
+## Other spellings
+
+First runs on 100 million rows of `realistic-universe`, one each, on 4 nodes of one thread. All but the first two find only `ancestor`, and the sum ignores lost haloes.
+
+| | ns a row | bytes a row |
+| --- | --- | --- |
+| the library's program | 271 | 2.1 |
+| that of `d8849938`, whose check reads `member(_, s, h)`, on nodes that had just started | 484 | 1.8 |
+| one recursion, with a `count` column | 147 | 0.7 |
+| a relation of steps with `t - s = 1`, and `count : { ... }` | 156 | 0.9 |
+| `sum 1 : { ... }` | 222 | 1.2 |
+| a derived relation `previous`, before `DirectKeys` | 306 | 0.8 |
+
+The aggregates at first sent every joined row anyway, to bind their groups. `DropRestatedGroups` removes that, and the steps are then inlined. The old check now reads an index of distinct haloes and snapshots, which is built in slices.
+That needed the sample to show that a halo decides its snapshot.
+
+## What is left
+
+- The hash table is a quarter of the counting stage. The rest is flat: no other method has 4%.
+- Counting by machine would send about a third less on 8 machines of two cores, and a seventh less on 200. Its workers would have to wait for each other and share memory.
+- An input with a hub among its keys is not counted in slices at all.
+- After a loss, the input's third copies are made again while the query runs. On 4 nodes that was 7 bytes a row, beside the query's 2.
+- The stages after the recursion keep hash tables that grow with the answer.
