@@ -18,6 +18,8 @@ started from. They are not in this repository, and figures from them are marked 
 | [the deep graph](deep-graph.md) | Components by vertex elimination, and state as large as the input |
 | [index building](index-building.md) | Packed runs, sorted as they arrive, and what a first query still pays |
 | [runs](runs.md) | The table format: checked cache lines, keys as residuals from a line, and what sorting and probing cost |
+| [arrangements](arrangements.md) | Collected rows as runs, which are also their checkpoint |
+| [uncopied tables](uncopied-tables.md) | Derived tables are copied only when it pays, and lost parts are rebuilt |
 | [clustering](clustering.md) | A table that is its own index, with blocks staged once; an index with one copy lost to it |
 | [table descriptors](table-descriptors.md) | A table records how it was derived, so that nothing parses its name |
 | [first runs](first-runs.md) | Bytes and packets are the cost on real machines; recomputing an index build; appends |
@@ -293,7 +295,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [an owner and its backup that restarted together lost the whole stage](bug-both-holders-restarted.md) | fixed |
 | [nodes that returned were given other partitions than before](bug-another-even-placement.md) | fixed |
 | [handovers waited for checkpoints that never came](bug-handovers-starved.md) | fixed |
-| [a crash in a long index build costs over a minute](bug-crash-in-an-index-build.md) | partly fixed |
+| [a crash in a long index build costs over a minute](bug-crash-in-an-index-build.md) | fixed |
 | [handovers waited for fixed times, whatever they would gain](bug-handover-waits.md) | fixed |
 | [a handover that had waited long could begin a stage of minutes again](bug-handover-undoes-minutes.md) | fixed |
 | [a slow leader evicted every other node](bug-slow-leader-evicts-everyone.md) | fixed |

@@ -30,7 +30,7 @@ The log has a new field, `ReplicaSet.successor`. Nothing is added to a run witho
 On four real processes that shared one busy core, a node was killed 25 s into a build of 40 million rows. It owned partitions within 15 s of its return,
 while the build went on, and the answer was that of an undisturbed run.
 
-**What remains.** The first restore still stops the stage, for about a seventh of its age in these drills, whose small chunks make restoring dear.
+**What remained.** The first restore still stops the stage, for about a seventh of its age in these drills, whose small chunks make restoring dear.
 A stage of this kind that is several times longer still costs over a minute. Letting the others work meanwhile would not mend that, since the
 worker that restores has its own share to do as well. The cost of checkpoints in a long build was not timed on real processes.
 
@@ -38,5 +38,7 @@ In `CRASH_LATE_IN_A_VERY_LONG_BUILD` the crash costs 125 s. The restore takes 64
 We made that copying give way to firing. The crash then cost 96 s, but partitions went longer without a backup, and [a run of crashes](bug-crashes-with-spilled-state.md) cost far more, so it was not kept.
 Making the copying nearly free gained nothing. No order of this work brings the restore under a minute: the new owner would have to use the sorted runs where they lie in its checkpoint's file.
 
-**Test.** The drills `CRASH_IN_AN_INDEX_BUILD`, `HOST_LOST_IN_COMPONENTS` and `DRAIN_IN_AN_INDEX_BUILD`; `StandbyTest`, `AppendOnlyStoreTest`,
-and `CheckpointSenderTest.noStreamIsBegunForAFurtherBackupUntilItIsAwaited`. `DrillsTest` expects `CRASH_LATE_IN_A_VERY_LONG_BUILD` to fail.
+**The last fix.** [Arrangements](arrangements.md) do just that, and replace the copier described above.
+
+**Test.** The drills `CRASH_IN_AN_INDEX_BUILD`, `HOST_LOST_IN_COMPONENTS` and `DRAIN_IN_AN_INDEX_BUILD`; `StandbyTest`, `ArrangementTest`,
+and `CheckpointSenderTest.noStreamIsBegunForAFurtherBackupUntilItIsAwaited`. The late crash is `CRASH_AT_THE_END_OF_A_VERY_LONG_BUILD`.

@@ -155,6 +155,15 @@ final class StorageCluster {
     }
   }
 
+  /** Opens a new table, whose only part is this run. */
+  Part invent(TableImage run) {
+    Part part = run.part(nextTable++, 0, 0);
+    contents.put(part, run.bytes().toArray(JAVA_BYTE));
+    open.add(part.table());
+    announce();
+    return part;
+  }
+
   private Part invent(byte[] content, int partition, int ordinal) {
     Part part =
         new Part(

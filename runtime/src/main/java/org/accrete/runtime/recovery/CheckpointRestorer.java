@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fills an empty partition from whatever this node kept as its backup, which may be nothing. Runs
- * are opened where they lie. A missing run ends the stream, just as a torn chunk does.
+ * are opened where they lie. A missing run ends the stream, just as a torn chunk does. Rows that
+ * were read before it stay, which is harmless, since merging is idempotent.
  */
 public final class CheckpointRestorer {
   /** A checkpoint whose runs are being opened. */

@@ -8,9 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.FutureLists;
-import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.memory.RowList;
-import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.RunSorter;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +37,7 @@ public final class Arrangement implements StoreState, RowList {
   private @Nullable RunSorter buffer;
   private RowStore recent;
   private boolean overflowed;
-  private int size;
+  private long size;
 
   /** How many of the first runs are known to be written, and their size. */
   private int writtenRuns;
@@ -57,7 +55,7 @@ public final class Arrangement implements StoreState, RowList {
 
   @Override
   public void merge(long[][] columns, int count) {
-    grow(count);
+    size += count;
     if (buffer != null && recent.facts().size() > 0 && recent.isSaved()) {
       forgetRecent();
     }
@@ -156,13 +154,6 @@ public final class Arrangement implements StoreState, RowList {
     recent = new RowStore(store.types(), Store.Merge.COLLECT, scratch);
   }
 
-  private void grow(long rows) {
-    if (rows > Rows.MAX_ROWS - size) {
-      throw MemoryExhausted.ofRows();
-    }
-    size += (int) rows;
-  }
-
   private static StoredRun resultOf(CompletableFuture<StoredRun> run) {
     if (run.state() == Future.State.FAILED && run.exceptionNow() instanceof Error error) {
       throw error;
@@ -212,7 +203,7 @@ public final class Arrangement implements StoreState, RowList {
 
   @Override
   public void restore(StoredRun run) {
-    grow(run.part().rows());
+    size += run.part().rows();
     runs.add(CompletableFuture.completedFuture(run));
   }
 
@@ -221,10 +212,10 @@ public final class Arrangement implements StoreState, RowList {
     return this;
   }
 
-  /** Counts some repeats. */
+  /** Counts some repeats. Only sealing finds out whether the rows are too many for a part. */
   @Override
   public int size() {
-    return size;
+    return (int) Math.min(size, Integer.MAX_VALUE);
   }
 
   @Override

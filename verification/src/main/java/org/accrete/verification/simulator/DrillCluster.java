@@ -210,7 +210,9 @@ public final class DrillCluster {
             Caller.OPERATOR,
             name,
             () -> cluster.shape.partitions() > 0 ? cluster.shape.partitions() : 100);
-    dataset.ifPresent(_ -> await(load.apply(loader, input)));
+    // Clustering is a stage of slow rows too, and the blocks may all lie in one partition.
+    long rows = input.values().stream().mapToLong(List::size).sum();
+    dataset.ifPresent(_ -> await(load.apply(loader, input), PATIENCE + rows * SECOND / 100));
     return submit(name, new Submission(example, dataset));
   }
 
@@ -412,7 +414,11 @@ public final class DrillCluster {
   }
 
   public <T> T await(CompletableFuture<T> work) {
-    if (!timeline.runUntil(work::isDone, PATIENCE)) {
+    return await(work, PATIENCE);
+  }
+
+  private <T> T await(CompletableFuture<T> work, long mostNanos) {
+    if (!timeline.runUntil(work::isDone, mostNanos)) {
       throw new AssertionError("still waiting for " + client.waiting());
     }
     // A broken promise throws from the next event.

@@ -114,9 +114,10 @@ final class DerivedTableDrills {
 
   /** The build has run for seven minutes, and the cost is timed from outside. */
   static void crashAtTheEndOfAVeryLongBuild(DrillCluster cluster) {
-    Example job = RejoinDrills.indexBuild(cluster, 360_000);
-    double undisturbed = cluster.finish(cluster.submit(job)).seconds();
-    long query = cluster.submit(job);
+    long first = cluster.submit(RejoinDrills.indexBuild(cluster, 360_000));
+    double undisturbed = cluster.finish(first).seconds();
+    cluster.dropViewsUnder(first);
+    long query = cluster.submitAgain(first);
     advanceWithinFirstStage(cluster, query, 450);
     cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), 5 * SECOND);
     QueryReport ended = cluster.finish(query);
