@@ -36,9 +36,11 @@ Bytes for each input row in `CostPerRowTest`, whose stages all count as long, fr
 | deep components | 166.2 | 140.6 | 178.8 | 151.6 |
 | realistic paths | 75.2 | 65.7 | 66.7 | 57.3 |
 
-The crash of `CRASH_IN_AN_INDEX_BUILD` costs 7 s where it cost 38. LATE The simulator charges nothing for sorting and merging, so it flatters both.
+The crash of `CRASH_IN_AN_INDEX_BUILD` costs 7 s where it cost 38. A crash after 450 s costs 30 s where it cost 125.
+The simulator charges nothing for sorting and merging, so it flatters both.
 
-REAL
+On four real processes with 700 MB each, a costly rule moved 24 million rows in 31.5 s. With a node killed at 22 s it took 32.6 s, and with one killed at 30 s it took 34.6.
+The three digests were equal. Each figure is of one run.
 
 ## Wrong guesses
 - `CRASH_LATE_IN_A_VERY_LONG_BUILD` passed at once, and showed nothing: without the checkpoint's work its build ended at 429 s, before the crash. It is unchanged.

@@ -137,7 +137,7 @@ final class DerivedTableDrills {
   }
 
   static void hostOfAnUncopiedIndexDestroyed(DrillCluster cluster) {
-    long query = cluster.submit(descent(cluster, 3_000, "edge(y, x, w)", ""));
+    long query = cluster.submit(descent(cluster, 3_000, "edge(x, y, w)", ""));
     awaitRecursion(cluster);
     cluster.advance(cluster.random().between(1, 20) * SECOND);
     NodeId victim = cluster.random().pick(cluster.workers());
@@ -265,15 +265,9 @@ final class DerivedTableDrills {
         new Outcome.Fixpoint(Map.of("back", answer)));
   }
 
-  /**
-   * Shortest paths down a tree whose edges point up, so that they need an index by their second
-   * column.
-   */
+  /** Shortest paths, which need an index of the atom. */
   private static Example descent(DrillCluster cluster, int vertices, String atom, String rules) {
-    List<List<Value>> edges =
-        DrillPrograms.tree(cluster.random(), vertices, 300).stream()
-            .map(edge -> List.of(edge.get(1), edge.get(0), edge.get(2)))
-            .toList();
+    List<List<Value>> edges = DrillPrograms.tree(cluster.random(), vertices, 300);
     String recursion =
         """
         .decl distance(vertex: number, min length: number) .output distance

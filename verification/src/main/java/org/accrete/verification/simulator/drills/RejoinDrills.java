@@ -204,12 +204,17 @@ final class RejoinDrills {
     cluster.finish(query);
   }
 
+  /** The edges point up and are stored by parent, so the query needs an index by child. */
   static Example indexBuild(DrillCluster cluster, int rows) {
     String text =
         DrillPrograms.EDGES
-            + ".decl up(id: number) .output up  up(0).  up(x) :- up(y), edge(x, y, _).";
+            + ".decl up(id: number) .output up  up(0).  up(x) :- up(y), edge(y, x, _).";
     Map<String, List<List<Value>>> edges =
-        Map.of("edge", DrillPrograms.tree(cluster.random(), rows, 2_000));
+        Map.of(
+            "edge",
+            DrillPrograms.tree(cluster.random(), rows, 2_000).stream()
+                .map(edge -> List.of(edge.get(1), edge.get(0), edge.get(2)))
+                .toList());
     return FiringDrills.withAnswer(text, edges, "up", 0);
   }
 
