@@ -21,6 +21,8 @@ started from. They are not in this repository, and figures from them are marked 
 | [arrangements](arrangements.md) | Collected rows as runs, which are also their checkpoint |
 | [uncopied tables](uncopied-tables.md) | Derived tables are copied only when it pays, and lost parts are rebuilt |
 | [clustering](clustering.md) | A table that is its own index, with blocks staged once; an index with one copy lost to it |
+| [loads as indexes](loads-as-indexes.md) | Every load ends with an index stage; the choice of its key; tiny loads and many symbols |
+| [segments](segments.md) | Appends share immutable tables; when they are merged; conversion of older formats |
 | [table descriptors](table-descriptors.md) | A table records how it was derived, so that nothing parses its name |
 | [first runs](first-runs.md) | Bytes and packets are the cost on real machines; recomputing an index build; appends |
 | [dense ids](dense-ids.md) | Numbering vertices gains a quarter, and costs sixteen queries |

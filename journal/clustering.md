@@ -34,7 +34,7 @@ the middle of clustering made the universe's load take 80 s for about 62. Rows t
 [docs/performance.md](../docs/performance.md) has three alternating runs of each. First runs with a loss are 2.6 times as fast as at `0106c5a`. **Most of the step from
 1.3 is moved, not saved:** load and first run together are 1.5 times as fast, against 1.3 with a plain load. What is saved is one transfer, half of the disk, and half of the repair after a loss.
 
-The user must ask for it. A rule such as "by the first column" would have suited all four workloads. But it lengthens every load by half or more, and it destroys the order of
+At first the user had to ask for it; it is [now the default](loads-as-indexes.md). A rule such as "by the first column" would have suited all four workloads. But it lengthens every load by half or more, and it destroys the order of
 the input, which [components](components.md) of ordered data gain much from.
 
 ## Losses after a plain load

@@ -34,9 +34,8 @@ They may hold -0.0, even beside 0.0 in rows that are otherwise equal, and a clus
 | Put a rule that adds 0.0 in front of each such relation | Not built. It touches only the compiler, but a derived relation has no cached indexes, so each query would shuffle it again. |
 | Normalise in scans, and plan such a table as a plain load | Chosen. The planner already expects repeats in a loaded table, and never probes one. The indexes that it builds are normalised, and cached. |
 
-`Table.zerosNormalized` reads as false in older entries, and a table's bounds often rule -0.0 out, as for masses. The sample is normalised too, because the planner
-turns a relation of one row into constants. Once old tables have been converted, delete `zerosNormalized`, `mayHoldNegativeZero`, and the
-calls of `Type.normalize` in `TableScan` and `RelationSource`. Until then, a listing counts both zeros of such a table.
+Old tables are now [converted](segments.md) by such a scan, so `Table.zerosNormalized` has gone, and only the scan of an old file normalises. The sample is still normalised,
+because the planner turns a relation of one row into constants, and a query may come before the conversion. Until then, a listing counts both zeros.
 
 **Two zeros as keys.** A relation that was saved with a `min` or `max` column may have a row for each zero as its key, with different values. A program that declares
 the column in the same way merges them. One that reads it as a plain relation gets both rows. A stored table does not say which column improved, or in which direction,

@@ -215,7 +215,7 @@ public final class RunWriter implements RowList.Sink, AutoCloseable {
         collector == null
             ? Statistics.counted(rows)
             : collector.result(
-                series.stream().limit(schema.width()).map(SeriesWriter::bounds).toList()));
+                series.stream().limit(schema.width()).map(SeriesWriter::bounds).toList(), groups));
   }
 
   private void write(byte[] bytes) {

@@ -19,13 +19,15 @@ import org.accrete.core.wire.Tag;
  * @param sample the rows that drew the lowest tickets, so a uniform sample however it was merged
  * @param bounds for each column; none if they are not known. They are exact, and answers depend on
  *     that: the planner proves with them that a rule cannot fail
+ * @param groups the distinct keys of each run, added up; 0 if they are not known
  */
 public record Statistics(
     @Tag(1) long rows,
     @Tag(2) long digest,
     @Tag(3) List<byte[]> sketches,
     @Tag(4) List<Sampled> sample,
-    @Tag(5) List<ColumnBounds> bounds) {
+    @Tag(5) List<ColumnBounds> bounds,
+    @Tag(6) long groups) {
   public static final Statistics EMPTY = counted(0);
   public static final int SAMPLE_ROWS = 4096;
 
@@ -82,6 +84,15 @@ public record Statistics(
     }
   }
 
+  public Statistics(
+      long rows,
+      long digest,
+      List<byte[]> sketches,
+      List<Sampled> sample,
+      List<ColumnBounds> bounds) {
+    this(rows, digest, sketches, sample, bounds, 0);
+  }
+
   /** Statistics with no bounds. */
   public Statistics(long rows, long digest, List<byte[]> sketches, List<Sampled> sample) {
     this(rows, digest, sketches, sample, List.of());
@@ -111,7 +122,7 @@ public record Statistics(
     }
     List<Sampled> lowest =
         sample.stream().sorted(Comparator.comparingLong(Sampled::ticket)).limit(most).toList();
-    return new Statistics(rows, digest, sketches, lowest, bounds);
+    return new Statistics(rows, digest, sketches, lowest, bounds, groups);
   }
 
   public Statistics plus(Statistics other) {
@@ -130,7 +141,8 @@ public record Statistics(
             digest + other.digest,
             merged,
             List.copyOf(both.subList(0, Math.min(both.size(), SAMPLE_ROWS))),
-            boundsWith(other))
+            boundsWith(other),
+            groups + other.groups)
         .withSampleOf(SAMPLE_BYTES);
   }
 
@@ -150,7 +162,8 @@ public record Statistics(
         digest,
         sketches,
         sample.stream().filter(row -> row.ticket() <= ticket).toList(),
-        bounds);
+        bounds,
+        groups);
   }
 
   /** The number of distinct values in a column, to about 7%. */

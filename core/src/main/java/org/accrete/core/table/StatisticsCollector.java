@@ -52,8 +52,8 @@ final class StatisticsCollector {
   }
 
   /** The sample has a row if the part has, so that the planner can read one. */
-  Statistics result(List<Statistics.ColumnBounds> bounds) {
-    return new Statistics(rows, digest, sketches, sample, bounds)
+  Statistics result(List<Statistics.ColumnBounds> bounds, int groups) {
+    return new Statistics(rows, digest, sketches, sample, bounds, groups)
         .upTo(Math.max(winningTicket(), lowestTicket))
         .withSampleOf(Statistics.SAMPLE_BYTES);
   }

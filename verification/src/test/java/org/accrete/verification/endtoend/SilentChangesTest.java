@@ -109,7 +109,7 @@ class SilentChangesTest {
           ?- few(id: h, snapshot: _s), halo(id: _s, x: x). | has a row for each match, unless values repeat in `few.id`.
           ?- few(id: h), n = count : { halo(mass: 7) }.    | has a row for each match, unless values repeat in `few.id`.
           ?- halo(_, _, _, _).                             |
-          .decl big(h: number, m: float) big(h, m) :- halo(id: h, mass: m), m > 9. ?- big(h, _). | has a row for each match, unless values repeat in `halo.id`.
+          .decl big(h: number, m: float) big(h, m) :- halo(id: h, mass: m), m > 9. ?- big(h, _). |
           .decl big(h: number, m: float) big(h, m) :- halo(id: h, mass: m), m > 9. ?- big(_, m). | may have merged rows
           .decl a(x: number, y: number) a(1, 2). a(2, 2). ?- a(_, y). | has merged 2 matches into 1 distinct row
           """)

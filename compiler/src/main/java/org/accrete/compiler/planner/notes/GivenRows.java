@@ -83,11 +83,21 @@ final class GivenRows {
         return differIn(columns, sample.stream().filter(hasConstantsOf(atom)).toList());
       }
     }
-    return anIndexKeptEveryRow(relation.name(), columns)
+    return isStoredByUniqueKeyAmong(relation.name(), columns)
+        || anIndexKeptEveryRow(relation.name(), columns)
         || ids.computeIfAbsent(relation.name(), _ -> id(relation)).stream()
             .filter(columns::contains)
             .anyMatch(
                 id -> evidence.assumes(relation.name() + "." + relation.columns().get(id).name()));
+  }
+
+  private boolean isStoredByUniqueKeyAmong(String relation, List<Integer> columns) {
+    return sourcesOf(relation).size() == 1
+        && sourcesOf(relation).getFirst() instanceof RelationSource.OfTable(Table table, _, _)
+        && table.segments().size() == 1
+        && table.route().equals(new Route.Hashed(table.key()))
+        && table.statistics().groups() == table.statistics().rows()
+        && columns.containsAll(table.key());
   }
 
   /** A hashed index merges the rows that agree in its columns. If none did, those are a key. */
