@@ -92,7 +92,7 @@ public final class PendingCentres implements PendingFacts {
     }
     int[] centres = cells.scratch.rows;
     int wanted = Math.min(limit, admitted);
-    int end = (int) Math.min(keys, (long) cursor + centres.length);
+    int end = (int) Math.min(keys, cursor + (long) KEYS_PASSED_PER_ROW * centres.length);
     int count = 0;
     for (; count < wanted && takenUpTo < end; takenUpTo++) {
       centres[count] = takenUpTo;
