@@ -117,6 +117,18 @@ final class StageKindDrills {
             .count();
   }
 
+  /**
+   * The stages after a flood's vertices have been grouped. Their work depends on which cells grew,
+   * so it differs between any two runs, crash or no crash.
+   */
+  private static double secondsOnCells(QueryReport query) {
+    return query.stages().stream()
+        .dropWhile(stage -> !stage.title().contains(".members"))
+        .skip(1)
+        .mapToDouble(QueryReport.Stage::seconds)
+        .sum();
+  }
+
   /** Both runs load their own input, so they begin with the same stages. */
   private static Cost crashLate(DrillCluster cluster, Example job) {
     QueryReport undisturbed = cluster.finish(cluster.submit(job));
@@ -141,6 +153,7 @@ final class StageKindDrills {
     cluster.assertAtMost("stages run again", repeats(ended) - repeats(undisturbed), 0);
     cluster.assertAtMost("seconds that the crash cost", cost, MINUTE);
     return new Cost(
-        cost, ended.recoveries().stream().mapToDouble(QueryReport.Recovery::lostSeconds).sum());
+        cost - secondsOnCells(ended) + secondsOnCells(undisturbed),
+        ended.recoveries().stream().mapToDouble(QueryReport.Recovery::lostSeconds).sum());
   }
 }
