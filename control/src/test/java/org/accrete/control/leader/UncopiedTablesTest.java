@@ -14,6 +14,7 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Epoch;
 import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.UncopiedStage;
 import org.accrete.core.query.QueryState;
 import org.accrete.runtime.port.StageFailure;
@@ -85,6 +86,26 @@ class UncopiedTablesTest extends QueryScenario {
 
     assertFalse(cluster.state().hasTable(edges));
     assertEquals(0, cluster.state().count(UncopiedStage.class));
+  }
+
+  @Test
+  void aTableThatTheQueryHasLetGoStaysForAnUncopiedOneMadeFromIt() {
+    String program =
+        """
+        .decl a, b, c, d(x: number, min y: number) .output d
+        a(x, y) :- edge(x, y).
+        a(z, y) :- a(x, y), edge(x, z).
+        b(y, x) :- a(x, y).
+        c(y, x) :- b(x, y).
+        d(y, x) :- c(x, y).
+        """;
+    long chain = submit(BOB, request(".decl edge(x: number, y: number) .input edge\n" + program));
+    long made = outputStage(chain).inputs().getFirst();
+    long source = cluster.state().get(UncopiedStage.class, made).inputs().getFirst();
+    cluster.pass(1_000);
+
+    assertFalse(cluster.state().get(SealedWork.class, chain).heldTables().contains(source));
+    assertTrue(cluster.state().hasTable(source));
   }
 
   private List<RunningStage> loseIndex() {

@@ -26,6 +26,29 @@ class PartBuilderTest {
   private final MemoryAccount memory = new MemoryAccount(new NativeMemory());
 
   @Test
+  void anIntermediateTableHasTheSameBytesWhateverOrderItsRowsCameIn() {
+    assertEquals(checksumOfSet(3, 1, 2), checksumOfSet(2, 3, 1));
+  }
+
+  private int checksumOfSet(long... values) {
+    Seal seal = new Seal("set", List.of(), new Seal.Temporary(), Optional.empty());
+    Store store =
+        new Store(
+            "set",
+            List.of(Type.NUMBER),
+            Store.Merge.SET,
+            new Route.Anywhere(),
+            List.of(),
+            Optional.of(seal));
+    try (Rows facts = new Rows(memory, 1)) {
+      facts.append(new long[][] {values}, values.length);
+      return new PartBuilder(new RunContext(memory, new SymbolDictionary()))
+          .seal(store, facts, 0, _ -> {})
+          .checksum();
+    }
+  }
+
+  @Test
   void aSealThatIsGivenUpHalfWayStopsAndFreesItsMemory() {
     Seal seal = new Seal("index", List.of(0), new Seal.Temporary(), Optional.empty());
     Store store =

@@ -162,9 +162,7 @@ final class DerivedTableDrills {
     requireCheapRecovery(cluster, ended);
   }
 
-  /**
-   * The index is made from a table that has no copies either, and that nothing else still needs.
-   */
+  /** The index is made from a table that has no copies either. */
   static void faultDuringAChainOfRebuilds(DrillCluster cluster) {
     String links =
         ".decl link(to: number, from: number, min weight: number)  link(y, x, w) :- edge(y, x, w). "

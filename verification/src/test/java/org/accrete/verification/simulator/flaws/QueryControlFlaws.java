@@ -25,7 +25,9 @@ final class QueryControlFlaws {
                   "")),
           new Flaw(
               "INPUTS_OF_UNCOPIED_TABLES_ARE_DELETED",
-              drill("FAULT_DURING_A_CHAIN_OF_REBUILDS"),
+              test(
+                  "UncopiedTablesTest",
+                  "aTableThatTheQueryHasLetGoStaysForAnUncopiedOneMadeFromIt"),
               edit("CatalogueGc", "keepInputsOfUncopied(wanted);", "")),
           new Flaw(
               "COSTLY_TABLES_GO_UNCOPIED",
@@ -38,7 +40,9 @@ final class QueryControlFlaws {
               edit("EpochEvaluation", "!assignment.order.lostParts().isEmpty()", "false")),
           new Flaw(
               "REBUILT_ROWS_KEEP_THEIR_ORDER_OF_ARRIVAL",
-              drill("FAULT_DURING_A_CHAIN_OF_REBUILDS"),
+              test(
+                  "PartBuilderTest",
+                  "anIntermediateTableHasTheSameBytesWhateverOrderItsRowsCameIn"),
               edit("PartBuilder", "&& seal.role() instanceof Seal.Visible", "")),
           new Flaw(
               "A_NEW_LEADER_REVIEWS_AT_ONCE",
