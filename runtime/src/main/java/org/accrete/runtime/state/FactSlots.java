@@ -12,7 +12,8 @@ import org.accrete.core.memory.NativeArray;
  *
  * <p>The slots are <em>dense</em> once a few keys in a hundred have facts: a key's number is then
  * its slot. Until then they are a hash table of those numbers, so that a query which reaches few
- * keys pays nothing for the size of the index.
+ * keys pays nothing for the size of the index. Unless memory is ample, they stay so for as long as
+ * that is smaller.
  */
 final class FactSlots implements AutoCloseable {
   private static final int KEYS_PER_HASHED_SLOT = 16;
@@ -29,6 +30,10 @@ final class FactSlots implements AutoCloseable {
   /** The bits in which each value differs from its low half with the sign extended. */
   private final NativeArray highHalves;
 
+  /** The order in which facts were first asked for their {@link #age}, counted from 1. */
+  private final NativeArray ages;
+
+  private int lastAge;
   private boolean wide;
   private int size;
 
@@ -49,6 +54,7 @@ final class FactSlots implements AutoCloseable {
     slots = new NativeArray(memory);
     owners = new NativeArray(memory);
     highHalves = new NativeArray(memory);
+    ages = new NativeArray(memory);
   }
 
   int size() {
@@ -70,11 +76,13 @@ final class FactSlots implements AutoCloseable {
   /** A copy with room for so many more facts. The facts are in other slots there. */
   FactSlots grown(int more) {
     long hashed = Long.highestOneBit(2L * (size + more) - 1) * 2;
-    FactSlots copy =
-        new FactSlots(memory, keys, hashed > keys / KEYS_PER_HASHED_SLOT ? keys : (int) hashed);
+    int keysPerSlot = memory.pager().isAmple() ? KEYS_PER_HASHED_SLOT : 2;
+    FactSlots copy = new FactSlots(memory, keys, hashed > keys / keysPerSlot ? keys : (int) hashed);
     try {
       copy.slots.reserve(copy.capacity);
       copy.owners.reserveInts(copy.dense ? 0 : copy.capacity);
+      copy.ages.reserveInts(lastAge > 0 ? copy.capacity : 0);
+      copy.lastAge = lastAge;
       for (int slot = 0; slot < capacity; slot++) {
         if (isUsed(slot)) {
           int key = keyOf(slot);
@@ -82,6 +90,9 @@ final class FactSlots implements AutoCloseable {
           int moved = copy.slotOf(key);
           copy.setValue(moved, value(slot));
           copy.setStamp(moved, stamp(slot));
+          if (lastAge > 0) {
+            copy.ages.setInt(moved, ages.getInt(slot));
+          }
         }
       }
     } catch (RuntimeException e) {
@@ -119,6 +130,12 @@ final class FactSlots implements AutoCloseable {
     int sum = 0;
     for (int i = 0; dense && capacity > 0 && i < count; i++) {
       sum += slots.touch(wanted[i]);
+    }
+    for (int i = 0; dense && wide && i < count; i++) {
+      sum += highHalves.touchInt(wanted[i]);
+    }
+    for (int i = 0; dense && lastAge > 0 && i < count; i++) {
+      sum += ages.touchInt(wanted[i]);
     }
     for (int i = 0; !dense && i < count; i++) {
       int slot = home(wanted[i]);
@@ -195,6 +212,15 @@ final class FactSlots implements AutoCloseable {
     slots.setInt(2 * slot + 1, stamp);
   }
 
+  /** A number that is lower for the facts that were asked for theirs earlier, and never changes. */
+  int age(int slot) {
+    ages.reserveInts(capacity);
+    if (ages.getInt(slot) == 0) {
+      ages.setInt(slot, ++lastAge);
+    }
+    return ages.getInt(slot);
+  }
+
   /** Appends the keys of the used slots in a range to {@code out}, and returns where they end. */
   int list(int fromSlot, int toSlot, int[] out, int start) {
     int end = start;
@@ -213,5 +239,6 @@ final class FactSlots implements AutoCloseable {
     slots.close();
     owners.close();
     highHalves.close();
+    ages.close();
   }
 }

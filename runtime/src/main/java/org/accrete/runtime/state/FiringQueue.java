@@ -44,7 +44,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   private int latest;
 
   private boolean byAge;
-  private long arrivals;
+
   private long horizon = Long.MAX_VALUE;
   private long nearest = Long.MAX_VALUE;
   private long furthest = Long.MIN_VALUE;
@@ -123,7 +123,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     } else if (ranking == null || byAge) {
       return;
     }
-    queue.add(byAge ? age(fact) : rank, fact);
+    queue.add(byAge ? facts.age(fact) : rank, fact);
     if (!byAge && queue.size() > 4 * pending + scratch.vectorRows) {
       queue.removeStale(this::isStale);
     }
@@ -323,7 +323,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     }
     int mark = generation <= ahead ? TO_SWEEP : PENDING | stamp;
     if (mark == PENDING) {
-      queue.add(byAge ? age(fact) : rank(fact), fact);
+      queue.add(byAge ? facts.age(fact) : rank(fact), fact);
       pending++;
     } else {
       toSweep++;
@@ -341,11 +341,6 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   private long rank(int fact) {
     return ranking == null ? 0 : ranking.applyAsLong(facts.value(fact));
-  }
-
-  /** Only hashed facts are numbered as they come. Beside an index they queue as they improve. */
-  private long age(int fact) {
-    return facts.indexedKeys() > 0 ? arrivals++ : fact;
   }
 
   private long rankOf(long value) {

@@ -171,6 +171,13 @@ final class KeyedFacts implements AutoCloseable {
     }
   }
 
+  /**
+   * Lower for older facts, if it is asked of each as it comes. Hashed facts are numbered that way.
+   */
+  int age(int fact) {
+    return fact < indexed ? slots.age(slots.slotOf(fact)) : fact;
+  }
+
   int stamp(int fact) {
     return fact < indexed ? slots.stamp(slots.slotOf(fact)) : rowStamps.getInt(fact - indexed);
   }

@@ -77,6 +77,23 @@ class IndexedFactsTest {
   }
 
   @Test
+  void factsThatFireByAgeKeepTheirAgeWhenTheyImproveOrMove() {
+    StoreState store = store(new NativeMemory(), Optional.of(index()));
+    ((FiringQueue) store.pending()).orderByAge();
+    for (int key = 0; key < 1_000; key++) {
+      store.merge(new long[][] {{key / INDEXED}, {2L * (key % INDEXED)}, {5}}, 1);
+    }
+    fireAll(store, 1);
+    for (int key = 999; key >= 0; key--) {
+      store.merge(new long[][] {{key / INDEXED}, {2L * (key % INDEXED)}, {4}}, 1);
+    }
+    long[][] first = new long[3][VECTOR];
+    store.pending().take(1, first);
+
+    assertEquals(0, first[0][0]);
+  }
+
+  @Test
   void aFewFactsTakeNoMemoryForTheOtherKeysEvenWhenCheckpointed() {
     MemoryAccount memory = new MemoryAccount(new NativeMemory());
     StoreState store = store(memory, Optional.of(index()));
