@@ -26,6 +26,8 @@ started from. They are not in this repository, and figures from them are marked 
 | [segments](segments.md) | Appends share immutable tables; when they are merged; conversion of older formats |
 | [table descriptors](table-descriptors.md) | A table records how it was derived, so that nothing parses its name |
 | [first runs](first-runs.md) | Bytes and packets are the cost on real machines; recomputing an index build; appends |
+| [state beside the index](state-beside-the-index.md) | An array for each index key, unpacked columns in lent memory, and recovery by a sweep |
+| [cheap hops](cheap-hops.md) | Holding a share of the frontier, in place of a budget of packets |
 | [dense ids](dense-ids.md) | Numbering vertices gains a quarter, and costs sixteen queries |
 | [compiled rules](compiled-rules.md) | A generated loop is no quicker than vectors |
 | [sorted batches](sorted-batches.md) | Sorting a batch saves no bytes |
