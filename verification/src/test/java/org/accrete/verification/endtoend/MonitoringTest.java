@@ -66,12 +66,11 @@ class MonitoringTest {
             .with("ACCRETE_SICK_DISKS", shell.path("").toString())
             .json("cluster start --dir cluster --nodes 5 --copies 2" + SMALL)
             .get("nodes");
-    shell.json("generate graph --rows 1M --dataset web --cluster-by from");
     int port = shell.reservePort();
     Process prometheus = startPrometheus(nodes.findValuesAsText("id"), port);
     try {
       Path hung = Files.createFile(shell.path(nodes.get(4).get("pid") + ".hung-syncs"));
-      shell.json("query shortest-paths --dataset web");
+      shell.json("generate graph --rows 300k --dataset first");
       awaitAlert(
           port,
           "AccreteNodeSick",
@@ -86,7 +85,8 @@ class MonitoringTest {
           "cluster status",
           now -> !now.get("degraded").asBoolean() && now.get("moving").asInt() == 0);
 
-      shell.script("kill -KILL %s %s".formatted(nodes.get(3).get("pid"), nodes.get(4).get("pid")));
+      shell.json("generate graph --rows 1M --dataset web");
+ shell.script("kill -KILL %s %s".formatted(nodes.get(3).get("pid"), nodes.get(4).get("pid")));
       awaitAlert(port, "AccreteDataLost", "edge in web");
       awaitAlert(port, "AccreteNodeMissing", nodes.get(3).get("id").asText());
       awaitAlert(port, "AccreteCopiesMissing", "lack a copy");
