@@ -53,6 +53,8 @@ started from. They are not in this repository, and figures from them are marked 
 | [init and recover](init-and-recover.md) | Only an operator makes a cluster, and each has a secret of its own |
 | [growing coordinators](growing-coordinators.md) | Three on three hosts and five on five, spread over racks; why they must also shrink |
 | [failure detection](failure-detection.md) | Noticing a lost node without blaming a healthy one |
+| [sick nodes](sick-nodes.md) | Finding slow and hung processors, disks and links by speed tests |
+| [the status without a quorum](status-without-a-quorum.md) | Naming missing nodes and lost data promptly |
 | [one of each](one-of-each.md) | Mechanisms that were switched off, those that were kept, and each module's size |
 | [placement](placement.md) | How many partitions, and where their backups go |
 | [three-copies](three-copies.md) | Who keeps the third copy of input, how racks and copysets place it, and what it costs |

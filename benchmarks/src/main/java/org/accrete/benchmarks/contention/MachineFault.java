@@ -82,6 +82,8 @@ enum MachineFault {
     return () -> {
       pausing.interrupt();
       pausing.join();
+      // The cluster may yet blame the last pause, which must not fall into the next run.
+      Thread.sleep(pause);
     };
   }
 

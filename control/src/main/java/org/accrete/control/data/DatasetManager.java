@@ -313,12 +313,13 @@ public final class DatasetManager {
   }
 
   public LeaderReply list(String after, long mostBytes) {
-    return new DatasetListing(state, staleness(), replicaTracker.unavailable())
+    return new DatasetListing(state, staleness(), replicaTracker.lastReportedUnavailable())
         .list(after, mostBytes);
   }
 
   DatasetStatus status(DatasetEntry dataset) {
-    return new DatasetListing(state, staleness(), replicaTracker.unavailable()).status(dataset);
+    return new DatasetListing(state, staleness(), replicaTracker.lastReportedUnavailable())
+        .status(dataset);
   }
 
   public List<RelationSchema> schemas(String name) {

@@ -84,7 +84,7 @@ public final class ReplicationPolicy {
   }
 
   private List<ClusterReport.LostRelation> lostRelations() {
-    Set<Long> lost = replicaTracker.unavailable();
+    Set<Long> lost = replicaTracker.lastReportedUnavailable();
     return state.all(DatasetEntry.class).stream()
         .flatMap(dataset ->
             dataset.relations().stream()

@@ -137,6 +137,13 @@ public final class ReplicaTracker {
     return tables;
   }
 
+  /** The same by each node's last report, however old, so that a status does not waver. */
+  public Set<Long> lastReportedUnavailable() {
+    Set<Long> tables = new TreeSet<>();
+    reports.values().forEach(report -> tables.addAll(report.unavailable()));
+    return tables;
+  }
+
   /** Why some node cannot store the copies that it should have, if that is so. */
   public Optional<String> diskFault() {
     return reports.values().stream()

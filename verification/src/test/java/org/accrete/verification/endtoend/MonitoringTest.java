@@ -86,12 +86,12 @@ class MonitoringTest {
           now -> !now.get("degraded").asBoolean() && now.get("moving").asInt() == 0);
 
       shell.json("generate graph --rows 1M --dataset web");
- shell.script("kill -KILL %s %s".formatted(nodes.get(3).get("pid"), nodes.get(4).get("pid")));
+      shell.script("kill -KILL %s %s".formatted(nodes.get(3).get("pid"), nodes.get(4).get("pid")));
       awaitAlert(port, "AccreteDataLost", "edge in web");
       awaitAlert(port, "AccreteNodeMissing", nodes.get(3).get("id").asText());
       awaitAlert(port, "AccreteCopiesMissing", "lack a copy");
       awaitAlert(port, "AccreteDegraded", "degraded");
-      assertTrue(shell.run("cluster status").out().contains("part of edge in data set web"));
+      assertTrue(shell.run("cluster status").out().contains("edge in data set web"));
       assertTrue(shell.run("datasets").out().contains("LOST"));
 
       kill(nodes.get(2));

@@ -157,6 +157,7 @@ class MembershipTest {
     assertEquals(List.of(), news);
     ClusterReport status = large.ask(ClusterService::cluster);
     assertEquals(up(formed), up(status));
+    assertEquals(NODES / HOSTS, relieved);
     assertTrue(status.epoch() - formed.epoch() <= relieved);
   }
 
