@@ -61,7 +61,7 @@ public final class FusedPlanner {
   private static final int BUDGET_PER_WHOLE_RELATION = 8;
 
   /** A longer program would take longer to plan twice than fusing could save. */
-  private static final int MOST_LITERALS = 2_000;
+  private static final int MOST_PARTS = 8_000;
 
   /**
    * A plan whose recursions grow large is given up anyway. Taking them to stay small has every
@@ -117,8 +117,25 @@ public final class FusedPlanner {
         && !program.disabledPasses().contains(NAME)
         && program.disabledPasses().stream().allMatch(name -> Planner.passNames().contains(name))
         && program.relations().size()
-                + program.rules().stream().mapToLong(rule -> 1L + rule.body().size()).sum()
-            <= MOST_LITERALS;
+                + program.rules().stream().mapToLong(rule -> parts(Lists.plus(rule.body(), rule.head()))).sum() <= MOST_PARTS;
+  }
+
+  private static long parts(List<Literal> literals) {
+    long parts = literals.size();
+    for (Literal literal : literals) {
+      parts += literal instanceof Literal.Aggregate aggregate
+          ? parts(aggregate.body()) + termsIn(aggregate.value().stream().toList())
+          : termsIn(literal.terms());
+    }
+    return parts;
+  }
+
+  private static long termsIn(List<Term> terms) {
+    long count = terms.size();
+    for (Term term : terms) {
+      count += term instanceof Term.Apply apply ? termsIn(apply.operands()) : 0;
+    }
+    return count;
   }
 
   /**
@@ -154,7 +171,7 @@ public final class FusedPlanner {
     if (!program.strata().stream().allMatch(FusedPlanner::isFusible)) {
       return new NeedsStages("it needs an operator that only stages have");
     } else if (clauses.stream().mapToLong(clause -> clause.body().size()).sum()
-        > 4L * MOST_LITERALS) {
+        > MOST_PARTS) {
       return new NeedsStages("its rules are too long");
     }
     finished

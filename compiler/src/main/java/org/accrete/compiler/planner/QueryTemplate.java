@@ -100,10 +100,7 @@ public record QueryTemplate(Program program, Map<String, Integer> givenRows) {
         List.of(),
         program.strata().stream()
             .map(each ->
-                new Stratum(
-                    each.relations(),
-                    each.rules().stream().map(rule -> rules.get(rule.number())).toList(),
-                    each.recursive()))
+                each.withRulesOf(rules))
             .toList(),
         List.of(),
         program.disabledPasses(),

@@ -8,4 +8,9 @@ import java.util.List;
  *
  * @param recursive whether a rule here reads a relation of this stratum
  */
-public record Stratum(List<String> relations, List<Rule> rules, boolean recursive) {}
+public record Stratum(List<String> relations, List<Rule> rules, boolean recursive) {
+  /** With each rule replaced by the one that has its number among these. */
+  public Stratum withRulesOf(List<Rule> all) {
+    return new Stratum(relations, rules.stream().map(rule -> all.get(rule.number())).toList(), recursive);
+  }
+}

@@ -60,7 +60,8 @@ final class SmallQueries {
   private final QueryFinisher finisher;
   private final Function<ActiveQuery, PlanningContext> planning;
   private final FusedPlanCache plans;
-  private final AnswerWriter writer;
+  private final VaryingConstants constants = new VaryingConstants();
+private final AnswerWriter writer;
   private final Map<Long, SmallQuery> queries = new TreeMap<>();
 
   private final IndexDemand demand;
@@ -171,6 +172,11 @@ final class SmallQueries {
       run.waitReason = QueryScheduler.FORMING;
     } else {
       run.waitReason = "";
+      if (query.instances.isEmpty()) {
+        CompiledQuery compiled = run.compiled.resultNow();
+        Stream.concat(constants.lift(compiled.program()).stream(), Stream.of(compiled.program()))
+            .forEach(program -> query.instances.add(QueryTemplate.of(program, compiled.supplied())));
+      }
       query.phase =
           new SmallQuery.Planning(
               plans.planFor(
@@ -206,8 +212,7 @@ final class SmallQueries {
         leaveToStages(query, FusedOutcome.NotSmall.DEFECT + planned.plan().exceptionNow());
       }
       release(query.run);
-    } else if (planned.plan().resultNow().isEmpty()) {
-      release(query.run);
+    } else if (planned.plan().resultNow().isEmpty()) { if (!planAgainWithConstants(query)) { release(query.run); }
     } else if (places.tryTake(query.run.analyst())) {
       SmallQuery.Evaluating evaluating =
           new SmallQuery.Evaluating(planned.plan().resultNow().get(), new ArrayList<>());
@@ -284,7 +289,7 @@ final class SmallQueries {
                 writer.add(blocks),
                 evaluating.attempts().getFirst().atMillis());
       }
-      case FusedOutcome.NotSmall(String reason) -> leaveToStages(query, reason);
+      case FusedOutcome.NotSmall(String reason) -> giveUpPlan(query, reason);
       case FusedOutcome.LacksIndex(int store) ->
           buildIfWorthwhile(query, evaluating.plan().indexBuilds().get(store));
       case FusedOutcome.Interrupted _ when query.triedOn.size() < MOST_ATTEMPTS ->
@@ -297,7 +302,7 @@ final class SmallQueries {
   private void buildIfWorthwhile(SmallQuery query, NextAction.@Nullable Run build) {
     ActiveQuery run = query.run;
     if (build == null) {
-      leaveToStages(query, "it scans a large relation");
+      giveUpPlan(query, "it scans a large relation");
     } else if (query.waitsForIndexes++ == MOST_WAITS_FOR_INDEXES) {
       leaveToStages(query, "its indexes are evicted as fast as they are built");
     } else if (!demand.hasProvedSmall(query.question())) {
@@ -326,6 +331,20 @@ final class SmallQueries {
   private boolean isWorthWaitingFor(SmallQuery.Following following) {
     return demand.isWorthWaitingFor(following.first())
         && following.cached().equals(state.all(CachedIndex.class));
+  }
+
+  private void giveUpPlan(SmallQuery query, String reason) {
+    if (!planAgainWithConstants(query)) {
+      leaveToStages(query, reason);
+    }
+  }
+
+  /** A plan for any value of a number may be far worse than one for this value. */
+  private boolean planAgainWithConstants(SmallQuery query) {
+    query.instances.remove();
+    query.phase = new SmallQuery.Queued(0);
+    context.controlThread().execute(() -> {});
+    return !query.instances.isEmpty();
   }
 
   private void leaveToStages(SmallQuery query, String reason) {

@@ -47,20 +47,17 @@ final class SmallQuery {
   Phase phase = new Queued(0);
   final List<NodeId> triedOn = new ArrayList<>();
   int waitsForIndexes;
-  private QueryTemplate.@Nullable Instance instance;
+
+  /** The ways to plan it that are left, the most general first. None until it is compiled. */
+  final Queue<QueryTemplate.Instance> instances = new ArrayDeque<>();
 
   SmallQuery(ActiveQuery run) {
     this.run = run;
   }
 
-  /** It must have been compiled. */
   QueryTemplate.Instance instance() {
-    if (instance == null) {
-      CompiledQuery compiled = run.compiled.resultNow();
-      instance = QueryTemplate.of(compiled.program(), compiled.supplied());
-    }
-    return instance;
-  }
+ return instances.element();
+}
 
   FusedPlanCache.Question question() {
     return new FusedPlanCache.Question(instance().template(), run.submission.stored());

@@ -89,6 +89,17 @@ class SmallQueriesTest {
   }
 
   @Test
+  void queriesThatDifferInANumberOfARuleShareAPlanOnceItHasVaried() {
+    IntStream.range(5, 8).forEach(limit -> submit("out(x) :- x = range(0, %d).".formatted(limit)));
+    assertNotSame(attempts.get(0).plan, attempts.get(1).plan);
+    assertSame(attempts.get(1).plan, attempts.get(2).plan);
+
+    attempts.get(2).outcome.complete(new FusedOutcome.NotSmall("its plan is bad"));
+    cluster.pass(50);
+    assertEquals(Map.of(), attempts.get(3).plan.fused().given());
+  }
+
+  @Test
   void aFileOfAnEarlierEpochIsWrittenAgain() {
     long query = submit(1);
     attempts.getFirst().answer();
@@ -175,7 +186,11 @@ class SmallQueriesTest {
   }
 
   private long submit(int fact) {
-    String text = ".decl out(x: number) out(%d). .output out".formatted(fact);
+    return submit("out(%d).".formatted(fact));
+  }
+
+  private long submit(String clauses) {
+    String text = ".decl out(x: number) " + clauses + " .output out";
     QueryRequest request =
         new QueryRequest(
             "request" + requests++,

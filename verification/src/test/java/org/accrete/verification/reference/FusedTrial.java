@@ -40,7 +40,8 @@ final class FusedTrial {
   static Ending run(
       Program program, Outcome expected, InterpretedQuery query, long budgetRows, Random random) {
     InterpretedQuery own = query.anotherOverTheSameTables(random);
-    QueryTemplate.Instance instance = QueryTemplate.of(program, own.context().supplied());
+    double lifted = random.nextBoolean() ? 0 : random.nextDouble();
+QueryTemplate.Instance instance = QueryTemplate.of(new RuleConstants(program, _ -> random.nextDouble() < lifted).lifted(), own.context().supplied());
     try (LoneFusedNode node =
         new LoneFusedNode(own.context().partitions(), 2 << random.nextInt(7))) {
       for (int built = 0; built < MOST_INDEXES; built++) {
