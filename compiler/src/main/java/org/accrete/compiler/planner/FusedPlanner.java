@@ -32,8 +32,10 @@ import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Simplifier;
 import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Rule;
+import org.accrete.compiler.program.Term;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
@@ -117,15 +119,19 @@ public final class FusedPlanner {
         && !program.disabledPasses().contains(NAME)
         && program.disabledPasses().stream().allMatch(name -> Planner.passNames().contains(name))
         && program.relations().size()
-                + program.rules().stream().mapToLong(rule -> parts(Lists.plus(rule.body(), rule.head()))).sum() <= MOST_PARTS;
+                + program.rules().stream()
+                    .mapToLong(rule -> parts(Lists.plus(rule.body(), rule.head())))
+                    .sum()
+            <= MOST_PARTS;
   }
 
   private static long parts(List<Literal> literals) {
     long parts = literals.size();
     for (Literal literal : literals) {
-      parts += literal instanceof Literal.Aggregate aggregate
-          ? parts(aggregate.body()) + termsIn(aggregate.value().stream().toList())
-          : termsIn(literal.terms());
+      parts +=
+          literal instanceof Literal.Aggregate aggregate
+              ? parts(aggregate.body()) + termsIn(aggregate.value().stream().toList())
+              : termsIn(literal.terms());
     }
     return parts;
   }
@@ -170,8 +176,7 @@ public final class FusedPlanner {
         program.needed().stream().flatMap(each -> each.clauses().stream()).toList();
     if (!program.strata().stream().allMatch(FusedPlanner::isFusible)) {
       return new NeedsStages("it needs an operator that only stages have");
-    } else if (clauses.stream().mapToLong(clause -> clause.body().size()).sum()
-        > MOST_PARTS) {
+    } else if (clauses.stream().mapToLong(clause -> clause.body().size()).sum() > MOST_PARTS) {
       return new NeedsStages("its rules are too long");
     }
     finished

@@ -13,7 +13,6 @@ import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
 import org.accrete.compiler.program.SourcePosition;
-import org.accrete.compiler.program.Stratum;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
@@ -98,10 +97,7 @@ public record QueryTemplate(Program program, Map<String, Integer> givenRows) {
         program.relations().stream().map(QueryTemplate::bare).toList(),
         rules,
         List.of(),
-        program.strata().stream()
-            .map(each ->
-                each.withRulesOf(rules))
-            .toList(),
+        program.strata().stream().map(each -> each.withRulesOf(rules)).toList(),
         List.of(),
         program.disabledPasses(),
         List.of());

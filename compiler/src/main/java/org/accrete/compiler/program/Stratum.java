@@ -11,6 +11,7 @@ import java.util.List;
 public record Stratum(List<String> relations, List<Rule> rules, boolean recursive) {
   /** With each rule replaced by the one that has its number among these. */
   public Stratum withRulesOf(List<Rule> all) {
-    return new Stratum(relations, rules.stream().map(rule -> all.get(rule.number())).toList(), recursive);
+    return new Stratum(
+        relations, rules.stream().map(rule -> all.get(rule.number())).toList(), recursive);
   }
 }

@@ -120,6 +120,21 @@ public record QueryRequest(
         invocation.renaming(rename));
   }
 
+  public QueryRequest withProgram(String text) {
+    return new QueryRequest(
+        requestId,
+        programName,
+        text,
+        dataset,
+        facts,
+        saveAs,
+        timeLimitMillis,
+        quotaBytes,
+        replace,
+        clusterKeys,
+        invocation);
+  }
+
   public QueryRequest withoutFacts() {
     return new QueryRequest(
         requestId,

@@ -27,6 +27,7 @@ import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.SharedProgram;
 import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
@@ -83,6 +84,11 @@ public final class CatalogueGc {
                 && !receipt.isKeptForGood()
                 && !isOfKeptQuery(receipt));
     removeIf(TablePin.class, pin -> now > pin.untilMillis());
+    Set<Long> programs = new HashSet<>();
+    state
+        .all(QueryOutcome.class)
+        .forEach(outcome -> outcome.sharedProgram().ifPresent(own -> programs.add(own.program())));
+    removeIf(SharedProgram.class, program -> !programs.contains(program.id()));
     Set<Long> recipes = new HashSet<>();
     state.all(DatasetEntry.class).forEach(dataset -> recipes.addAll(dataset.recipes()));
     removeIf(RecipeEntry.class, entry -> !recipes.contains(entry.recipe().version()));

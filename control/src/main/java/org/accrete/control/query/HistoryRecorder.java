@@ -259,15 +259,15 @@ final class HistoryRecorder {
 
   /**
    * Records a small query's evaluation as one stage. The coordinators keep thousands of these, so
-   * it has no counts by rule or by relation: the profile and the answer have those.
+   * it has no counts by rule or by relation. Returns each pipeline's cost.
    */
-  void evaluatedInMemory(ActiveQuery run, SmallQuery.Writing written) {
+  List<Profile.RuleCost> evaluatedInMemory(ActiveQuery run, SmallQuery.Writing written) {
     FusedPlan plan = written.plan();
     FusedOutcome.Answered outcome = written.outcome();
     long fromMillis = written.evaluatedFromMillis();
     run.scanCounts.observeFused(run, plan, outcome.pipelines());
     List<Profile.RuleCost> costs = costsOf(run, plan.stage(), outcome.pipelines());
-    costs.removeIf(cost -> cost.joined() == 0 && cost.derived() == 0);
+
     QueryHistoryEntry history = state.get(QueryHistoryEntry.class, run.id());
     StageUsage usage = outcome.usage();
     ResourceUsage used = usage.resources();
@@ -298,7 +298,8 @@ final class HistoryRecorder {
             costs.stream().mapToLong(Profile.RuleCost::joined).sum(),
             used.networkBytes(),
             used.cpuNanos(),
-            costs));
+            List.of()));
+    return costs;
   }
 
   private static List<Profile.RuleCost> costsOf(

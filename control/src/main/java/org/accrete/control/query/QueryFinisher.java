@@ -22,6 +22,7 @@ import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.SharedProgram;
 import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableDescription;
@@ -35,6 +36,7 @@ final class QueryFinisher {
   private final WorkingState workingState;
   private final Catalogue state;
   private final SavedRelations saves;
+  private final SharedPrograms sharedPrograms;
   private final StageLifecycle stages;
   private final HistoryRecorder historyRecorder;
 
@@ -46,6 +48,7 @@ final class QueryFinisher {
     this.workingState = workingState;
     this.state = workingState.state();
     this.saves = saves;
+    sharedPrograms = new SharedPrograms(workingState);
     this.stages = stages;
     this.historyRecorder = historyRecorder;
   }
@@ -85,7 +88,8 @@ final class QueryFinisher {
   /** For a small query whose answer has just been written. */
   void complete(ActiveQuery run, SmallQuery.Writing written) {
     FusedOutcome.Answered outcome = written.outcome();
-    historyRecorder.evaluatedInMemory(run, written);
+    var shared =
+        sharedPrograms.share(run.submission, historyRecorder.evaluatedInMemory(run, written));
     Map<String, Long> rows = new HashMap<>();
     List<Store> stores = written.plan().stage().stores();
     for (int store = 0; store < stores.size(); store++) {
@@ -100,7 +104,7 @@ final class QueryFinisher {
               relation, new QueryOutcome.SmallAnswer(answer.rows(), answer.digest(), slice));
           rows.put(relation, answer.rows());
         });
-    end(run, QueryState.COMPLETE, "", Map.of(), notes(run, rows), answers);
+    end(run, QueryState.COMPLETE, "", Map.of(), notes(run, rows), answers, Optional.of(shared));
   }
 
   private void dropSamples(Map<String, Table> answers) {
@@ -160,7 +164,7 @@ final class QueryFinisher {
       String reason,
       Map<String, Long> answers,
       List<String> notes) {
-    end(run, ending, reason, answers, notes, Map.of());
+    end(run, ending, reason, answers, notes, Map.of(), Optional.empty());
   }
 
   private void end(
@@ -169,7 +173,8 @@ final class QueryFinisher {
       String reason,
       Map<String, Long> answers,
       List<String> notes,
-      Map<String, QueryOutcome.SmallAnswer> smallAnswers) {
+      Map<String, QueryOutcome.SmallAnswer> smallAnswers,
+      Optional<SharedProgram.Difference> sharedProgram) {
     historyRecorder.recovered(run);
     historyRecorder.endTimeline(run);
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, run.id());
@@ -184,7 +189,7 @@ final class QueryFinisher {
                     : NameLimit.shortened(reason, QueryOutcome.LONGEST_REASON)));
     workingState.remove(watermark);
     workingState.remove(state.get(SealedWork.class, run.id()));
-    workingState.put(run.submission.ended());
+    workingState.put(run.submission.ended(sharedProgram.isPresent()));
     workingState.put(
         new QueryOutcome(
             run.id(),
@@ -194,6 +199,7 @@ final class QueryFinisher {
             answers,
             watermark.sequence() + 1,
             notes,
-            smallAnswers));
+            smallAnswers,
+            sharedProgram));
   }
 }

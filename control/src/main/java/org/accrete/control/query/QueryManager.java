@@ -229,11 +229,13 @@ public final class QueryManager implements ClusteringQueries {
   }
 
   public LeaderReply request(long query) {
-    return new LeaderReply.Submitted(submission(query).request().withoutFacts());
+    return new LeaderReply.Submitted(
+        SharedPrograms.requestOf(submission(query), state).withoutFacts());
   }
 
   public LeaderReply profile(long query) {
-    return new LeaderReply.RuleCosts(statusReporter.history(submission(query).query()).profile());
+    return new LeaderReply.RuleCosts(
+        SharedPrograms.profileOf(statusReporter.history(submission(query).query()), state));
   }
 
   public LeaderReply timeline(long query) {

@@ -11,8 +11,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.accrete.compiler.planner.FusedPlanner;
 import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.QueryTemplate;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
@@ -61,7 +63,7 @@ final class SmallQueries {
   private final Function<ActiveQuery, PlanningContext> planning;
   private final FusedPlanCache plans;
   private final VaryingConstants constants = new VaryingConstants();
-private final AnswerWriter writer;
+  private final AnswerWriter writer;
   private final Map<Long, SmallQuery> queries = new TreeMap<>();
 
   private final IndexDemand demand;
@@ -175,7 +177,8 @@ private final AnswerWriter writer;
       if (query.instances.isEmpty()) {
         CompiledQuery compiled = run.compiled.resultNow();
         Stream.concat(constants.lift(compiled.program()).stream(), Stream.of(compiled.program()))
-            .forEach(program -> query.instances.add(QueryTemplate.of(program, compiled.supplied())));
+            .forEach(
+                program -> query.instances.add(QueryTemplate.of(program, compiled.supplied())));
       }
       query.phase =
           new SmallQuery.Planning(
@@ -212,7 +215,10 @@ private final AnswerWriter writer;
         leaveToStages(query, FusedOutcome.NotSmall.DEFECT + planned.plan().exceptionNow());
       }
       release(query.run);
-    } else if (planned.plan().resultNow().isEmpty()) { if (!planAgainWithConstants(query)) { release(query.run); }
+    } else if (planned.plan().resultNow().isEmpty()) {
+      if (!planAgainWithConstants(query)) {
+        release(query.run);
+      }
     } else if (places.tryTake(query.run.analyst())) {
       SmallQuery.Evaluating evaluating =
           new SmallQuery.Evaluating(planned.plan().resultNow().get(), new ArrayList<>());

@@ -1,9 +1,11 @@
 package org.accrete.control.query;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.compiler.planner.QueryTemplate;
 import org.accrete.control.state.CachedIndex;
@@ -12,7 +14,6 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.FusedPlan;
 import org.accrete.core.table.AnswerFile;
 import org.accrete.runtime.port.FusedOutcome;
-import org.jspecify.annotations.Nullable;
 
 /** A query while it is being tried in memory. Like an {@link ActiveQuery}, it is never stored. */
 final class SmallQuery {
@@ -56,8 +57,8 @@ final class SmallQuery {
   }
 
   QueryTemplate.Instance instance() {
- return instances.element();
-}
+    return instances.element();
+  }
 
   FusedPlanCache.Question question() {
     return new FusedPlanCache.Question(instance().template(), run.submission.stored());

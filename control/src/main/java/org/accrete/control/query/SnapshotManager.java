@@ -292,7 +292,7 @@ final class SnapshotManager {
       relations.add(
           new QueryResult.Relation(schema, statistics.rows(), statistics.digest(), parts));
     }
-    String program = submission.request().program();
+    String program = SharedPrograms.requestOf(submission, state).program();
     return new LeaderReply.Outputs(
         new QueryResult(submission.query(), complete, sequence, program, relations));
   }

@@ -20,6 +20,7 @@ import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.SharedProgram;
 import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.FairShare;
@@ -68,12 +69,20 @@ final class SubmissionBudget {
     state.all(LoadEntry.class).stream()
         .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED)
         .forEach(load -> charged.addAll(load.tables()));
+    Set<Long> chargedPrograms = new HashSet<>();
     for (SubmissionEntry each : state.all(SubmissionEntry.class)) {
       String analyst = each.caller().analyst();
       long bytes = state.queryBytes(each.query()) + newBytes(tablesOf(each.query()), charged);
+      Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, each.query());
+      bytes +=
+          outcome
+              .flatMap(QueryOutcome::sharedProgram)
+              .filter(own -> chargedPrograms.add(own.program()))
+              .map(own -> state.bytesOf(state.get(SharedProgram.class, own.program())))
+              .orElse(0L);
       bytesByQuery.put(each.query(), bytes);
       charge(analyst, bytes + newBytes(each.storedTables(), charged));
-      if (state.find(QueryOutcome.class, each.query()).isPresent()) {
+      if (outcome.isPresent()) {
         endedByAnalyst.merge(analyst, bytes, Long::sum);
       }
     }

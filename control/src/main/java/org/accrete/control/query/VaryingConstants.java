@@ -1,5 +1,17 @@
 package org.accrete.control.query;
 
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.accrete.compiler.planner.QueryTemplate;
+import org.accrete.compiler.planner.RuleConstants;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Term;
+import org.accrete.core.memory.LruMap;
+import org.accrete.core.wire.Footprint;
+
 /**
  * Learns which numbers in a program's rules change from one query to the next, as a parameter does,
  * or the id in {@code ?- halo(42, d, s, m, h).} The others stay constants, for the planner's sake.
@@ -24,6 +36,8 @@ final class VaryingConstants {
     IntStream.range(0, seen.first.size())
         .filter(number -> !seen.first.get(number).equals(all.values().get(number)))
         .forEach(seen.varied::set);
-    return seen.varied.isEmpty() ? Optional.empty() : Optional.of(new RuleConstants(program, seen.varied::get).lifted());
+    return seen.varied.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new RuleConstants(program, seen.varied::get).lifted());
   }
 }

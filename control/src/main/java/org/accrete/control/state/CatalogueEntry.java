@@ -12,6 +12,7 @@ public sealed interface CatalogueEntry
         IdCounters,
         FixedPartitions,
         OpenAnswerTable,
+        SharedProgram,
         HistoryConflict,
         Member,
         ReplicaSet,

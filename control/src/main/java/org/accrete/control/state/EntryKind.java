@@ -59,6 +59,8 @@ public enum EntryKind {
   FIXED_PARTITIONS(FixedPartitions.class, false),
   @Tag(70)
   OPEN_ANSWER_TABLE(OpenAnswerTable.class, true),
+  @Tag(71)
+  SHARED_PROGRAM(SharedProgram.class, false),
   @Tag(30)
   POLICY(PolicyEntry.class, true),
   @Tag(31)

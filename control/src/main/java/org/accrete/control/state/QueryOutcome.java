@@ -18,6 +18,7 @@ import org.accrete.core.wire.Tag;
  * @param sequence higher than that of any snapshot taken while it ran
  * @param notes why outputs are empty
  * @param smallAnswers what a small query has in place of {@code answers}
+ * @param sharedProgram if present, the submission has no text, and the history no costs of rules
  */
 @Tag(15)
 public record QueryOutcome(
@@ -28,7 +29,8 @@ public record QueryOutcome(
     @Tag(5) Map<String, Long> answers,
     @Tag(6) long sequence,
     @Tag(7) List<String> notes,
-    @Tag(8) Map<String, SmallAnswer> smallAnswers)
+    @Tag(8) Map<String, SmallAnswer> smallAnswers,
+    @Tag(9) Optional<SharedProgram.Difference> sharedProgram)
     implements CatalogueEntry {
   /** Every listing has the reason, and programs choose what is quoted in it. */
   public static final int LONGEST_REASON = 4000;
@@ -48,7 +50,7 @@ public record QueryOutcome(
       Map<String, Long> answers,
       long sequence,
       List<String> notes) {
-    this(query, state, reason, atMillis, answers, sequence, notes, Map.of());
+    this(query, state, reason, atMillis, answers, sequence, notes, Map.of(), Optional.empty());
   }
 
   /** Also shortens what an earlier build has stored. */

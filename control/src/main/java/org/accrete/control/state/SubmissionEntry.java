@@ -37,12 +37,12 @@ public record SubmissionEntry(
     return stored.values().stream().flatMap(List::stream).toList();
   }
 
-  /** Without what only a running query needs. */
-  public SubmissionEntry ended() {
+  /** Without what only a running query needs, and without its text if another entry has that. */
+  public SubmissionEntry ended(boolean sharesProgram) {
     return new SubmissionEntry(
         query,
         caller,
-        request.withoutFacts(),
+        (sharesProgram ? request.withProgram("") : request).withoutFacts(),
         atMillis,
         wallMillis,
         Map.of(),

@@ -3,6 +3,7 @@ package org.accrete.control.leader;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -19,6 +20,7 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.OpenAnswerTable;
 import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SharedProgram;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.query.QueryState;
@@ -97,6 +99,27 @@ class SmallQueriesTest {
     attempts.get(2).outcome.complete(new FusedOutcome.NotSmall("its plan is bad"));
     cluster.pass(50);
     assertEquals(Map.of(), attempts.get(3).plan.fused().given());
+  }
+
+  @Test
+  void endedQueriesShareTheirTextUntilTheLastIsDeleted() {
+    String comment = "/* " + "long ".repeat(2_000);
+    List<String> texts =
+        List.of(comment + "\ud83c\udf0c */ out(1).", comment + "\ud83c\udf0d */ out(22).");
+    List<Long> queries = texts.stream().map(this::submit).toList();
+    attempts.forEach(Attempt::answer);
+    cluster.pass(20);
+    sync(writes.getLast());
+    assertTrue(cluster.state().queryBytes(queries.getLast()) < 3_000);
+
+    forget(queries.getFirst());
+    cluster.replaceLeader();
+    var found =
+        cluster.ask(
+            new LeaderRequest.FindSubmission(queries.getLast()), LeaderReply.Submitted.class);
+    assertEquals(programOf(texts.getLast()), found.request().program());
+    forget(queries.getLast());
+    assertEquals(0, cluster.state().count(SharedProgram.class));
   }
 
   @Test
@@ -189,8 +212,17 @@ class SmallQueriesTest {
     return submit("out(%d).".formatted(fact));
   }
 
+  private void forget(long query) {
+    cluster.ask(new LeaderRequest.Forget(LeaderFixture.ADA, query), LeaderReply.Done.class);
+    cluster.pass(1_000);
+  }
+
+  private static String programOf(String clauses) {
+    return ".decl out(x: number) " + clauses + " .output out";
+  }
+
   private long submit(String clauses) {
-    String text = ".decl out(x: number) " + clauses + " .output out";
+    String text = programOf(clauses);
     QueryRequest request =
         new QueryRequest(
             "request" + requests++,

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.compiler.planner.FusedPlanner;
 import org.accrete.compiler.planner.QueryTemplate;
+import org.accrete.compiler.planner.RuleConstants;
 import org.accrete.compiler.program.Program;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -41,7 +42,10 @@ final class FusedTrial {
       Program program, Outcome expected, InterpretedQuery query, long budgetRows, Random random) {
     InterpretedQuery own = query.anotherOverTheSameTables(random);
     double lifted = random.nextBoolean() ? 0 : random.nextDouble();
-QueryTemplate.Instance instance = QueryTemplate.of(new RuleConstants(program, _ -> random.nextDouble() < lifted).lifted(), own.context().supplied());
+    QueryTemplate.Instance instance =
+        QueryTemplate.of(
+            new RuleConstants(program, _ -> random.nextDouble() < lifted).lifted(),
+            own.context().supplied());
     try (LoneFusedNode node =
         new LoneFusedNode(own.context().partitions(), 2 << random.nextInt(7))) {
       for (int built = 0; built < MOST_INDEXES; built++) {
