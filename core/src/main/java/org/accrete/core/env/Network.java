@@ -52,7 +52,7 @@ public interface Network {
     }
   }
 
-  /** Takes frames, on any thread. Only facts may make it wait, for a disk that they spill to. */
+  /** Takes frames, on any thread. Only facts and small queries may make it wait, for a disk. */
   interface Receiver {
     void receive(NodeId from, Traffic traffic, byte[] frame);
   }

@@ -105,7 +105,7 @@ public final class FusedEngine implements FusedQueries {
     switch (Codec.decode(FusedMessage.class, frame)) {
       case FusedMessage.Run run -> runner.offer(from, run);
       case FusedMessage.Replies replies -> runner.offer(from, replies);
-      case FusedMessage.Reads reads -> server.offer(from, reads.reads());
+      case FusedMessage.Reads reads -> server.serve(from, reads.reads());
       case FusedMessage.LacksPlan(long id) ->
           Optional.ofNullable(ordered.get(id))
               .ifPresent(each ->

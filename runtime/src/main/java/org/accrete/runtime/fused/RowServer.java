@@ -10,19 +10,20 @@ import org.accrete.core.env.Mailbox;
 import org.accrete.core.env.NodeId;
 
 /**
- * Answers other nodes' reads. It has a thread of its own, since a recursion waits for it once for
- * each hop, and so must never find it behind a worker's step or another query's joins.
+ * Answers other nodes' reads. A recursion waits for it once for each round trip, and waking a thread
+ * takes longer than a read, so it works on the thread that brings the frame. Its own thread only
+ * takes the reads whose files storage has yet to open, and closes files.
  */
 final class RowServer implements Agent {
-  private static final int FRAMES_PER_STEP = 64;
+  private static final int READS_PER_STEP = 64;
 
-  /** Further frames are dropped, and their senders ask another holder. */
+  /** Further reads that would have to wait are dropped, and their senders ask another holder. */
   private static final int MOST_WAITING = 1_024;
 
   private final FusedContext context;
   private final StoredRowReader reader;
   private final Mailbox mailbox = new Mailbox();
-  private final AtomicInteger waiting = new AtomicInteger();
+  private int waiting;
 
   RowServer(FusedContext context) {
     this.context = context;
@@ -30,38 +31,39 @@ final class RowServer implements Agent {
     mailbox.open(context.scheduler(), "row-server", this);
   }
 
-  /** Safe for any thread. */
-  void offer(NodeId from, List<FusedMessage.Read> reads) {
-    if (waiting.get() < MOST_WAITING) {
-      waiting.incrementAndGet();
-      mailbox.execute(() -> serve(from, reads));
-    }
-  }
-
   @Override
-  public int step() {
+  public synchronized int step() {
     reader.closeOldFiles();
-    return mailbox.run(FRAMES_PER_STEP);
+    return mailbox.run(READS_PER_STEP);
   }
 
-  private void serve(NodeId from, List<FusedMessage.Read> reads) {
+  /** Safe for any thread. */
+ void serve(NodeId from, List<FusedMessage.Read> reads) {
+ reply(from, answer(from, reads));
+}
+
+/** Gives the replies that need not wait. */
+ private synchronized List<FusedMessage.Reply> answer(NodeId from, List<FusedMessage.Read> reads) {
+ if (!reader.hasOpenFiles()) {
+// So that its thread sets itself a time to close them.
+ mailbox.execute(() -> {});
+}
     List<FusedMessage.Reply> replies = new ArrayList<>();
     for (FusedMessage.Read read : reads) {
       var located = reader.locate(read);
       if (located.stream().allMatch(Future::isDone)) {
         replies.add(reader.answer(read, located));
-        continue;
-      }
-      waiting.incrementAndGet();
+        continue; } else if (waiting == MOST_WAITING) { continue; }
+ waiting++;
       var _ =
           CompletableFuture.allOf(located.toArray(CompletableFuture<?>[]::new))
-              .thenRunAsync(() -> reply(from, List.of(reader.answer(read, located))), mailbox);
+              .thenRunAsync(() -> { waiting--; reply(from, List.of(reader.answer(read, located))); }, mailbox);
     }
-    reply(from, replies);
+    return replies;
   }
 
   private void reply(NodeId to, List<FusedMessage.Reply> replies) {
-    waiting.decrementAndGet();
+    
     if (!replies.isEmpty()) {
       context.send(to, new FusedMessage.Replies(replies));
     }
@@ -73,7 +75,7 @@ final class RowServer implements Agent {
   }
 
   @Override
-  public long maxSleepNanos() {
+  public synchronized long maxSleepNanos() {
     return reader.maxSleepNanos();
   }
 }

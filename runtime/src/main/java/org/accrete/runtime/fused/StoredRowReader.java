@@ -22,7 +22,7 @@ import org.accrete.core.table.Part;
 import org.accrete.core.table.RunList;
 import org.accrete.core.table.TableFile;
 
-/** Reads a few rows from this node's copies of parts, by key or whole. For one thread. */
+/** Reads a few rows from this node's copies of parts, by key or whole. For one thread at a time. */
 final class StoredRowReader {
   private static final System.Logger LOG = System.getLogger(StoredRowReader.class.getName());
 
@@ -62,7 +62,11 @@ final class StoredRowReader {
     openedAtNanos = open.isEmpty() ? now : openedAtNanos;
   }
 
-  /** How long its thread may sleep before it must {@link #closeOldFiles}. */
+  boolean hasOpenFiles() {
+ return !open.isEmpty();
+}
+
+/** How long its thread may sleep before it must {@link #closeOldFiles}. */
   long maxSleepNanos() {
     return open.isEmpty() ? Duration.ofMinutes(1).toNanos() : KEEP_OPEN_NANOS;
   }

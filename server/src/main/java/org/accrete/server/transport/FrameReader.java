@@ -82,8 +82,7 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /**
-   * A connection's first frame shows its lane, and so the loop that it belongs on. Facts are always
-   * delivered there: they may wait for a disk, and the first loop also takes all new connections.
+   * A connection's first frame shows its lane, and so the loop that it belongs on. Frames that may wait for a disk are always delivered there, since the first loop also takes all new connections.
    */
   private void deliver(ChannelHandlerContext context, Traffic traffic, byte[] frame) {
     TrafficClass lane = TrafficClass.of(traffic);
@@ -93,7 +92,7 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
       Channel channel = context.channel();
       channel.deregister().addListener(_ -> loop.register(channel));
     }
-    if (lane != TrafficClass.FACTS || home.inEventLoop()) {
+    if (!lane.mayWait() || home.inEventLoop()) {
       receiver.receive(peer, traffic, frame);
       return;
     }

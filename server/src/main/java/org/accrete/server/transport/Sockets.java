@@ -61,7 +61,8 @@ final class Sockets implements AutoCloseable {
 
   private final EventLoopGroup acceptLoops = loops(named("accept"), LOOPS);
   private final EventLoopGroup urgentLoop = loops(named("urgent"), 1);
-  private final EventLoopGroup bulkLoops = loops(ThreadPriority.lowered(named("network")), LOOPS);
+  private final EventLoopGroup smallQueryLoop = loops(named("lookups"), 1);
+private final EventLoopGroup bulkLoops = loops(ThreadPriority.lowered(named("network")), LOOPS);
   private final Optional<NodeTls> tls;
   private final int timeoutMultiplier;
 
@@ -85,7 +86,11 @@ final class Sockets implements AutoCloseable {
   }
 
   EventLoop loopFor(TrafficClass lane) {
-    return (lane == TrafficClass.URGENT ? urgentLoop : bulkLoops).next();
+    return switch (lane) {
+ case URGENT -> urgentLoop.next();
+ case SMALL_QUERIES -> smallQueryLoop.next();
+ case FACTS, COPIES -> bulkLoops.next();
+};
   }
 
   /** The address of a {@code HOST:PORT}. It may wait for a name server. */
@@ -152,7 +157,7 @@ final class Sockets implements AutoCloseable {
 
   @Override
   public void close() {
-    for (EventLoopGroup group : List.of(acceptLoops, urgentLoop, bulkLoops)) {
+    for (EventLoopGroup group : List.of(acceptLoops, urgentLoop, smallQueryLoop, bulkLoops)) {
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
   }

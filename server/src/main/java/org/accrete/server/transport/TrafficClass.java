@@ -8,7 +8,10 @@ enum TrafficClass {
   URGENT(4000),
   /** Kept apart from copies, since a deep query pays any wait once for each of its hops. */
   FACTS(8000),
-  COPIES(8000);
+  COPIES(8000),
+
+  /** Its event loop also reads the rows that are asked for, and so may wait for a disk. */
+  SMALL_QUERIES(4000);
 
   private static final long URGENT_IDLE_NANOS = 2_000_000_000;
 
@@ -31,8 +34,15 @@ enum TrafficClass {
     return this == URGENT ? Math.min(URGENT_IDLE_NANOS, longest.toNanos()) : longest.toNanos();
   }
 
-  static TrafficClass of(Traffic traffic) {
-    if (traffic.urgent()) {
+  /** Whether taking one of its frames may mean waiting for a disk. */
+boolean mayWait() {
+ return this == FACTS || this == SMALL_QUERIES;
+}
+
+static TrafficClass of(Traffic traffic) {
+    if (traffic == Traffic.SMALL_QUERIES) {
+ return SMALL_QUERIES;
+} else if (traffic.urgent()) {
       return URGENT;
     }
     return traffic.travelsWithFacts() ? FACTS : COPIES;
