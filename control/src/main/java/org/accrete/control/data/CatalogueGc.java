@@ -57,6 +57,9 @@ public final class CatalogueGc {
   private static final long BUSY_PERIOD_MILLIS = 250;
   private static final long IDLE_PERIOD_MILLIS = 10_000;
 
+  /** A sweep visits every recent request and its query, so the more they are, the rarer it is. */
+  private static final int RECEIPTS_PER_MILLI = 2;
+
   private final WorkingState workingState;
   private final Catalogue state;
   private long sweptAtMillis;
@@ -70,7 +73,12 @@ public final class CatalogueGc {
   public void step() {
     long now = workingState.millis();
     boolean busy = workingState.editCount() != sweptEditCount;
-    if (now - sweptAtMillis < (busy ? BUSY_PERIOD_MILLIS : IDLE_PERIOD_MILLIS)) {
+    long busyMillis =
+        Math.clamp(
+            state.count(RequestReceipt.class) / RECEIPTS_PER_MILLI,
+            BUSY_PERIOD_MILLIS,
+            IDLE_PERIOD_MILLIS);
+    if (now - sweptAtMillis < (busy ? busyMillis : IDLE_PERIOD_MILLIS)) {
       return;
     }
     sweptAtMillis = now;

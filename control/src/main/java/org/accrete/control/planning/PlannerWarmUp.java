@@ -1,8 +1,10 @@
 package org.accrete.control.planning;
 
 import org.accrete.compiler.Compiler;
+import org.accrete.compiler.planner.FusedPlanner;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.program.Program;
 
 /**
  * A process's first plan costs ten times a later one. A coordinator that does not lead pays that
@@ -25,6 +27,13 @@ public final class PlannerWarmUp {
 
   public static void runOn(PlanningPool pool) {
     PlanningContext nothing = PlanningContext.withoutData(1, 1);
-    var _ = pool.submit("", () -> Planner.explain(Compiler.compile("exercise", EXERCISE), nothing));
+    var _ =
+        pool.submit(
+            "",
+            () -> {
+              Program program = Compiler.compile("exercise", EXERCISE);
+              return FusedPlanner.explain(program, nothing, Integer.MAX_VALUE)
+                  + Planner.explain(program, nothing);
+            });
   }
 }

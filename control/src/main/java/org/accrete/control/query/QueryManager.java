@@ -40,6 +40,12 @@ import org.accrete.runtime.port.StageDecisions;
 /** What clients and the engine may ask of the leader about queries. */
 public final class QueryManager implements ClusteringQueries {
   private static final long RECOUNT_MILLIS = 500;
+
+  /** A count visits every recent request and its query, so the more they are, the rarer it is. */
+  private static final int RECEIPTS_PER_MILLI = 2;
+
+  private static final long LONGEST_RECOUNT_MILLIS = 1_500;
+
   private static final long LONGEST_WAIT_MILLIS = 60_000;
 
   private final LeaderContext context;
@@ -103,7 +109,12 @@ public final class QueryManager implements ClusteringQueries {
   /** Now and then counts what queries hold, and takes any excess from those who hold most. */
   public void enforceBudget(CatalogueGc catalogueGc) {
     if (workingState.millis() >= recountAtMillis) {
-      recountAtMillis = workingState.millis() + RECOUNT_MILLIS;
+      recountAtMillis =
+          workingState.millis()
+              + Math.clamp(
+                  state.count(RequestReceipt.class) / RECEIPTS_PER_MILLI,
+                  RECOUNT_MILLIS,
+                  LONGEST_RECOUNT_MILLIS);
       budget.recount(queryScheduler.all());
       budget.reclaim((analyst, bytes) -> catalogueGc.freeResults(analyst, bytes, budget::bytesOf));
       budget

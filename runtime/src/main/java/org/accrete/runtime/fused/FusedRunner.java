@@ -32,6 +32,7 @@ final class FusedRunner implements Agent {
   private final Mailbox mailbox = new Mailbox();
   private final LruMap<Long, PreparedPlan> plans;
   private final List<Running> running = new ArrayList<>();
+  private volatile boolean runsOneQuery;
 
   FusedRunner(FusedContext context) {
     this.context = context;
@@ -46,9 +47,24 @@ final class FusedRunner implements Agent {
     mailbox.execute(() -> begin(from, run));
   }
 
-  /** Safe for any thread. */
+  /**
+   * Safe for any thread. If only one query is running, the caller takes its next step, which is
+   * quicker than waking this thread. Several gain more from having their reads share frames.
+   */
   void offer(NodeId from, FusedMessage.Replies replies) {
-    mailbox.execute(() -> replies.replies().forEach(reply -> client.receive(from, reply)));
+    Runnable delivery = () -> replies.replies().forEach(reply -> client.receive(from, reply));
+    if (!runsOneQuery || from.equals(context.self())) {
+      mailbox.execute(delivery);
+    } else if (stepAfter(delivery)) {
+      mailbox.execute(() -> {});
+    }
+  }
+
+  /** Returns whether there is more to do. */
+  private synchronized boolean stepAfter(Runnable delivery) {
+    delivery.run();
+    stepAttempts();
+    return running.stream().anyMatch(each -> each.attempt.isRunnable());
   }
 
   /** Runs a short task, sooner than the threads that large queries keep busy would. */
@@ -57,8 +73,12 @@ final class FusedRunner implements Agent {
   }
 
   @Override
-  public int step() {
-    int work = mailbox.run(MESSAGES_PER_STEP);
+  public synchronized int step() {
+    return mailbox.run(MESSAGES_PER_STEP) + stepAttempts();
+  }
+
+  private int stepAttempts() {
+    int work = 0;
     for (Iterator<Running> each = running.iterator(); each.hasNext(); ) {
       Running next = each.next();
       if (next.attempt.isRunnable()) {
@@ -72,6 +92,7 @@ final class FusedRunner implements Agent {
             });
       }
     }
+    runsOneQuery = running.size() == 1;
     client.flush();
     reader.closeOldFiles();
     return work;
@@ -99,7 +120,7 @@ final class FusedRunner implements Agent {
   }
 
   @Override
-  public long maxSleepNanos() {
+  public synchronized long maxSleepNanos() {
     return running.isEmpty() ? reader.maxSleepNanos() : AWAITING_SLEEP_NANOS;
   }
 }

@@ -4,15 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.Mailbox;
 import org.accrete.core.env.NodeId;
 
 /**
- * Answers other nodes' reads. A recursion waits for it once for each round trip, and waking a thread
- * takes longer than a read, so it works on the thread that brings the frame. Its own thread only
- * takes the reads whose files storage has yet to open, and closes files.
+ * Answers other nodes' reads. A recursion waits for it once for each round trip, and waking a
+ * thread takes longer than a read, so it works on the thread that brings the frame. Its own thread
+ * only takes the reads whose files storage has yet to open, and closes files.
  */
 final class RowServer implements Agent {
   private static final int READS_PER_STEP = 64;
@@ -38,32 +37,40 @@ final class RowServer implements Agent {
   }
 
   /** Safe for any thread. */
- void serve(NodeId from, List<FusedMessage.Read> reads) {
- reply(from, answer(from, reads));
-}
+  void serve(NodeId from, List<FusedMessage.Read> reads) {
+    reply(from, answer(from, reads));
+  }
 
-/** Gives the replies that need not wait. */
- private synchronized List<FusedMessage.Reply> answer(NodeId from, List<FusedMessage.Read> reads) {
- if (!reader.hasOpenFiles()) {
-// So that its thread sets itself a time to close them.
- mailbox.execute(() -> {});
-}
+  /** Gives the replies that need not wait. */
+  private synchronized List<FusedMessage.Reply> answer(NodeId from, List<FusedMessage.Read> reads) {
+    if (!reader.hasOpenFiles()) {
+      // So that its thread sets itself a time to close them.
+      mailbox.execute(() -> {});
+    }
     List<FusedMessage.Reply> replies = new ArrayList<>();
     for (FusedMessage.Read read : reads) {
       var located = reader.locate(read);
       if (located.stream().allMatch(Future::isDone)) {
         replies.add(reader.answer(read, located));
-        continue; } else if (waiting == MOST_WAITING) { continue; }
- waiting++;
+        continue;
+      } else if (waiting == MOST_WAITING) {
+        continue;
+      }
+      waiting++;
       var _ =
           CompletableFuture.allOf(located.toArray(CompletableFuture<?>[]::new))
-              .thenRunAsync(() -> { waiting--; reply(from, List.of(reader.answer(read, located))); }, mailbox);
+              .thenRunAsync(
+                  () -> {
+                    waiting--;
+                    reply(from, List.of(reader.answer(read, located)));
+                  },
+                  mailbox);
     }
     return replies;
   }
 
   private void reply(NodeId to, List<FusedMessage.Reply> replies) {
-    
+
     if (!replies.isEmpty()) {
       context.send(to, new FusedMessage.Replies(replies));
     }

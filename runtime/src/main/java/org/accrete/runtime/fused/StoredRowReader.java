@@ -63,10 +63,10 @@ final class StoredRowReader {
   }
 
   boolean hasOpenFiles() {
- return !open.isEmpty();
-}
+    return !open.isEmpty();
+  }
 
-/** How long its thread may sleep before it must {@link #closeOldFiles}. */
+  /** How long its thread may sleep before it must {@link #closeOldFiles}. */
   long maxSleepNanos() {
     return open.isEmpty() ? Duration.ofMinutes(1).toNanos() : KEEP_OPEN_NANOS;
   }

@@ -82,7 +82,9 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /**
-   * A connection's first frame shows its lane, and so the loop that it belongs on. Frames that may wait for a disk are always delivered there, since the first loop also takes all new connections.
+   * A connection's first frame shows its lane, and so the loop that it belongs on. Frames that may
+   * wait for a disk are always delivered there, since the first loop also takes all new
+   * connections.
    */
   private void deliver(ChannelHandlerContext context, Traffic traffic, byte[] frame) {
     TrafficClass lane = TrafficClass.of(traffic);

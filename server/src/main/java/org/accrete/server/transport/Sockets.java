@@ -62,7 +62,7 @@ final class Sockets implements AutoCloseable {
   private final EventLoopGroup acceptLoops = loops(named("accept"), LOOPS);
   private final EventLoopGroup urgentLoop = loops(named("urgent"), 1);
   private final EventLoopGroup smallQueryLoop = loops(named("lookups"), 1);
-private final EventLoopGroup bulkLoops = loops(ThreadPriority.lowered(named("network")), LOOPS);
+  private final EventLoopGroup bulkLoops = loops(ThreadPriority.lowered(named("network")), LOOPS);
   private final Optional<NodeTls> tls;
   private final int timeoutMultiplier;
 
@@ -87,10 +87,10 @@ private final EventLoopGroup bulkLoops = loops(ThreadPriority.lowered(named("net
 
   EventLoop loopFor(TrafficClass lane) {
     return switch (lane) {
- case URGENT -> urgentLoop.next();
- case SMALL_QUERIES -> smallQueryLoop.next();
- case FACTS, COPIES -> bulkLoops.next();
-};
+      case URGENT -> urgentLoop.next();
+      case SMALL_QUERIES -> smallQueryLoop.next();
+      case FACTS, COPIES -> bulkLoops.next();
+    };
   }
 
   /** The address of a {@code HOST:PORT}. It may wait for a name server. */

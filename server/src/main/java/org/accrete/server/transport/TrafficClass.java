@@ -35,14 +35,14 @@ enum TrafficClass {
   }
 
   /** Whether taking one of its frames may mean waiting for a disk. */
-boolean mayWait() {
- return this == FACTS || this == SMALL_QUERIES;
-}
+  boolean mayWait() {
+    return this == FACTS || this == SMALL_QUERIES;
+  }
 
-static TrafficClass of(Traffic traffic) {
+  static TrafficClass of(Traffic traffic) {
     if (traffic == Traffic.SMALL_QUERIES) {
- return SMALL_QUERIES;
-} else if (traffic.urgent()) {
+      return SMALL_QUERIES;
+    } else if (traffic.urgent()) {
       return URGENT;
     }
     return traffic.travelsWithFacts() ? FACTS : COPIES;
