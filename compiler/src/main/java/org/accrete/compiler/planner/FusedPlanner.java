@@ -26,6 +26,7 @@ import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.compiler.planner.lowering.ErrorCheck;
 import org.accrete.compiler.planner.lowering.ProgramLowering;
 import org.accrete.compiler.planner.lowering.RuleLowering;
+import org.accrete.compiler.planner.passes.CacheStoredChecks;
 import org.accrete.compiler.planner.stage.FusedJoinOrder;
 import org.accrete.compiler.planner.stage.FusedStores;
 import org.accrete.compiler.planner.stage.StageBuilder;
@@ -42,6 +43,7 @@ import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.FusedPlan;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Reduction;
+import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
@@ -81,7 +83,7 @@ public final class FusedPlanner {
    * A fused plan.
    *
    * @param indexBuilds by {@linkplain FusedPlan.Unindexed unindexed} store, the stage that would
-   *     build an index for it
+   *     build an index or a view for it
    */
   public record Planned(FusedPlan plan, Map<Integer, NextAction.Run> indexBuilds)
       implements Result {}
@@ -95,6 +97,7 @@ public final class FusedPlanner {
   /** The relations that need no deriving: inputs, cached views, and columns of large ones. */
   private final Map<String, RelationStats> finished = new LinkedHashMap<>();
 
+  private final List<Definition> lackingViews = new ArrayList<>();
   private final List<String> checks = new ArrayList<>();
   private final StageBuilder stage = new StageBuilder();
   private final Map<String, Integer> levelByRelation = new HashMap<>();
@@ -191,6 +194,7 @@ public final class FusedPlanner {
       return new NeedsStages("it adds facts to a large relation");
     }
     FusedStores stores = new FusedStores(probed, clauses, context);
+    lackingViews.forEach(view -> stores.addLacking(view.name()));
     finished.forEach((name, stats) -> {
       if (!isLarge(stats)) {
         stores.addWhole(name, stats);
@@ -223,6 +227,8 @@ public final class FusedPlanner {
     LogicalProgram program =
         new LogicalProgram(definitions, Lists.concat(logical.answers(), checks));
     logical.statistics().update(program);
+    program = new CacheStoredChecks(checks, this::isLarge).apply(program, logical.statistics());
+    logical.statistics().update(program);
     return program;
   }
 
@@ -240,6 +246,15 @@ public final class FusedPlanner {
       }
       if (!Collections.disjoint(ofGivenRows, definition.relationsRead())) {
         ofGivenRows.add(definition.name());
+      }
+      if (definition.types().isEmpty()
+          && definition.role() instanceof Seal.Cached
+          && !ofGivenRows.contains(definition.name())) {
+        worklist.define(definition);
+        if (!context.sealed().containsKey(definition.name())) {
+          lackingViews.add(definition);
+          continue;
+        }
       }
       Optional<RelationStats> stored =
           !ofGivenRows.contains(definition.name()) && mayBeStored(definition)
@@ -387,15 +402,30 @@ public final class FusedPlanner {
         answers);
   }
 
-  private static Map<Integer, NextAction.Run> indexBuilds(FusedStores stores) {
+  private Map<Integer, NextAction.Run> indexBuilds(FusedStores stores) {
     Map<Integer, NextAction.Run> builds = new TreeMap<>();
     stores
         .wanted()
         .forEach((store, index) -> {
           StageBuilder build = new StageBuilder();
           build.build(index);
-          builds.put(store, new NextAction.Run(build.plan(), build.state(), List.of(), List.of()));
+          builds.put(store, run(build));
         });
+    for (Definition view : lackingViews) {
+      Worklist own = logical.worklist();
+      own.need(own.define(view));
+      StageBuilder build = own.stage();
+      // The next attempt is planned afresh, and would not see a table of the query's own.
+      if (build.plan().stores().stream()
+          .flatMap(store -> store.seal().stream())
+          .allMatch(seal -> seal.role() instanceof Seal.Cached)) {
+        builds.put(stores.storeOf(view.name()), run(build));
+      }
+    }
     return builds;
+  }
+
+  private static NextAction.Run run(StageBuilder build) {
+    return new NextAction.Run(build.plan(), build.state(), List.of(), List.of());
   }
 }

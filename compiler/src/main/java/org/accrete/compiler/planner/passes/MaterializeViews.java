@@ -25,14 +25,8 @@ import org.accrete.core.plan.Store.Merge;
  * merger tree that lineage walks, for example. Such a view is named after its definition and the
  * tables that it reads, so any program that needs the same rows finds it, and an append to the data
  * set makes it unreachable. {@code accrete views} lists and drops them.
- *
- * <p>It also caches whether a join of stored relations has any row, which is what a check of the
- * input asks.
  */
 final class MaterializeViews implements Pass {
-  /** How many times more rows a large relation has than one that a small query reads whole. */
-  private static final int LARGE_TO_SCANNED = 128;
-
   @Override
   public LogicalProgram apply(LogicalProgram program, ProgramStatistics statistics) {
     Set<String> readByRecursion =
@@ -43,9 +37,9 @@ final class MaterializeViews implements Pass {
             .collect(toSet());
     List<Definition> changed = new ArrayList<>();
     for (Definition relation : program.needed()) {
-      if (!program.answers().contains(relation.name())
-          && (isConditionOnStoredRows(relation, statistics)
-              || (readByRecursion.contains(relation.name()) && qualifies(relation, statistics)))) {
+      if (readByRecursion.contains(relation.name())
+          && !program.answers().contains(relation.name())
+          && qualifies(relation, statistics)) {
         viewOf(relation, program, statistics)
             .ifPresent(view -> changed.addAll(List.of(view, reading(view, relation))));
       }
@@ -76,18 +70,6 @@ final class MaterializeViews implements Pass {
                         clause.body(), statistics.largest(read), statistics));
   }
 
-  /** Its view has one row at most, so it is worth having whenever a small query could not scan. */
-  private static boolean isConditionOnStoredRows(
-      Definition relation, ProgramStatistics statistics) {
-    List<String> read = relation.relationsRead();
-    return relation.types().isEmpty()
-        && relation.isPlainSet()
-        && relation.clauses().stream().allMatch(MaterializeViews::isJoinWithoutConstants)
-        && read.stream()
-            .allMatch(name -> statistics.input(name).filter(RelationStats::isShared).isPresent())
-        && statistics.largest(read) * LARGE_TO_SCANNED > statistics.thresholds().largeRows();
-  }
-
   private static boolean joinsOnlyLargeInputs(Clause clause, ProgramStatistics statistics) {
     return Lists.without(clause.body(), LookupTables.in(clause, List.of(), statistics)).stream()
         .flatMap(Goal::relationsRead)
@@ -115,10 +97,7 @@ final class MaterializeViews implements Pass {
                         relation.keyColumns().size(), Reduction.Function.COUNT, Type.NUMBER))
             : relation;
     List<String> read =
-        relation.relationsRead().stream()
-            .filter(name -> relation.types().isEmpty() || statistics.isLargeInput(name))
-            .sorted()
-            .toList();
+        relation.relationsRead().stream().filter(statistics::isLargeInput).sorted().toList();
     String label =
         (counts ? "counts over " : "join of ") + RelationNames.label(String.join(" and ", read));
     return ViewIdentity.of(view, program, statistics)

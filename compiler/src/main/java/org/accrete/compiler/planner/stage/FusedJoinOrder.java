@@ -101,6 +101,8 @@ public final class FusedJoinOrder {
       return indexFor(stored.get(), atom)
           .map(index -> FETCH + matches(index, atom))
           .orElse(bound.isEmpty() ? NEEDS_SCAN : LACKS_INDEX * (isConstant(atom, bound) ? 2 : 1));
+    } else if (stores.isLacking(atom.relation())) {
+      return LACKS_INDEX;
     } else if (bound.equals(atom.columns())) {
       return Heuristics.DEFAULT_SELECTIVITY;
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +40,7 @@ public final class FusedStores {
 
   private final Map<String, RelationStats> probed;
   private final Map<String, Set<Integer>> columnsRead = new HashMap<>();
+  private final Set<String> lackingViews = new HashSet<>();
   private final IndexCatalogue indexes;
   private final List<Store> stores = new ArrayList<>();
   private final Map<String, Integer> byRelation = new HashMap<>();
@@ -73,6 +75,16 @@ public final class FusedStores {
       fetches.add(new FusedPlan.Whole(store, source.table().segments(), source.columns()));
     }
     return store;
+  }
+
+  /** Adds the store of a view with no columns that has not been built. */
+  public void addLacking(String view) {
+    lackingViews.add(view);
+    fetches.add(new FusedPlan.Unindexed(add(view, List.of(), Store.Merge.SET)));
+  }
+
+  boolean isLacking(String relation) {
+    return lackingViews.contains(relation);
   }
 
   public int storeOf(String relation) {

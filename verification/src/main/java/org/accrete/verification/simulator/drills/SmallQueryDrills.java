@@ -42,6 +42,7 @@ final class SmallQueryDrills {
           drill("SMALL_QUERIES_MEET_ROT", SmallQueryDrills::meetRot),
           drill("SMALL_ANSWERS_OUTLIVE_A_HOLDER", SmallQueryDrills::outliveAHolder),
           drill("SMALL_QUERY_AFTER_CHANGES", SmallQueryDrills::afterChanges),
+          drill("SMALL_QUERY_CHECKS_ALL_OF_ITS_INPUT", SmallQueryDrills::checksAllOfItsInput),
           drill("SMALL_QUERY_LEFT_TO_STAGES", SmallQueryDrills::leftToStages));
 
   /** The negation and the count go wrong if they run before their rows have come. */
@@ -186,6 +187,20 @@ final class SmallQueryDrills {
       requireSmall(cluster.submitOver(first, question(4, upwards)));
       cluster.dropViewsUnder(first);
     }
+  }
+
+  /** The check looks far outside the tree. It is made once for each version of the edges. */
+  private void checksAllOfItsInput() {
+    String check = ".error \"{x} is on a cycle\" :- leaf(_), edge(x, y, _), edge(y, x, _).";
+    cluster.finish(cluster.submitOver(first, question(1, check)));
+    requireSmall(cluster.submitOver(first, question(2, check)));
+    cluster.assertAtMost(
+        "stages", cluster.finish(cluster.submitOver(first, question(3, check))).stages().size(), 1);
+
+    edges.add(List.of(Value.of(-5), Value.of(-5), Value.of(1)));
+    cluster.appendUnder(first, "edge", List.of(edges.getLast()));
+    IntStream.range(0, 3)
+        .forEach(tree -> cluster.finish(cluster.submitOver(first, question(tree, check))));
   }
 
   private void leftToStages() {
