@@ -10,6 +10,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [evaluation](evaluation.md) | No rounds, everything a stage, vectors in place of generated code |
 | [scheduling](scheduling.md) | What a worker fires next, and how queries share it |
 | [lookups](lookups.md) | What the commonest query costs |
+| [small queries](small-queries.md) | Answering a lookup in memory, from a cached plan |
 | [hubs](hubs.md) | Keys with millions of rows |
 | [termination](termination.md) | Counting waves, and their model in Spin |
 | [recovery](recovery.md) | Rewinding, measured against re-deriving and restarting; what an epoch costs an index build |
