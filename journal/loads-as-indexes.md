@@ -46,6 +46,8 @@ The realistic universe's load went from 7 to 22, since rows in the order of thei
 | deep paths: first run | 9.31, 7.58, 8.47 | 4.62, 4.19, 4.15 |
 
 So the aim of a load as fast as the old plain one is missed by 1.6 to 1.8 times. The first runs include the other changes of that time.
+On 8 virtual machines of 2 cores, in one run at `5ec7abff`, 1.2 billion rows took 87 s for the universe and 147 s for the forest, against 23 to 32 and 56 s for the old plain loads.
+The forest wrote 104 GiB, about six times its size: the staged blocks, the sorted runs at the owner and at the backup, and the three copies.
 
 ## What went wrong
 - **Tiny loads.** A file in each of 24 partitions made a load of 100 rows take 176 ms for 87, and one of 400 such relations 16 s for 6. An upload of a new relation of up to 1,024 rows now stays in its one file: 3.9 s.
@@ -56,6 +58,7 @@ So the aim of a load as fast as the old plain one is missed by 1.6 to 1.8 times.
 - **Drills that crash an index build** had none left to crash. Their inputs are now clustered by the second column.
 
 ## What is left
+- A load's stage checkpoints after 20 s like any other, although its blocks could be scanned again. Without that it would write a copy less and merge once, but send the backup its copy only at the end. This was not tried.
 - A block takes about 100 bytes of the catalogue until its load ends, so 10^12 rows must come as several appends.
 - An upload is staged on two hosts, which is a fourth transfer. The command could promise to read regular files again, as the nodes do.
 - A wide relation is sorted with all its columns.

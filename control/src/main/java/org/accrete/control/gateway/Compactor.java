@@ -110,8 +110,8 @@ public final class Compactor {
     if (busy) {
       // On a thread for disks, since the few that compute must stay free to seal small queries.
       var _ =
-          CompletableFuture.supplyAsync(() -> merge(job, files), resources.scheduler::blocking)
-              .thenCompose(published -> published)
+          CompletableFuture.completedFuture(files)
+              .thenComposeAsync(opened -> merge(job, opened), resources.scheduler::blocking)
               .exceptionally(failure -> failed(job, failure))
               .thenCompose(leaderClient::ask)
               .whenCompleteAsync(

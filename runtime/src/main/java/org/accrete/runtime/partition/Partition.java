@@ -18,7 +18,6 @@ import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.KeyedProbe;
 import org.accrete.core.plan.Source;
-import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.RunList;
 import org.accrete.core.table.TableFile;
@@ -53,7 +52,6 @@ import org.accrete.runtime.state.StoreState;
  */
 public final class Partition implements PartitionContext, AutoCloseable {
   private final int number;
-  private final StagePlan plan;
   private final Map<Long, List<TableFile>> inputs;
   private final List<StoreState> stores = new ArrayList<>();
 
@@ -85,7 +83,6 @@ public final class Partition implements PartitionContext, AutoCloseable {
       Memory backlogMemory,
       SymbolDictionary symbols) {
     this.number = number;
-    plan = fragmentedPlan.plan();
     this.inputs = inputs;
     memory = scratch.memory;
     probedTables = new ProbedTables(memory.pager(), this::parts);
