@@ -39,7 +39,7 @@ class OperatorTest {
   @Test
   void aRestartKeepsDataSetsIndexesAndAnswers() throws Exception {
     shell.json("cluster start --dir cluster --nodes 3" + SMALL);
-    shell.json("generate graph --rows 300k --dataset web");
+    shell.json("generate graph --rows 300k --dataset web --cluster-by to");
     JsonNode first = shell.json("query shortest-paths --dataset web");
     JsonNode datasets = shell.json("datasets");
     assertTrue(datasets.at("/datasets/0/indexes").asInt() > 0, datasets::toString);
