@@ -96,8 +96,26 @@ First runs on 100 million rows of `realistic-universe`, one each, on 4 nodes of 
 The aggregates at first sent every joined row anyway, to bind their groups. `DropRestatedGroups` removes that, and the steps are then inlined. The old check now reads an index of distinct haloes and snapshots, which is built in slices.
 That needed the sample to show that a halo decides its snapshot.
 
+## The result
+
+Seconds for the library's program, in turns with `d8849938`, three times each. The realistic rows were loaded from files. Every pair of answers was equal. "Cold" is a cluster's first query, and "first" follows it with no view cached.
+
+| | 100 million rows, 8 nodes of 2 threads on 32 cores: `d8849938` | `3d3c071e` | 40 million, 4 nodes on 4 busy cores: `d8849938` | `3d3c071e` |
+| --- | --- | --- | --- | --- |
+| `universe`, cold | 27.1, 16.1, 12.6 | 9.4, 7.4, 7.6 | 20.7, 19.7, 17.1 | 11.5, 8.8, 9.9 |
+| first | 14.5, 14.9, 8.6 | 6.3, 5.1, 5.2 | 11.4, 10.3, 10.7 | 5.5, 4.3, 4.6 |
+| repeat | 6.5, 6.6, 4.7 | 3.0, 2.7, 2.9 | 5.4, 5.1, 4.3 | 4.2, 3.8, 3.9 |
+| realistic, first | 11.6, 11.2, 9.7 | 4.3, 4.2, 4.1 | 12.4, 12.0, 11.0 | 6.3, 6.3, 5.8 |
+| repeat | timed out, 4.5, 3.6 | 2.6, 2.4, 2.3 | 3.9, 3.7, 3.6 | 3.7, 3.1, 3.1 |
+
+So the realistic data gains 1.9 to 2.7 times at these sizes, against a target of 6. The old build does not spill at them, and the 32 cores' host was overloaded.
+
+On 8 machines with 1.2 billion rows and no loss, single runs took 32.8 s with the plain table and 36.2 s with matches, against 329 s. Much else changed between those two. In the second, the counts took 26.4 s and sent 6.2 GB for 3.9.
+A profile shows workers sending while they were still counting, so slices had probably reached their limit, which was 12 seconds. It is now 20; that has not been timed there. The stage also began to checkpoint when it was nearly over.
+
 ## What is left
 
+- On 8 machines, sending, sorting and sealing the partial counts take as long as making them.
 - The hash table is a quarter of the counting stage. The rest is flat: no other method has 4%.
 - Counting by machine would send about a third less on 8 machines of two cores, and a seventh less on 200. Its workers would have to wait for each other and share memory.
 - An input with a hub among its keys is not counted in slices at all.

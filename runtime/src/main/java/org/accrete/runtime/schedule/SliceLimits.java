@@ -12,8 +12,8 @@ import org.accrete.runtime.port.RuntimeLimits;
  *     worth, but is not timed, or a pause would have a stage given up
  */
 public record SliceLimits(long rows, long bytes, long nanos, long hubWork) {
-  /** A fifth of the minute that a crash may cost. */
-  private static final int GENERATIONS = 120;
+  /** As long as a young stage goes without checkpoints, so a crash costs no more than there. */
+  private static final int GENERATIONS = 200;
 
   /** All slices of a node take one part in this many of its memory. */
   private static final int MEMORY_DIVISOR = 3;
