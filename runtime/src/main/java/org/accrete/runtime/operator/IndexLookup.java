@@ -68,10 +68,12 @@ final class IndexLookup {
   RunList run(PartitionContext partition) {
     RunList index = partition.index(table);
     passedFilter = -1;
+    Optional<DirectKeys> slots =
+        index.runs().isEmpty() ? Optional.empty() : directKeys(index, partition);
     if (index.runs().isEmpty()) {
       Arrays.fill(groups, 0, vector.rows, TableFile.ABSENT);
-    } else if (directKeys(index, partition).orElse(null) instanceof DirectKeys slots) {
-      slots.find(keys[0], vector.rows, groups);
+    } else if (slots.isPresent()) {
+      slots.get().find(keys[0], vector.rows, groups);
     } else if (keys.length == 1 && comesInRuns(keys[0], vector.rows)) {
       findRuns(index, keys[0]);
     } else if (isWorthFiltering(index)) {

@@ -12,7 +12,7 @@ final class AggregateFlaws {
       List.of(
           new Flaw(
               "NESTED_SLICES_BOTH_COUNT",
-              drill("SLICES_CUT_AFRESH"),
+              test("PartialAggregatesTest", "aSumThatCancelsStillSupersedesItsParts"),
               edit("Slice", "start < coveredUpTo", "false")),
           new Flaw(
               "A_UNITED_PARTITION_COUNTS_AGAIN",
