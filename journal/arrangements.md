@@ -42,6 +42,16 @@ The simulator charges nothing for sorting and merging, so it flatters both.
 On four real processes with 700 MB each, a costly rule moved 24 million rows in 31.5 s. With a node killed at 22 s it took 32.6 s, and with one killed at 30 s it took 34.6.
 The three digests were equal. Each figure is of one run.
 
+**On 8 machines of 2 cores, loads of 1.2 billion rows did not gain overall.** These are single runs, and other changes lie between the builds.
+
+| until every copy exists | `49617126` | `5ec7abff` |
+| --- | --- | --- |
+| universe: seconds, GiB sent, GiB written | 112, 42, 51 | 87, 32, 61 |
+| deep forest: the same | 139, 53, 81 | 147, 49, 104 |
+
+The old forest load had sent little more than three copies, so there was hardly a transfer to save. The new one writes runs on two hosts, and the backup's merge was a sixth of the samples in Java code.
+A backup that kept its runs as its copy, and merged them only on taking over, would save that merge and one write.
+
 ## Wrong guesses
 - `CRASH_LATE_IN_A_VERY_LONG_BUILD` passed at once, and showed nothing: without the checkpoint's work its build ended at 429 s, before the crash. It is unchanged.
   `CRASH_AT_THE_END_OF_A_VERY_LONG_BUILD` has a fifth more rows, and fails unless the build is still running.

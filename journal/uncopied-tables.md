@@ -40,6 +40,9 @@ against an estimated 6 s for the rebuild. That has not been measured there.
 A rebuild first wrote its temporary runs under the table's own id. That table is committed, so storage refused them as dead, and the query failed for "full disks".
 `FAULT_DURING_A_CHAIN_OF_REBUILDS` found it. A rebuild now has ids of its own.
 
+Kills of real processes then gave the same failure in half of the runs of components, and no drill had. A stage there seals several tables. The query let one go while all were being rebuilt,
+and it was deleted. A table now stays until its rebuild ends.
+
 ## What is left
 - About 7 of the bytes that a loss adds to each row are the repair of the input's third copy, which competes with the query. Letting it wait a minute would gain perhaps 5 s at full size.
   It would also lengthen the time at two copies, so it was not done.

@@ -109,6 +109,11 @@ public final class CatalogueGc {
         .skip(MOST_CACHED_INDEXES)
         .forEach(workingState::remove);
     state.all(CachedIndex.class).forEach(cachedIndex -> wanted.add(cachedIndex.table()));
+    // A rebuild must be able to store every part that it makes, even one that nobody needs any
+    // more.
+    state
+        .all(UncopiedStage.class)
+        .forEach(stage -> stage.lostParts().forEach(part -> wanted.add(part.table())));
     keepInputsOfUncopied(wanted);
     state.all(TableParts.class).stream()
         .map(TableParts::table)

@@ -108,6 +108,37 @@ class UncopiedTablesTest extends QueryScenario {
     assertTrue(cluster.state().hasTable(source));
   }
 
+  @Test
+  void aTableThatTheQueryLetsGoStaysUntilItsRebuildEnds() {
+    String program =
+        """
+        .decl edge(x: number, y: number) .input edge
+        .decl a, b, c, d(x: number, min y: number) .output d
+        a(x, y) :- edge(x, y), reach(y).
+        b(y, x) :- edge(x, y), reach(x).
+        c(y, x) :- a(x, y).
+        c(x + 1, y) :- c(x, y), x < 9.
+        d(y, x) :- c(x, y) ; b(x, y).
+        .decl reach(x: number)
+        reach(0).
+        reach(x + 1) :- reach(x), x < 9.
+        """;
+    long other = submit(BOB, request(program));
+    while (!stage(other).plan().title().equals("c")) {
+      seal(stage(other));
+    }
+    List<Long> both = cluster.state().all(UncopiedStage.class).getLast().tables();
+    assertEquals(2, both.size());
+    cluster.unavailable.addAll(both);
+    cluster.pass(100);
+    seal(stage(other));
+    cluster.pass(1_000);
+
+    assertFalse(cluster.state().get(SealedWork.class, other).heldTables().containsAll(both));
+    assertEquals(1, rebuilds().size());
+    assertTrue(both.stream().allMatch(cluster.state()::hasTable));
+  }
+
   private List<RunningStage> loseIndex() {
     cluster.unavailable.add(index);
     cluster.pass(100);

@@ -30,6 +30,10 @@ final class QueryControlFlaws {
                   "aTableThatTheQueryHasLetGoStaysForAnUncopiedOneMadeFromIt"),
               edit("CatalogueGc", "keepInputsOfUncopied(wanted);", "")),
           new Flaw(
+              "A_TABLE_IS_DELETED_UNDER_ITS_REBUILD",
+              test("UncopiedTablesTest", "aTableThatTheQueryLetsGoStaysUntilItsRebuildEnds"),
+              edit("CatalogueGc", "wanted.add(part.table())", "{}")),
+          new Flaw(
               "COSTLY_TABLES_GO_UNCOPIED",
               drill("COSTLY_INDEX_IS_COPIED"),
               edit(
