@@ -96,6 +96,14 @@ First runs on 100 million rows of `realistic-universe`, one each, on 4 nodes of 
 The aggregates at first sent every joined row anyway, to bind their groups. `DropRestatedGroups` removes that, and the steps are then inlined. The old check now reads an index of distinct haloes and snapshots, which is built in slices.
 That needed the sample to show that a halo decides its snapshot.
 
+The library's trees were run once each on 4 million rows and 3 new nodes, with answers equal to those of `f2be06c2`. What the last two still spend was not traced.
+
+| seconds, and bytes sent for each row | `f2be06c2` | `6c8d8561` |
+| --- | --- | --- |
+| `overlap-trees` | 2.8, 20.5 | 2.0, 1.6 |
+| `sublink-trees` | 8.3, 96.7 | 5.9, 11.8 |
+| `gadget4-trees` | 4.2, 32.9 | 4.4, 10.5 |
+
 ## The result
 
 Seconds for the library's program, in turns with `d8849938`, three times each. The realistic rows were loaded from files. Every pair of answers was equal. "Cold" is a cluster's first query, and "first" follows it with no view cached.
