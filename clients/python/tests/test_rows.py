@@ -146,7 +146,8 @@ def test_large_copies_with_other_times_are_compared_and_loaded(cluster, allowed,
 
     monkeypatch.setattr(accrete.loading.Loader, "_post", touching)
     loaded = cluster.load_on_nodes("copies", copying("x: number"), folder)
-    assert (compared, loaded["relations"][0]["rows"]) == ([False, True], 3_000_000)
+    given = loaded["relations"][0]
+    assert (compared, given["loaded_rows"], given["rows"]) == ([False, True], 3_000_000, 1)
 
 
 def test_rows_that_were_altered_on_the_way_are_refused(cluster, monkeypatch):

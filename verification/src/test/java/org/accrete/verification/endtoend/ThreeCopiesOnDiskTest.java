@@ -41,6 +41,13 @@ class ThreeCopiesOnDiskTest {
     JsonNode status = awaitEveryCopy();
     assertTrue(shell.run("cluster status").out().contains("Loaded and saved data is on 3."));
     Map<String, List<JsonNode>> parts = holdersByPart(status);
+    // The load's blocks, which are the first two tables, are deleted soon after its commit.
+    for (int tries = 0;
+        tries < 100 && parts.keySet().stream().anyMatch(name -> name.matches("[12]-.*"));
+        tries++) {
+      Thread.sleep(100);
+      parts = holdersByPart(status);
+    }
     for (List<JsonNode> holders : parts.values()) {
       assertEquals(
           List.of("rack0", "rack1", "rack2"),
