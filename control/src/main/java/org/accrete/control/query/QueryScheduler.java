@@ -196,12 +196,12 @@ final class QueryScheduler {
         } else if (run.suspended) {
           queue.add(run);
         }
-      } else if (smallQueries.handles(run)) {
-        continue;
-      } else if (run.admitted) {
-        advance(run);
-      } else {
-        queue.add(run);
+      } else if (!smallQueries.handles(run)) {
+        if (run.admitted) {
+          advance(run);
+        } else {
+          queue.add(run);
+        }
       }
     }
     admitQueued(queue);
