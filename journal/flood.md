@@ -5,7 +5,7 @@
 [Vertex elimination in slices](deep-graph.md#components-by-vertex-elimination) cost 2,690 ns and 109 to 174 bytes on the network for each edge of the deep forest. On 8 machines of 2 cores, 1.2 billion edges took 541 s,
 and 590 with a machine lost. The aim was 75 s, which is 1,000 ns an edge. A byte that is sent costs 11 ns there.
 
-**The aim is not shown to be met.** The one run on those machines that this entry knows of was of the first version, and had not ended after 240 s. See [below](#what-eight-machines-showed).
+**The aim is missed.** Those machines took 173 s with no fault. See [below](#what-eight-machines-showed).
 
 ## The design
 
@@ -84,6 +84,17 @@ and messages were 1 KB, whose handling took 40% of the processors. Thirty millio
 The frontier is now a 256th of the keys, which is 17 times as wide there. A partition waits until it has a quarter of that, sorts the offers by hash, and fires each vector as soon as it has merged it.
 A table in memory with a key, its first neighbour and its cell in one cache line would touch one page. It would take 16 to 20 bytes a key, which hardly fits after a loss, and serve only keys of one number.
 
+One run of `5ec7abff` has that change, fuller messages and one lookup for each fact:
+
+| stage | seconds | processor seconds | GB sent | GB written |
+| --- | --- | --- | --- | --- |
+| the flood | 72.7 | 636 | 32 | 33 |
+| `members` | 58.5 | 452 | 25.6 | 46 |
+| the graph of cells | 12 | | | |
+| the answer | 28.7 | 247 | 10.7 | 30 |
+
+Both large stages outlast their grace, so a third of their bytes are checkpoints. The designs above were counted without disk writes, of which there are 90 bytes an edge. With those, `members` is the first thing to remove.
+
 ## Which of the three methods stay
 
 `AfforestSampling` wins on repeats and on a hub's inward edges. These are 20 million power-law edges on four crowded cores, with a fifth of them on the hub.
@@ -103,6 +114,9 @@ So are the previews that snapshots showed of its forest: a snapshot of component
 
 In the simulator a host that is lost late in a flood of 104 s costs 24 to 58 s. About 10 s more went at first, because every epoch looked at all keys again for centres, four at a step.
 The upper figure is close to the limit, and part of it is chance: the graph of cells differs between any two runs, and its stages took from 93 to 122 s.
+
+On real processes, 30 million edges on four nodes of 400 MB were exact in 27 s, and in 31 s with a node killed. Three of the first six kills failed the query instead, as if the disks were full:
+`members` and an index were rebuilt together, and the index was dropped meanwhile. A table is now kept until its rebuild ends. Twelve seeds of `FAULTS_IN_FLOODS_WITH_UNCOPIED_TABLES` did not find that race.
 
 `HOST_LOST_IN_COMPONENTS_AND_ALL_IS_REPORTED` compared the reported loss with the difference between two whole runs. It now leaves those stages out of that comparison, though not out of the limit of 60 s.
 Running it on elimination instead was tried, with the threshold raised so that 30,000 edges took five minutes. That varied more: the four seeds cost from -10 to 65 s.

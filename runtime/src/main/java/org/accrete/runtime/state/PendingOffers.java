@@ -31,7 +31,8 @@ final class PendingOffers implements PendingFacts {
 
   @Override
   public long priority() {
-    return offers.isInPass() ? Long.MIN_VALUE : -count();
+    // A sweep goes first, and then a pass that has begun.
+    return Math.min(queue.priority(), offers.isInPass() ? Long.MIN_VALUE + 1 : -count());
   }
 
   @Override

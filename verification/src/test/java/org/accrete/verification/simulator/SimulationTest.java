@@ -42,7 +42,7 @@ final class SimulationTest {
 
   @Test
   void everyPromiseHoldsWhenFaultsFallOnSeals() {
-    Map<String, Long> counters = run(300, RandomScenario::ambush);
+    Map<String, Long> counters = run(400, RandomScenario::ambush);
     assertAtLeast(400, counters, "queries complete");
     assertAtLeast(500, counters, "ambushes");
     assertAtLeast(200, counters, "recoveries in floods");

@@ -27,6 +27,10 @@ final class FloodDrills {
               "FAULTS_IN_FLOODS_THAT_SPILL",
               DrillSettings.slow(5).shortOfMemory(),
               FloodDrills::atAnyTime),
+          new Drill(
+              "FAULTS_IN_FLOODS_WITH_UNCOPIED_TABLES",
+              DrillSettings.slow(5).withLargeRows(100),
+              FloodDrills::afterTheFirstFlood),
           new Drill("FLOOD_AFTER_A_CRASH", DrillSettings.slow(5), FloodDrills::stillContracts));
 
   private FloodDrills() {}
@@ -67,6 +71,19 @@ final class FloodDrills {
       cluster.inject(fault, cluster.random().pick(cluster.nodes()), 2 * SECOND);
       cluster.advance(3 * SECOND);
     }
+    cluster.finish(query);
+  }
+
+  /**
+   * The cells' members and the next flood's index are rebuilt together, but not dropped together.
+   */
+  static void afterTheFirstFlood(DrillCluster cluster) {
+    long query = cluster.submit(GraphShape.PATHS.components(cluster.random(), 3_000));
+    cluster.timeline().runUntil(() -> floods(cluster), 60 * SECOND);
+    cluster.timeline().runUntil(() -> !floods(cluster), 60 * SECOND);
+    cluster.timeline().runUntil(() -> floods(cluster), 60 * SECOND);
+    cluster.advance(cluster.random().between(0, 4_000) * MILLISECOND);
+    cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), 600 * SECOND);
     cluster.finish(query);
   }
 
