@@ -24,6 +24,7 @@ final class ProcessorGauge {
   private final HeartbeatSettings timings;
   private ProcessorTime sampled;
   private long awakeAt;
+  private long pausedNanos;
   private long pausingSince;
   private long pausingUntil;
   private int pauses;
@@ -36,14 +37,15 @@ final class ProcessorGauge {
     pausingUntil = now;
   }
 
-  /** Must be called at least once a heartbeat while the process runs. */
+  /** Must be called at every step. A long step of a busy leader is no pause. */
   void awake(long now) {
-    if (awakeAt > pausingUntil) {
+    long gapNanos = hardware.pausedNanos() - pausedNanos;
+    pausedNanos += gapNanos;
+    if (now - gapNanos > pausingUntil) {
       pauses = 0;
     }
-    long gapNanos = now - awakeAt;
     if (gapNanos > SpeedTest.DURATION_NANOS) {
-      pausingSince = pauses++ == 0 ? awakeAt : pausingSince;
+      pausingSince = pauses++ == 0 ? now - gapNanos : pausingSince;
       pausingUntil = now + Math.min(gapNanos / RUNNING_DIVISOR, LONGEST_GAP_NANOS);
     }
     awakeAt = now;

@@ -24,6 +24,9 @@ public interface Hardware {
 
   ProcessorTime processorTime();
 
+  /** For how long no thread of the process has run, in pauses that a person would notice. */
+  long pausedNanos();
+
   DiskActivity diskActivity();
 
   /** Keeps a thread for each worker busy for so long, and gives their speed, from 0 to 1. */

@@ -3,6 +3,7 @@ package org.accrete.server.process;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
@@ -17,6 +18,14 @@ public final class MachineHardware implements Hardware {
   /** One timing may be interrupted. */
   private static final int TIMINGS = 3;
 
+  /** If the process gets this much of its workers' cores, they wait only for its other threads. */
+  private static final double FAIR_SHARE = 0.4;
+
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  /** Totals, in nanoseconds. */
+  private record Sample(long atNanos, long wanted, long ofAgents, long ofProcess) {}
+
   private final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -26,8 +35,10 @@ public final class MachineHardware implements Hardware {
   private final ThreadScheduler threads;
   private final MeteredDisk disk;
   private final int workers;
-  private long cpuNanos;
+  private Sample last = new Sample(System.nanoTime(), 0, 0, 0);
   private long usedNanos;
+  private long runningAtNanos = System.nanoTime();
+  private long pausedNanos;
 
   /** Keeps the compiler from dropping the multiplications. */
   private volatile long product = 3;
@@ -36,6 +47,7 @@ public final class MachineHardware implements Hardware {
     this.threads = threads;
     this.disk = disk;
     this.workers = workers;
+    threads.every(TICK, this::pausedNanos);
   }
 
   @Override
@@ -45,9 +57,28 @@ public final class MachineHardware implements Hardware {
         timed.stream()
             .mapToLong(each -> Math.max(0, threadClocks.getThreadCpuTime(each.thread().threadId())))
             .sum();
-    usedNanos += (long) ((total - cpuNanos) * clockRate());
-    cpuNanos = total;
-    return new ProcessorTime(timed.stream().mapToLong(AgentThread::wantedNanos).sum(), usedNanos);
+    Sample now =
+        new Sample(
+            System.nanoTime(),
+            timed.stream().mapToLong(AgentThread::wantedNanos).sum(),
+            total,
+            system.getProcessCpuTime());
+    boolean hadItsShare =
+        now.ofProcess() - last.ofProcess()
+            >= FAIR_SHARE * workers * (now.atNanos() - last.atNanos());
+    long gotNanos = hadItsShare ? now.wanted() - last.wanted() : now.ofAgents() - last.ofAgents();
+    usedNanos += (long) (gotNanos * clockRate());
+    last = now;
+    return new ProcessorTime(now.wanted(), usedNanos);
+  }
+
+  /** Any thread's call shows that the process is running. */
+  @Override
+  public synchronized long pausedNanos() {
+    long gapNanos = System.nanoTime() - runningAtNanos;
+    runningAtNanos += gapNanos;
+    pausedNanos += gapNanos > 3 * TICK.toNanos() ? gapNanos : 0;
+    return pausedNanos;
   }
 
   @Override

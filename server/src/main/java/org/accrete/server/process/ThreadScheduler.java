@@ -85,6 +85,11 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     return workerLoad.isBusy(nanos());
   }
 
+  /** Repeats a brief task, on a thread that no agent can hold up. */
+  void every(Duration interval, Runnable task) {
+    var _ = timer.scheduleWithFixedDelay(task, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
   /** The agents whose steps compute, and make no calls to the disk as a rule. */
   List<AgentThread> computingAgents() {
     return agents.stream()

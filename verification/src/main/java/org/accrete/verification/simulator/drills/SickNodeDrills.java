@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.accrete.control.api.Sickness.Resource;
 import org.accrete.control.state.Member;
 import org.accrete.core.env.Network;
@@ -15,6 +16,7 @@ import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
+import org.accrete.verification.simulator.world.LatencyModel;
 import org.accrete.verification.simulator.world.SimulatedNetwork;
 
 /** Nodes that answer heartbeats, but are slow or hung. */
@@ -33,6 +35,10 @@ final class SickNodeDrills {
           new Drill("GROWING_PAUSES", DrillSettings.of(5), SickNodeDrills::growingPauses),
           new Drill("MANY_SICK_NODES", DrillSettings.slow(11), SickNodeDrills::manySick),
           new Drill("NOBODY_IS_SICK", DrillSettings.slow(5), SickNodeDrills::nobodyIsSick),
+          new Drill(
+              "BUSY_LEADER_ON_STARVED_PROCESSORS",
+              DrillSettings.of(6).at(LatencyModel.STARVED),
+              SickNodeDrills::busyLeader),
           new Drill(
               "LAST_COPY_ON_A_SICK_NODE",
               DrillSettings.of(5).withCopies(2),
@@ -140,6 +146,19 @@ final class SickNodeDrills {
     cluster.finish(cluster.submitAgain(hub));
     cluster.finish(query);
     cluster.assertAtMost("new epochs", cluster.state().epoch().number() - epoch, 0);
+  }
+
+  /** The leader's steps take seconds, and nobody else's do. */
+  private static void busyLeader(DrillCluster cluster) {
+    long first =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 150, 150), 1));
+    List<Long> others = IntStream.range(0, 5).mapToObj(_ -> cluster.submitAgain(first)).toList();
+    cluster.finish(first);
+    others.forEach(cluster::finish);
+    cluster.assertAtMost(
+        "verdicts",
+        cluster.timeline().trace().stream().filter(line -> line.contains(" is sick")).count(),
+        0);
   }
 
   /** The other holder is destroyed just as a node is relieved, before any new copy is made. */

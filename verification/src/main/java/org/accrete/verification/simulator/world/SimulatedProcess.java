@@ -75,6 +75,11 @@ public final class SimulatedProcess implements Scheduler, Hardware {
   }
 
   @Override
+  public long pausedNanos() {
+    return pausedNanos;
+  }
+
+  @Override
   public DiskActivity diskActivity() {
     return disk.activity();
   }

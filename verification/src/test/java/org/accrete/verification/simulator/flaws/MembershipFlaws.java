@@ -35,6 +35,10 @@ final class MembershipFlaws {
               drill("GROWING_PAUSES"),
               edit("ProcessorGauge", "return pauses > 1", "return false")),
           new Flaw(
+              "LONG_STEPS_ARE_PAUSES",
+              drill("BUSY_LEADER_ON_STARVED_PROCESSORS"),
+              edit("ProcessorGauge", "hardware.pausedNanos() - pausedNanos", "now - awakeAt")),
+          new Flaw(
               "SICK_NODES_KEEP_THEIR_WORK",
               drill("HUNG_DISK_IN_A_LOAD"),
               edit("SickNodes", "&& areBackupsReady(member.id())", "&& false")),
