@@ -38,8 +38,30 @@ in proportion among machines that differ less than fourfold. `LeaderDiskLag` let
 
 In the simulator, a query of 88 s on eight nodes took 121 s with slow processors, 115 with a slow or a hung disk, and 120 with a slow link. The verdicts came 4.4 to 6.1 s after the fault.
 
+On real processes we ran `bin/benchmark --scenarios sick --rows 4M --nodes 8 --threads 1 --memory 900M --hosts-per-rack 2`, with the detector of `e0ae1113`. The eight nodes shared three cores,
+so the others gained what a sick node did not use, which flatters these figures. Every answer was exact, and every run was within 1.4 times its fault-free time plus 10 s.
+
+| seconds (and without the fault) | a worker | the leader | a coordinator |
+| --- | --- | --- | --- |
+| `pauses-of-9-ms` | 31.3 (16.4) | 18.4 (17.5) | 15.4 (19.4) |
+| `pauses-of-90-ms` | 12.9 (12.0) | 12.8 (7.0) | 14.3 (11.5) |
+| `pauses-of-900-ms` | 13.5 (9.2) | 15.1 (7.9) | 14.3 (9.9) |
+| `pauses-of-4500-ms` | 12.1 (8.4) | 9.9 (7.4) | 14.1 (11.5) |
+| `hung-syncs` | 13.1 (9.8) | 9.8 (7.8) | 16.9 (11.7) |
+| `hung-reads` | 16.0 (10.1) | 9.7 (8.4) | 13.5 (8.4) |
+| `slow-disk` | 8.3 (7.9) | 8.9 (8.5) | 9.3 (9.9) |
+| `slow-link` | 11.4 (10.3) | 7.5 (7.1) | 14.0 (10.4) |
+| `rack` | 12.9 (10.9) | 13.3 (6.5) | 16.5 (14.8) |
+
+An earlier run on 6 million rows missed that limit: with pauses of 9 ms it took 45.7 s against 19.4, since the verdict took 36 s. A link of 100 Mbit/s hardly slows this small query, and was not blamed in these three runs.
+It was in one of two earlier ones, after 5 s. Of the 27 fault-free runs, those that directly followed the pauses of 4.5 s could meet the late verdict on that node. No other had one.
+
 ## What went wrong
 
+- **A busy leader was taken to be pausing.** Pauses were gaps between the control agent's steps, and on starved processors the leader's steps take seconds. In `ALL_KILLED_ON_STARVED_PROCESSORS` one leader after another
+  was relieved. A thread that does nothing else now times the pauses (the drill `BUSY_LEADER_ON_STARVED_PROCESSORS`).
+- **Healthy machines were tested every few seconds.** On eight machines of two cores, one node had about 60 tests in eight minutes, which were 7% of its profile during a load. The likely cause is that its workers
+  waited for its own loading and network threads. A process that gets 40% of its workers' cores now reports no strain. That has not been measured on those machines again.
 - **Link checks ran on the control thread.** In `CostPerRowTest`, whose control steps are slow, that looked like a slow link, and the tests raised the bytes sent for a row from 34 to 439.
   They are now answered on the thread that receives them.
 - **Starved processors started tests of everything.** Eight nodes on three cores report slowdowns of 4 to 10, and link delays of 30 to 50 ms. That gave 1.5 rounds of tests a second, though no verdict.

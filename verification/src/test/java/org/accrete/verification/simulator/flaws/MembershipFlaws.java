@@ -32,7 +32,7 @@ final class MembershipFlaws {
               edit("Rebalancer", "!owners().equals(before)", "false")),
           new Flaw(
               "STUTTERING_IS_TOLERATED",
-              drill("GROWING_PAUSES"),
+              drill("REPEATED_PAUSES"),
               edit("ProcessorGauge", "return pauses > 1", "return false")),
           new Flaw(
               "LONG_STEPS_ARE_PAUSES",
