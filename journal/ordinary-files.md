@@ -17,6 +17,15 @@ Every refusal had been there to prevent a silent change of value, so each kind n
 
 Still refused, with the cause named: strided or nested virtual datasets, lists of lists, decimal commas, and fractional weights in a stored `edge`.
 
+A second reading found files that these rules misread in silence, and the rules were narrowed for each:
+
+- Edges in Parquet folders named `from=7` have files of two columns, so `default` replaced every weight by 1.
+- Visual C's `1.#INF` was the number 1 and a comment. The row `#5,True` was a comment, since only digits counted as numeric.
+- The last comment with the wanted names was the header, so `# mass is in Msun` above four columns made the first one the mass.
+- pandas writes a row of missing values as commas alone. Skipping it as a spreadsheet's empty row shifted every later `@row`.
+- The header `t F` above floats was a row of booleans.
+- `nan=-1` replaced an expansion factor before it became a redshift, which gave -2.
+
 ## Floats in text
 
 A million rows of three values in numpy's `%.18e`, on one core of a busy machine. Six timings each, old and new in turns.

@@ -72,6 +72,7 @@ final class ComputedColumns {
     RelationSchema all = directive.schema();
     Map<String, String> options = new HashMap<>(directive.options());
     options.put("columns", String.join(":", stored.stream().map(wanted::get).toList()));
+    options.put(FileDirective.NUMBERED, Boolean.toString(numbersRows()));
     return new FileDirective(
         new RelationSchema(
             all.relation(),
@@ -80,13 +81,17 @@ final class ComputedColumns {
         options);
   }
 
+  private boolean numbersRows() {
+    return wanted.contains(ROW) || wanted.contains(JOINED_ROW);
+  }
+
   /** The splits of the whole relation, from each file's splits of {@link #storedColumns}. */
   List<FileSplit> complete(Map<Path, List<FileSplit>> files) {
     checkReplacementForNaN();
     if (stored.size() == wanted.size() && !directive.option("nan").equals(DeclaredColumn.SKIP)) {
       return files.values().stream().flatMap(List::stream).toList();
     }
-    boolean counted = wanted.contains(ROW) || wanted.contains(JOINED_ROW);
+    boolean counted = numbersRows();
     Map<Path, Long> chunkStarts =
         wanted.contains(JOINED_ROW) ? ChunkSeries.starts(files, this::valuesOfFile) : Map.of();
     List<FileSplit> completed = new ArrayList<>();

@@ -52,8 +52,8 @@ public final class DefaultColumn {
       if (!directive.flag(UNREAD, false)) {
         return cut.apply(directive);
       }
-      // Text must still have the right number of fields. Other files are simply read without it.
-      if (FileFormat.ofInput(files.getFirst(), directive).isText(directive)) {
+      // Fields that are taken in order must still be as many. Others are simply read without it.
+      if (FileFormat.ofInput(files.getFirst(), directive).takesColumnsInOrder(directive)) {
         types.add(Type.FLOAT);
       } else {
         options.computeIfPresent("columns", (_, all) -> all.replaceFirst("[:,][^:,]*$", ""));
@@ -72,7 +72,7 @@ public final class DefaultColumn {
         .toList();
   }
 
-  /** How many columns are chosen, or else how many the widest file has. */
+  /** How many columns are chosen, or else how many the widest file has, with its folders. */
   private static int width(FileDirective directive, List<Path> files) {
     Optional<String> chosen = directive.option("columns");
     if (chosen.isPresent()) {
@@ -81,13 +81,12 @@ public final class DefaultColumn {
     int widest = 0;
     for (int file = 0; file < files.size() && widest < directive.schema().arity(); file++) {
       Path path = files.get(file);
-      boolean isInFolder =
-          PartitionFolders.of(path).containsKey(directive.schema().columns().getLast());
-      widest =
-          Math.max(
-              widest,
-              FileFormat.ofInput(path, directive).columnNames(path, directive).size()
-                  + (isInFolder ? 1 : 0));
+      List<String> own = FileFormat.ofInput(path, directive).columnNames(path, directive);
+      long inFolders =
+          PartitionFolders.resolve(directive, path).wantedColumns().stream()
+              .filter(name -> name.startsWith(PartitionFolders.PREFIX))
+              .count();
+      widest = Math.max(widest, own.size() + (int) inFolders);
     }
     return widest;
   }

@@ -50,6 +50,10 @@ enum FileFormat {
     return dialect(directive).isPresent();
   }
 
+  boolean takesColumnsInOrder(FileDirective directive) {
+    return dialect(directive).filter(dialect -> !dialect.alwaysHasNames()).isPresent();
+  }
+
   String label() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }

@@ -106,6 +106,9 @@ final class PartitionFolders {
     }
     try {
       String text = URLDecoder.decode(escaped.replace("+", "%2B"), UTF_8);
+      if (type != Type.SYMBOL && text.matches("(?i)true|false")) {
+        return Boolean.parseBoolean(text) ? 1L : 0L;
+      }
       return switch (type) {
         case SYMBOL -> text;
         case NUMBER -> (Object) Values.parseNumeric(type, text);

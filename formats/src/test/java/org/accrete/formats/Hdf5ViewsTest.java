@@ -85,6 +85,7 @@ class Hdf5ViewsTest {
     assertEquals(
         List.of("1|2|1|3", "2|-1|2|0"),
         views("id descendant host redshift:float", "format=galacticus").rows());
+    views("id redshift:float", "format=galacticus", "nan=-1").fails("computed", "expansionFactor");
   }
 
   @Test

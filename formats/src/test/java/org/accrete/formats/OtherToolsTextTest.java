@@ -51,6 +51,58 @@ class OtherToolsTextTest {
   }
 
   @Test
+  void noPartOfAValueIsTakenForAComment() throws IOException {
+    text("1\t1.#INF\n", "id mass:float").fails("'1.#INF' is not a float");
+    text("id,mass\n1,-1.#IND\n", "id mass:float", "format=csv").fails("'-1.#IND'");
+    text("id,place\n1,Main Street, #5\n", "id place:symbol", "format=csv").fails("found 3");
+    text("name,bound\na,False\n#5,True\n", "name:symbol bound", "format=csv")
+        .fails("comment or a row");
+  }
+
+  @Test
+  void aRemarkIsNotTakenForTheHeader() throws IOException {
+    text("# id,mass,x,y\n# mass is in Msun\n1,2,3,4\n", "mass", "format=csv")
+        .fails("several comments");
+    assertEquals(
+        List.of("2"), text("# id,mass\n# mass is in Msun\n1,2\n", "mass", "format=csv").rows());
+  }
+
+  @Test
+  void commentedNamesBetweenTabsMayHaveSpaces() throws IOException {
+    assertEquals(
+        List.of("2"), text("# halo id\tmass\n1\t2\n", "mass", "format=csv", "delimiter=\t").rows());
+  }
+
+  @Test
+  void aHeaderAboveFloatsIsNotARowOfBooleans() throws IOException {
+    text("t\tF\n1.5\t2.5\n", "time:float flux:float").fails("headers=true");
+  }
+
+  @Test
+  void aRowOfMissingValuesKeepsItsNumber() throws IOException {
+    String content = "a,b\n5,6\n,\n7,8\n";
+    assertEquals(
+        List.of("0|5", "2|7"),
+        text(content, "row a", "format=csv", "columns=@row:a", "nan=skip").rows());
+    text(content, "row a", "format=csv", "columns=@row:a").fails("nan=");
+  }
+
+  @Test
+  void aDefaultAllowsForAnIndexAndForUnreadWeightsOfAnyName() throws IOException {
+    assertEquals(
+        List.of("1|2|1"), text(",a,b\n0,1,2\n", "a b w", "default=1", "format=csv").rows());
+    assertEquals(
+        List.of("1|2|1"),
+        text(
+                "a,b,cost\n1,2,0.5\n",
+                "a b w",
+                "default=1",
+                "format=csv",
+                DefaultColumn.UNREAD + "=true")
+            .rows());
+  }
+
+  @Test
   void aRowOfEmptySymbolsIsARow() throws IOException {
     assertEquals(List.of("|"), text("a,b\n,\n", "a:symbol b:symbol", "format=csv").rows());
   }

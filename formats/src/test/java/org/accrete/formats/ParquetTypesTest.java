@@ -81,6 +81,19 @@ class ParquetTypesTest {
   }
 
   @Test
+  void foldersMayGiveBooleans() throws SQLException {
+    Path set =
+        write("SELECT i id, i = 0 AS central FROM range(2) t(i)", ", PARTITION_BY (central)");
+    assertEquals(List.of("1|0", "0|1"), TestInputs.of(set, "id central").rows());
+  }
+
+  @Test
+  void aColumnInFoldersDoesNotMakeRoomForTheDefault() throws SQLException {
+    Path set = write("SELECT 1 a, 2 b, 7 w", ", PARTITION_BY (a)");
+    assertEquals(List.of("1|2|7"), TestInputs.of(set, "a b w", "default=1").rows());
+  }
+
+  @Test
   void foldersGiveTheColumnsThatTheFilesLack() throws Exception {
     Path set =
         write(

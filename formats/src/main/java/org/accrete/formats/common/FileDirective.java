@@ -11,6 +11,9 @@ import org.accrete.core.rows.RelationSchema;
 
 /** An {@code .input} or {@code .output}: the relation, and the options given in brackets. */
 public record FileDirective(RelationSchema schema, Map<String, String> options) {
+  /** An option that tells a reader that its rows' positions are used. Users do not give it. */
+  public static final String NUMBERED = "numbered";
+
   public Optional<String> option(String name) {
     return Optional.ofNullable(options.get(name));
   }

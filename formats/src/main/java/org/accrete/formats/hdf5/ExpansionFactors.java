@@ -9,6 +9,7 @@ import java.util.function.Function;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
 import org.accrete.formats.common.ColumnNames;
+import org.accrete.formats.common.DeclaredColumn;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileSplit;
 
@@ -37,6 +38,12 @@ final class ExpansionFactors {
         || column < 0
         || directive.schema().types().get(column) != Type.FLOAT) {
       return cut.apply(directive);
+    }
+    if (directive.option("nan").isPresent()
+        && !directive.option("nan").equals(DeclaredColumn.SKIP)) {
+      throw directive.error(
+          "nan cannot replace values of " + wanted.get(column) + ", which is computed",
+          "Say nan=\"skip\", or read " + (hasFactor ? FACTOR : REDSHIFT) + " instead.");
     }
     wanted.set(column, hasFactor ? FACTOR : REDSHIFT);
     Map<String, String> options = new HashMap<>(directive.options());

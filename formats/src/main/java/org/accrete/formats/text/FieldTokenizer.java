@@ -92,7 +92,7 @@ final class FieldTokenizer {
 
   /**
    * Drops a comment that begins in this field or a later one. It must follow a blank, unless it is
-   * in this field and that holds a number.
+   * in this field and that holds a number. Visual C's {@code 1.#INF} has no comment.
    */
   void dropComment(int first, boolean isNumeric) {
     for (int field = first; field < count && comment.length > 0; field++) {
@@ -101,7 +101,7 @@ final class FieldTokenizer {
         if (at > starts[0]
             && startsWith(comment, at)
             && ((isNumeric && field == first)
-                ? at > starts[field]
+                ? at > starts[field] && text[at - 1] != '.'
                 : text[at - 1] == ' ' || text[at - 1] == '\t')) {
           ends[field] = at;
           count = field + 1;

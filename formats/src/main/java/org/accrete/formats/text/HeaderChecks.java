@@ -26,7 +26,9 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
 
   /** Whether a field could stand in a numeric column, if only as a mark for a missing value. */
   static boolean mayBeNumeric(String field) {
-    return NUMBER.matcher(field).matches() || NumberSpellings.isMissing(field);
+    return NUMBER.matcher(field).matches()
+        || NumberSpellings.isMissing(field)
+        || NumberSpellings.isBoolean(field);
   }
 
   static boolean isNumeric(String field) {

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.accrete.formats.common.ColumnNames;
@@ -23,7 +25,10 @@ final class HeaderSearch {
   private final HeaderChecks checks;
   private final FieldTokenizer fields;
   private final List<String> wanted;
-  private List<String> commented = List.of();
+
+  /** The comments so far that have all the wanted names. */
+  private final Set<List<String>> commented = new LinkedHashSet<>();
+
   private int next;
 
   HeaderSearch(LineBuffer lines, HeaderChecks checks) {
@@ -55,8 +60,27 @@ final class HeaderSearch {
     if (titles > 0 || commented.isEmpty() || !isRow || checks.mustSkip()) {
       return Optional.empty();
     }
-    checks.checkHeader(commented, true);
-    return Optional.of(new TextHeader(commented, lines.offset(), OptionalLong.empty()));
+    List<String> names = commentAbove(line);
+    checks.checkHeader(names, true);
+    return Optional.of(new TextHeader(names, lines.offset(), OptionalLong.empty()));
+  }
+
+  /** A remark such as "mass is in Msun" may have the wanted names too. */
+  private List<String> commentAbove(List<String> row) {
+    boolean isByName = FieldMapping.positions(checks.directive(), checks.dialect()).isEmpty();
+    List<List<String>> fitting =
+        commented.stream().filter(names -> names.size() == row.size()).toList();
+    if (isByName && fitting.stream().map(this::placesOfWanted).distinct().count() > 1) {
+      throw new BadFieldException(
+          0,
+          "several comments above this row could be its header, and they differ",
+          "Say headers=false, comment=\"#\", and give positions, as in columns=\"0:2\".");
+    }
+    return (fitting.isEmpty() ? List.copyOf(commented) : fitting).getLast();
+  }
+
+  private List<Integer> placesOfWanted(List<String> names) {
+    return wanted.stream().map(names.stream().map(ColumnNames::plain).toList()::indexOf).toList();
   }
 
   /** The header in the usual place. */
@@ -81,7 +105,9 @@ final class HeaderSearch {
       if (fields.count() == 0 || fields.isIndentedComment()) {
         String comment = new String(lines.text, lines.position, next - lines.position, UTF_8);
         List<String> names = namesIn(comment, checks.dialect());
-        commented = hasWantedNames(names) ? names : commented;
+        if (hasWantedNames(names)) {
+          commented.add(names);
+        }
       } else if (!fields.blankFrom(0) || checks.directive().schema().arity() == 0) {
         return fields.strings();
       }
@@ -95,7 +121,7 @@ final class HeaderSearch {
         HeaderChecks.bareNames(
                 comment.replaceFirst("^\\s*+(?:" + Pattern.quote(dialect.comment()) + ")++", ""))
             .strip();
-    boolean isDelimited = !dialect.delimiter().isBlank() && names.contains(dialect.delimiter());
+    boolean isDelimited = !dialect.delimiter().matches(" *") && names.contains(dialect.delimiter());
     return Arrays.stream(
             names.split(isDelimited ? Pattern.quote(dialect.delimiter()) : "[,\\s]+", -1))
         .map(name -> name.strip().replace("\"", ""))

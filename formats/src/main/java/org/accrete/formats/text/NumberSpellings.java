@@ -42,12 +42,17 @@ final class NumberSpellings {
     return !startsWithDigit(text) && MISSING.matcher(text).matches();
   }
 
+  static boolean isBoolean(String text) {
+    return BOOLEAN.matcher(text).matches();
+  }
+
   /** Throws {@link NumberFormatException}, with a message fit for users, if it is not a value. */
   static long parse(Type type, String text) {
     String usual = text;
     if (text.chars().anyMatch(each -> each > '9' && each != 'e' && each != 'E')
         || isSignedAtEnd(text)) {
-      usual = respelled(text);
+      // Above floats, T and F are the names of a time and a flux.
+      usual = type == Type.FLOAT && text.length() == 1 ? text : respelled(text);
     }
     boolean isFloat =
         usual.indexOf('x') < 0

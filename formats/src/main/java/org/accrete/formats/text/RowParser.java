@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.DeclaredColumn;
+import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileErrors;
 
 /**
@@ -98,19 +99,23 @@ final class RowParser {
     return fields.isIndentedComment() && !(mayBeData && mayBeRow(fields));
   }
 
-  /** A spreadsheet writes its empty rows as delimiters alone. Only symbols can all be empty. */
+  /**
+   * A spreadsheet writes its empty rows as delimiters alone. Only symbols can all be empty. pandas
+   * writes a row of missing values in the same way, so it is kept if rows are numbered.
+   */
   private boolean isEmptyRow() {
     return fields.blankFrom(0)
         && (fields.count() == 1
             ? !emptyLineIsRow
-            : Arrays.stream(types).anyMatch(type -> type != Type.SYMBOL));
+            : !mapping.directive().flag(FileDirective.NUMBERED, false)
+                && Arrays.stream(types).anyMatch(type -> type != Type.SYMBOL));
   }
 
   private void anyRow(byte[] text) {
     if (isEmptyRow()) {
       return;
     }
-    if (endsWithNumber || fields.count() > mapping.mostFields()) {
+    if (endsWithNumber || (fields.count() > mapping.mostFields() && !mayContinueSymbol())) {
       fields.dropComment(mapping.width() - (endsWithSymbol ? 0 : 1), endsWithNumber);
     }
     checkWidth();
@@ -130,6 +135,11 @@ final class RowParser {
       }
     }
     rows.endRow();
+  }
+
+  /** In {@code 1,Main Street, #5} the last symbol lacks its quotes. */
+  private boolean mayContinueSymbol() {
+    return endsWithSymbol && dialect.commentIsAssumed() && !dialect.delimiter().isEmpty();
   }
 
   private boolean isMasked(int column) {
@@ -208,8 +218,7 @@ final class RowParser {
 
   private String shortRowRemedy() {
     if (mapping.names().indexOf("#") == 0) {
-      return "The header's # counts as a name. Remove it, or say headers=false, comment=\"#\" and"
-          + " give positions, as in columns=\"0:2\".";
+      return "The header's # counts as a name. Remove it, or say comment=\"#\".";
     }
     String only = fields.count() == 1 ? fields.string(0) : "";
     if (only.startsWith("#")) {

@@ -59,7 +59,7 @@ public record TextDialect(
   }
 
   /** Whether the header describes the rows even if the directive names none of its columns. */
-  boolean alwaysHasNames() {
+  public boolean alwaysHasNames() {
     return header == Header.NAMES || header == Header.HALO_FINDER;
   }
 

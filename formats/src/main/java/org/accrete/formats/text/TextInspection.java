@@ -44,7 +44,10 @@ public final class TextInspection {
 
   private TextInspection() {}
 
-  /** The header's names, or an empty name for each field of the first row. */
+  /**
+   * The header's names but for pandas's unnamed index, or an empty name for each field of the first
+   * row.
+   */
   public static List<String> columnNames(Path path, TextDialect dialect) {
     List<String> first =
         sample(TextFile.of(path), dialect, HeaderSearch.MOST_TITLES + 1).belowTitles().stream()
@@ -53,7 +56,7 @@ public final class TextInspection {
     List<String> filled = first.reversed().stream().dropWhile(String::isEmpty).toList().reversed();
     return dialect.header() == TextDialect.Header.NONE
         ? Collections.nCopies(filled.size(), "")
-        : filled;
+        : filled.stream().dropWhile(name -> name.isEmpty() && dialect.alwaysHasNames()).toList();
   }
 
   public static FileTable table(Path path) {
