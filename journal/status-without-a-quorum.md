@@ -3,8 +3,8 @@
 Every request waited 12 seconds for a leader. Prometheus gives up after 10, so it never saw `accrete_cluster_answers 0`, and `cluster status` took 20 seconds to name nobody.
 
 A shorter timeout would refuse a leader that is merely slow, as it is on starved cores. Heartbeats cannot tell the two apart either, since a parent in the tree goes on sending them without a leader.
-So a node that has waited 100 ms asks the coordinators whether they vote and lead (`RollCall`). If one leads, it goes on waiting. If too few have answered after 200 ms it asks the workers too,
-which would otherwise dial hundreds of links at each election. After 700 ms it names whoever is silent.
+So a node that has waited 100 ms asks the coordinators whether they vote and lead (`RollCall`). If one leads, it goes on waiting. If too few have answered after 150 ms it asks the workers too,
+which would otherwise dial hundreds of links at each election. After 550 ms it names whoever is silent. With 700 ms, and three of five nodes stopped, `/metrics` took 0.8 s and `cluster status` 1.9, which left too little margin.
 
 The reply is a 503, and not a status with a flag, because clients and scripts take a 200 to mean that the cluster works. Only `cluster status` and the console stop retrying at it.
 

@@ -22,8 +22,8 @@ import org.accrete.core.env.Scheduler;
  * coordinators are asked first, and the workers only if too few answer, since that dials them all.
  */
 public final class RollCall {
-  private static final long WORKERS_AFTER_NANOS = 200_000_000;
-  private static final long DURATION_NANOS = 700_000_000;
+  private static final long WORKERS_AFTER_NANOS = 150_000_000;
+  private static final long DURATION_NANOS = 550_000_000;
   private static final long STARTING_NANOS = 20_000_000_000L;
 
   private final CoordinatorDirectory directory;

@@ -83,6 +83,8 @@ final class RecordShorthand {
         "",
         "cluster_id",
         "",
+        "lost",
+        List.of(),
         "warnings",
         List.of(),
         "under_replicated",
