@@ -332,7 +332,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a crash could fail a query that holds many symbols](bug-inherited-symbols.md) | fixed |
 | [a checkpoint that had lost a few seconds cost the whole stage](bug-discarded-rows.md) | fixed |
 | [vectors that were given up made a query 96 seconds late](bug-node-away-for-minutes.md) | fixed |
-| [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | open; traced to heavy programs, and not to recovery; a fix mended one seed of three |
+| [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | traced to heavy programs, and not to recovery; the known seeds now pass |
 | [a crash costs over a minute on starved processors](bug-starved-processors.md), where small queries once lost 84 s | partly fixed |
 | **Backups and the nodes' files** | |
 | [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |

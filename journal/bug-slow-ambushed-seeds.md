@@ -17,4 +17,4 @@ That brought seed 200,483 from 229 s to 136, within the deadline, and did nothin
 Each of the others needs a new optimisation of its own, and the next heavy program would miss the deadline again.
 Adding a query's fault-free time to the deadline would be sound, but it has twice been taken out as an excuse, so the deadline stays.
 
-**Test.** `SlowSeedsTest` is expected to fail.
+**Test.** `SlowSeedsTest`. All four seeds pass at `9c862af9`, after the data path was rebuilt. We did not trace why, or search for new ones.

@@ -27,6 +27,8 @@ The forest with 12.5 million facts, on four nodes of one thread that share four 
 | **a half** | **no** | 3.68, 3.28, 3.28, 3.25 | 10.8 to 12.2 | 3.9 |
 | nine tenths | no | 3.84, 3.58, 3.37, 3.32 | 10.6 to 12.4 | |
 
+On the 8 machines, this and the cheaper probes together took the hops from 28,000 to 5,800.
+
 The budget still applies beside other stages, and on more than 8 nodes, where one flush is dozens of packets. Those cases were not measured again.
 
 The receiver now also joins small batches for one partition before it merges them (`BatchCoalescer`), since misses overlap only within a vector. That was not timed by itself.

@@ -54,6 +54,15 @@ On a quiet machine of 32 cores, with 8 nodes of two threads and 300 million edge
 
 Most of that first run's gain is the index, which moved into the load. The repeats waited for [hops](cheap-hops.md), which were shortened afterwards.
 
+On 8 machines of 2 cores, 1.2 billion edges of the forest took 52 to 55 s at `49617126` and 35.5 s at `5ec7abff`, with no fault. The target is 30 s with one, so **it is missed.**
+
+So is three times the speed on the realistic graph, at least at the one size that was timed in turns: 20 million edges from the same files, on four local nodes of one thread. A first run there is largely the JVM's compiling.
+
+| seconds | first run | repeat |
+| --- | --- | --- |
+| `d8849938` | 11.5, 14.2, 16.6 | 5.9, 6.9, 8.1 |
+| `6ddc06bf` | 9.4, 10.3, 11.5 | 6.0, 6.1, 6.4 |
+
 ## Wrong guesses
 
 - **That the array alone would be the gain.** It was no faster than the hash table, and on the power-law graph slower, since each merge now read a checksummed file. Reading the file took half of all the time.

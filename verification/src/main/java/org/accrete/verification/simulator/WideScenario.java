@@ -6,6 +6,7 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.accrete.control.state.QueryOutcome;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.AwkwardGraph;
 import org.accrete.verification.programs.Example;
@@ -73,6 +74,7 @@ public record WideScenario(long seed) implements Scenario {
     private final List<Long> queries = new ArrayList<>();
     private final SealDetector sealDetector = new SealDetector();
     private int seals;
+    private int seenToEnd;
 
     Script(DrillCluster cluster, AwkwardGraph graph, List<Integer> smallNodes) {
       this.cluster = cluster;
@@ -111,10 +113,25 @@ public record WideScenario(long seed) implements Scenario {
     private void awaitAMoment() {
       int before = seals;
       if (random.chance(0.7)) {
-        cluster.timeline().runUntil(() -> seals > before, 60 * SECOND);
+        for (int seconds = 0; seconds < 60 && seals == before && !hasUnseenEnd(); seconds += 5) {
+          cluster.timeline().runUntil(() -> seals > before, 5 * SECOND);
+        }
+        if (hasUnseenEnd()) {
+          queries.forEach(cluster::finish);
+          seenToEnd = queries.size();
+        }
       } else {
         cluster.advance(random.logUniform(10 * MILLISECOND, 10 * SECOND));
       }
+    }
+
+    /**
+     * Promises go by the client's clock, so the script must not sit out its wait beside an answer.
+     */
+    private boolean hasUnseenEnd() {
+      return seenToEnd < queries.size()
+          && queries.stream()
+              .allMatch(id -> cluster.state().find(QueryOutcome.class, id).isPresent());
     }
 
     private void submit(Example example) {

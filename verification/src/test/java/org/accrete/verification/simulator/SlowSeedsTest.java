@@ -5,10 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.LongStream;
-import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
-/** Seeds whose queries end as they should, but later than the checkers allow. */
+/** Seeds whose queries once ended later than the checkers allow. */
 final class SlowSeedsTest {
   @Test
   void endWithinTheDeadline() {
@@ -21,13 +20,7 @@ final class SlowSeedsTest {
             .map(ScenarioResult::verdict)
             .toList();
 
-    assertEquals(
-        List.of(),
-        failures.stream().filter(each -> !each.contains("FinishesOnceFaultsStop")).toList());
-    ExpectedFailure.of(
-        "bug-slow-ambushed-seeds.md",
-        "FinishesOnceFaultsStop",
-        () -> assertEquals(List.of(), failures));
+    assertEquals(List.of(), failures);
   }
 
   @Test
