@@ -62,9 +62,14 @@ final class LoadBlocks {
         tables.stream().mapToLong(table -> table.statistics().heapBytes()).sum())) {
       return false;
     }
-    tables.forEach(table -> workingState.putTable(table, loadingTable(table.id()).parts()));
+    tables.forEach(table -> workingState.putTable(table, partsWithRows(table.id())));
     forget(load);
     return true;
+  }
+
+  /** A table of empty blocks is never clustered, so staged ones would be stored with one copy. */
+  private List<Part> partsWithRows(long table) {
+    return loadingTable(table).parts().stream().filter(part -> part.rows() > 0).toList();
   }
 
   LeaderReply place(NodeId gateway, LeaderRequest.PlaceBlock request) {
@@ -83,7 +88,9 @@ final class LoadBlocks {
     }
     long table = load.id() + index;
     boolean staged = load.stagedTables().contains(table);
-    if (!has(load, table, request.block())) {
+    if (isLeftOut(load, request.rows())) {
+      return new LeaderReply.Done();
+    } else if (!has(load, table, request.block())) {
       datasets.budget().checkRoomToLoad(load.caller().analyst());
       datasets.diskShares().checkRoomToStore(load.caller());
       return loadingTable(table).slot(request, gateway, state.view());
@@ -108,7 +115,7 @@ final class LoadBlocks {
   private void recordNow(LeaderRequest.RecordBlock request) {
     Part part = request.block().part();
     LoadEntry load = registry.find(request.load());
-    if (!has(load, part.table(), part.ordinal())) {
+    if (!isLeftOut(load, part.rows()) && !has(load, part.table(), part.ordinal())) {
       String analyst = load.caller().analyst();
       Statistics thinned =
           request.block().statistics().withSampleOf(datasets.budget().blockSampleBytes(analyst));
@@ -155,6 +162,11 @@ final class LoadBlocks {
     return state.hasTable(table)
         ? state.parts(table).stream().filter(part -> part.ordinal() == block).findAny()
         : Optional.empty();
+  }
+
+  /** A closed load has forgotten its empty blocks, and a late copy of one changes nothing. */
+  private static boolean isLeftOut(LoadEntry load, long rows) {
+    return rows == 0 && load.phase() != LoadEntry.Phase.OPEN;
   }
 
   /** Whether the block is part of the load already. Refuses if it no longer can become so. */

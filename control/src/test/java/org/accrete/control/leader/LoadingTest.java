@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -79,6 +80,27 @@ class LoadingTest {
     cluster.pass(10_000);
     assertEquals(List.of(load), cluster.segmentsOf("sky"));
     assertTrue(cluster.state().isIrreplaceable(load));
+  }
+
+  /** Nothing clusters such blocks, so the relation would depend on files that have one copy. */
+  @Test
+  void stagedBlocksWithoutRowsAreNotStored() {
+    LoadRequest request =
+        new LoadRequest(
+            "empty",
+            "sky",
+            List.of(LeaderFixture.EDGE),
+            false,
+            List.of(),
+            true,
+            Optional.empty(),
+            Map.of());
+    long load =
+        cluster.ask(new LeaderRequest.BeginLoad(ADA, request), LeaderReply.Begun.class).load();
+    cluster.putBlock(load, 0, 0);
+    commit(load, 1);
+    cluster.putBlock(load, 0, 0);
+    assertEquals(List.of(), cluster.state().parts(cluster.segmentsOf("sky").getFirst()));
   }
 
   @Test
