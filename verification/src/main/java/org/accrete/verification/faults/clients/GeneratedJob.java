@@ -1,20 +1,17 @@
 package org.accrete.verification.faults.clients;
 
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.accrete.client.Client;
 import org.accrete.client.Loader;
 import org.accrete.client.ProgressListener;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ProgramText;
-import org.accrete.core.columns.Hashing;
 import org.accrete.core.rows.RowSource;
 import org.accrete.server.library.RuleLibrary;
 import org.accrete.verification.faults.history.Expectation;
@@ -79,32 +76,9 @@ record GeneratedJob(GeneratorSpec spec, DirectSolver solver) {
               client.load(dataset, append, ProgressListener.NONE).clusteredBy(clusterBy);
           return uploaded ? loader.upload(sources) : loader.generate(spec);
         };
-    long rows =
-        ConcatenatedRows.byRelation(sources).stream()
-            .mapToLong(relation -> storedRows(relation, clusterBy))
-            .sum();
-    return session.load(dataset, rows, load);
-  }
-
-  /** A relation that is clustered drops its duplicates, and any other keeps them. */
-  private static long storedRows(RowSource relation, List<String> clusterBy) {
-    LongStream.Builder hashes = LongStream.builder();
-    relation.readAll(block -> {
-      for (int row = 0; row < block.rows(); row++) {
-        long hash = 0;
-        for (long[] column : block.columns()) {
-          hash = Hashing.extend(hash, column[row]);
-        }
-        hashes.add(hash);
-      }
-    });
-    if (Collections.disjoint(relation.schema().columns(), clusterBy)) {
-      return hashes.build().count();
-    }
-    long[] sorted = hashes.build().sorted().toArray();
-    return IntStream.range(0, sorted.length)
-        .filter(row -> row == 0 || sorted[row] != sorted[row - 1])
-        .count();
+    LongAdder rows = new LongAdder();
+    sources.forEach(source -> source.readAll(block -> rows.add(block.rows())));
+    return session.load(dataset, rows.sum(), load);
   }
 
   /** The solver's program, over a data set that holds the sources' rows. */
