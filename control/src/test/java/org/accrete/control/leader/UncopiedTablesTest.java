@@ -4,6 +4,7 @@ import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -38,6 +39,33 @@ class UncopiedTablesTest extends QueryScenario {
     assertEquals(reader.id(), stage(query).id());
     assertEquals(
         "1 of 4 partitions, lost from index of edge", finish(query).stages().get(1).title());
+  }
+
+  @Test
+  void anIndexThatIsLostAgainAndAgainIsRebuiltEachTime() {
+    cluster.lacking.add(index);
+    for (int loss = 0; loss < 20; loss++) {
+      long rebuild = loseIndex().getFirst().id();
+      long epoch = cluster.state().epoch().number();
+      cluster.unavailable.clear();
+      cluster.decide(engine -> engine.sealed(rebuild, epoch, Map.of(), Set.of()));
+    }
+    assertEquals(reader.id(), stage(query).id());
+    assertEquals(QueryState.COMPLETE, finish(query).state());
+  }
+
+  @Test
+  void aRebuildWhoseInputIsAwayStallsItsQueryUntilThatIsBack() {
+    cluster.unavailable.add(edges);
+    List<RunningStage> waiting = loseIndex();
+    cluster.pass(60_000);
+    assertEquals(QueryState.STALLED, cluster.status(query).state());
+
+    cluster.unavailable.remove(edges);
+    cluster.pass(100);
+    assertNotEquals(QueryState.STALLED, cluster.status(query).state());
+    assertEquals(waiting.getFirst().id(), rebuilds().getFirst().id());
+    assertEquals(reader.id(), stage(query).id());
   }
 
   @Test

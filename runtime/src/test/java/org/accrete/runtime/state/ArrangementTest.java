@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.SymbolDictionary;
@@ -58,7 +58,7 @@ final class ArrangementTest implements RunFlusher {
   private final ScratchBuffers scratch = new ScratchBuffers(memory, symbols, VECTOR);
   private final Random random = new Random(1);
   private final List<Consumer<Arrangement>> stream = new ArrayList<>();
-  private final Set<Long> merged = new HashSet<>();
+  private final Set<List<Long>> merged = new HashSet<>();
   private CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
   private Arrangement store = new Arrangement(STORE, scratch, this);
   private long nextRow;
@@ -68,7 +68,7 @@ final class ArrangementTest implements RunFlusher {
   @Test
   void aRestoredArrangementHoldsEveryCheckpointedRowAndNoOther() {
     for (int crash = 0; crash < 200; crash++) {
-      Set<Long> covered = Set.of();
+      Set<List<Long>> covered = Set.of();
       for (int checkpoints = random.nextInt(9); checkpoints > 0; checkpoints--) {
         if (random.nextInt(4) == 0) {
           stream.clear();
@@ -83,7 +83,7 @@ final class ArrangementTest implements RunFlusher {
       store = new Arrangement(STORE, scratch, this);
       stream.forEach(section -> section.accept(store));
       stream.clear();
-      Set<Long> kept = rows();
+      Set<List<Long>> kept = rows();
       assertTrue(kept.containsAll(covered) && merged.containsAll(kept), "crash " + crash);
       merged.retainAll(kept);
       store.markAllDirty();
@@ -124,8 +124,9 @@ final class ArrangementTest implements RunFlusher {
   private void mergeSome(int rows) {
     for (int row = 0; row < rows; row++) {
       long key = nextRow % 200 < 100 ? random.nextLong(-9, 9) : random.nextLong();
-      merged.add(nextRow);
-      store.merge(new long[][] {{symbols.intern(Long.toString(key))}, {nextRow++}}, 1);
+      long symbol = symbols.intern(Long.toString(key));
+      merged.add(List.of(symbol, nextRow));
+      store.merge(new long[][] {{symbol}, {nextRow++}}, 1);
       store.makeRoom();
     }
   }
@@ -145,10 +146,13 @@ final class ArrangementTest implements RunFlusher {
     }
   }
 
-  private Set<Long> rows() {
+  private Set<List<Long>> rows() {
     return store.flushAll().join().stream()
         .map(run -> run.open(symbols))
-        .flatMap(file -> Arrays.stream(file.read(0, file.rows()).columns()[1]).boxed())
+        .map(file -> file.read(0, file.rows()))
+        .flatMap(block ->
+            IntStream.range(0, block.rows())
+                .mapToObj(row -> List.of(block.columns()[0][row], block.columns()[1][row])))
         .collect(Collectors.toSet());
   }
 

@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator.drills;
 
+import static java.util.Objects.requireNonNull;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.List;
@@ -13,6 +14,7 @@ import org.accrete.compiler.Compiler;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.Network;
@@ -64,6 +66,12 @@ final class DerivedTableDrills {
               "FAULT_DURING_A_CHAIN_OF_REBUILDS",
               SETTINGS,
               DerivedTableDrills::faultDuringAChainOfRebuilds),
+          new Drill(
+              "ANY_FAULT_DURING_A_REBUILD", SETTINGS, DerivedTableDrills::anyFaultDuringARebuild),
+          new Drill(
+              "REBUILD_FROM_COMPACTED_INPUT",
+              SETTINGS,
+              DerivedTableDrills::rebuildFromCompactedInput),
           new Drill("COSTLY_INDEX_IS_COPIED", SETTINGS, DerivedTableDrills::costlyIndexIsCopied));
 
   private DerivedTableDrills() {}
@@ -162,8 +170,64 @@ final class DerivedTableDrills {
     requireCheapRecovery(cluster, ended);
   }
 
-  /** The index is made from a table that has no copies either. */
   static void faultDuringAChainOfRebuilds(DrillCluster cluster) {
+    long query = beginAChainOfRebuilds(cluster);
+    cluster.inject(
+        cluster.random().oneOf(FaultType.KILL, FaultType.POWER_CUT, FaultType.ELECTION),
+        cluster.random().pick(cluster.coordinators()),
+        2 * SECOND);
+    requireCheapRecovery(cluster, cluster.finish(query));
+  }
+
+  /** These faults may cost the rebuild, but not the query. */
+  static void anyFaultDuringARebuild(DrillCluster cluster) {
+    long query = beginAChainOfRebuilds(cluster);
+    cluster.inject(
+        cluster
+            .random()
+            .oneOf(
+                FaultType.FULL_DISK,
+                FaultType.ROT_IN_EVERY_FILE,
+                FaultType.EMPTY_DISK,
+                FaultType.BLACKOUT,
+                FaultType.DRAIN,
+                FaultType.NEW_HOST,
+                FaultType.HUNG_DISK,
+                FaultType.FLAKY_LINKS),
+        cluster.random().pick(cluster.state().view().liveIds()),
+        cluster.random().between(3, 20) * SECOND);
+    cluster.finish(query);
+  }
+
+  /** No data set names the segments any more from which the lost parts are made again. */
+  static void rebuildFromCompactedInput(DrillCluster cluster) {
+    Example job = descent(cluster, 3_000, "edge(x, y, w)", "");
+    long query = cluster.submit(job);
+    awaitRecursion(cluster);
+    List<Long> loaded = cluster.state().all(DatasetEntry.class).getFirst().tables();
+    cluster.appendUnder(query, "edge", requireNonNull(job.inputs().get("edge")).subList(0, 50));
+    cluster.dropViewsUnder(query);
+    advanceUntil(
+        cluster, state -> !state.all(DatasetEntry.class).getFirst().tables().containsAll(loaded));
+    cluster.advance(cluster.random().between(0, 8) * SECOND);
+    cluster.assertAtMost(
+        "indexes that have copies", 1 - cluster.state().uncopiedTables().size(), 0);
+    cluster.inject(
+        cluster
+            .random()
+            .oneOf(
+                FaultType.DESTRUCTION,
+                FaultType.BLACKOUT,
+                FaultType.ROT_IN_EVERY_FILE,
+                FaultType.HUNG_DISK,
+                FaultType.DRAIN),
+        cluster.random().pick(cluster.workers()),
+        20 * SECOND);
+    requireCheapRecovery(cluster, cluster.finish(query));
+  }
+
+  /** The index is made from a table that has no copies either. */
+  private static long beginAChainOfRebuilds(DrillCluster cluster) {
     String links =
         ".decl link(to: number, from: number, min weight: number)  link(y, x, w) :- edge(y, x, w). "
             + " link(y, x, w + 1) :- edge(x, y, w).";
@@ -175,11 +239,7 @@ final class DerivedTableDrills {
     cluster.inject(FaultType.DESTRUCTION, victim, SECOND);
     advanceUntil(cluster, state -> state.stagesAndRebuilds().size() > 1);
     cluster.advance(cluster.random().between(500, 2_000) * SECOND / 1000);
-    cluster.inject(
-        cluster.random().oneOf(FaultType.KILL, FaultType.POWER_CUT, FaultType.ELECTION),
-        cluster.random().pick(cluster.coordinators()),
-        2 * SECOND);
-    requireCheapRecovery(cluster, cluster.finish(query));
+    return query;
   }
 
   static void costlyIndexIsCopied(DrillCluster cluster) {
