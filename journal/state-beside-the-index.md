@@ -63,6 +63,8 @@ So is three times the speed on the realistic graph, at least at the one size tha
 | `d8849938` | 11.5, 14.2, 16.6 | 5.9, 6.9, 8.1 |
 | `6ddc06bf` | 9.4, 10.3, 11.5 | 6.0, 6.1, 6.4 |
 
+The same two builds on a power-law graph of 20 million edges, with a hub of 4 million, had only two turns each. First runs took 10.4 and 11.2 s before, and 5.7 and 5.5 after. Repeats took 2.4 to 3.0 s before, and 2.3 to 2.7 after.
+
 ## Wrong guesses
 
 - **That the array alone would be the gain.** It was no faster than the hash table, and on the power-law graph slower, since each merge now read a checksummed file. Reading the file took half of all the time.
