@@ -55,6 +55,9 @@ One machine of 32 cores, 8 nodes of 2 threads, TLS, 100 million edges of the dee
 | `d8849938` | 23.3, 22.7, 22.3 |
 | `1c0da75c`, which also has the run format and loads that are indexes | 10.7, 11.1, 10.7 |
 
+On 20 million edges of the realistic graph, `d8849938` took 19.1, 19.1 and 19.4 s, and `a7cd3a5c` 13.0, 13.0 and 12.9. That is 1.5 times as fast, where the aim was 2.5.
+Those ran in turns on four crowded cores, each on a new cluster, where compiling the code weighs more. No larger size was compared.
+
 Each step was also timed on four cores of a crowded machine, once, with the index given. The baseline there is 2,523 ns and 104 bytes.
 
 | build | ns an edge | of which the flood | bytes sent |
