@@ -5,6 +5,7 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.accrete.control.api.QueryReport;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
@@ -121,12 +122,14 @@ final class StageKindDrills {
    * The stages after a flood's vertices have been grouped. Their work depends on which cells grew,
    * so it differs between any two runs, crash or no crash.
    */
-  private static double secondsOnCells(QueryReport query) {
+  private static Stream<QueryReport.Stage> stagesOnCells(QueryReport query) {
     return query.stages().stream()
         .dropWhile(stage -> !stage.title().contains(".members"))
-        .skip(1)
-        .mapToDouble(QueryReport.Stage::seconds)
-        .sum();
+        .skip(1);
+  }
+
+  private static double secondsOnCells(QueryReport query) {
+    return stagesOnCells(query).mapToDouble(QueryReport.Stage::seconds).sum();
   }
 
   /** Both runs load their own input, so they begin with the same stages. */
@@ -136,6 +139,10 @@ final class StageKindDrills {
     QueryReport.Stage longest =
         stages.stream().max(Comparator.comparingDouble(QueryReport.Stage::seconds)).orElseThrow();
     cluster.assertAtMost("seconds that the stage is too short", MINUTE - longest.seconds(), 0);
+    cluster.assertAtMost(
+        "crashes in a stage whose time is left out",
+        stagesOnCells(undisturbed).filter(longest::equals).count(),
+        0);
     double crashSeconds =
         stages.stream().limit(stages.indexOf(longest)).mapToDouble(QueryReport.Stage::seconds).sum()
             + longest.seconds() * cluster.random().between(60, 99) / 100;
