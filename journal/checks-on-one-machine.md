@@ -301,3 +301,25 @@ The 111 excuses were all for delays under promise 4. Each met other faults, whic
 The second checker does not compare a query's time with an undisturbed one. It allows a node to exit with code 70 while its disk gives errors, which happened four times.
 
 Data sets had a few million rows at most, and no run filled a disk. Of 38 reproductions of mended bugs, 36 passed, and two were stopped by time limits. Scripts for single promises, such as those on full disks, ran only in earlier checks.
+
+## Runs, segments and small queries
+
+Someone who wrote none of the new data path checked it, on four cores of an overloaded machine. These runs were short, and their data sets small.
+
+| check | commit | seed | faults | queries | complaints |
+| --- | --- | --- | --- | --- | --- |
+| history | `7de9f703` | 9400 | 9 | 578 | Seven, from an oracle that took parallel edges for two voters. Once mended, it agreed with `d8849938` on a graph of that shape |
+| `bin/fault-run` | `7de9f703` | 9401 | 8 | 168 | Five, from a client that still expected clustering to lower `loaded_rows`. Seven delays of up to 147 s were excused by other faults |
+| history | `b0f3fd20` | 9402 | 10 | 471 | None |
+| upgrade from `d8849938` | `b0f3fd20` | 9403 | 5 | | None, in 515 comparisons |
+
+Four loads of 8 million rows met damaged blocks, deleted blocks, a destroyed node and a killed leader. Each stored the count and sums of an undisturbed load.
+
+- **Empty blocks were stored as staged.** Reading found this. A relation with no rows is not clustered, so its data set named files that no backup kept. A closed load now leaves empty blocks out.
+- **A load can take about 27 s to fail on full disks,** where the manual says ten. Its clustering failed after 6.5 s, and the commit then waited its 20 s for copies of the blocks. This is open.
+
+**The changed tests.** `ArrangementTest` had compared only one column, and now compares whole rows. Four of the leader's tests had moved to indexes with copies, so two now have
+counterparts without. The drills' longer wait for a load only sets a case up.
+
+`HOST_LOST_IN_COMPONENTS_AND_ALL_IS_REPORTED` is weaker than it was: it cannot see a crash that makes the stages after the flood slower. On six seeds a crash changed those by -3 to +9 s.
+With no crash at all they changed by -14 to +27 s, so one pair of runs cannot judge them. `FLOOD_AFTER_A_CRASH` bounds their input instead, and the drill now requires its crash to come before them.
