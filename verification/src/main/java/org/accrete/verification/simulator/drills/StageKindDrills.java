@@ -123,9 +123,7 @@ final class StageKindDrills {
    * so it differs between any two runs, crash or no crash.
    */
   private static Stream<QueryReport.Stage> stagesOnCells(QueryReport query) {
-    return query.stages().stream()
-        .dropWhile(stage -> !stage.title().contains(".members"))
-        .skip(1);
+    return query.stages().stream().dropWhile(stage -> !stage.title().contains(".members")).skip(1);
   }
 
   private static double secondsOnCells(QueryReport query) {
