@@ -312,6 +312,7 @@ Someone who wrote none of the new data path checked it, on four cores of an over
 | `bin/fault-run` | `7de9f703` | 9401 | 8 | 168 | Five, from a client that still expected clustering to lower `loaded_rows`. Seven delays of up to 147 s were excused by other faults |
 | history | `b0f3fd20` | 9402 | 10 | 471 | None |
 | upgrade from `d8849938` | `b0f3fd20` | 9403 | 5 | | None, in 515 comparisons |
+| `bin/fault-run` | `be495357` | 9404 | 8 | 353 | None, and no excuses |
 
 Four loads of 8 million rows met damaged blocks, deleted blocks, a destroyed node and a killed leader. Each stored the count and sums of an undisturbed load.
 
