@@ -118,7 +118,7 @@ final class SickNodeScenario {
     String role = List.of("a worker", "the leader", "a coordinator").get(round % 3);
     return nodes.stream()
         .filter(node -> role(node).equals(role))
-        .min(Comparator.comparing(node -> victims.lastIndexOf(node.id())))
+        .min(Comparator.comparingInt(node -> victims.lastIndexOf(node.id())))
         .orElse(nodes.getLast());
   }
 

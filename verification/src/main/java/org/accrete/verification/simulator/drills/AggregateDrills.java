@@ -142,7 +142,8 @@ final class AggregateDrills {
     double undisturbed = cluster.finish(first).seconds();
     cluster.assertAtMost("seconds that the query is too short", 1.2 * MINUTE - undisturbed, 0);
     long query = cluster.submitAgain(first);
-    cluster.advance(((long) (undisturbed * SECOND)) * cluster.random().between(60, 95) / 100);
+    long undisturbedNanos = (long) (undisturbed * SECOND);
+    cluster.advance(undisturbedNanos * cluster.random().between(60, 95) / 100);
     cluster.inject(FaultType.POWER_CUT, cluster.random().pick(cluster.nodes()), 5 * SECOND);
     cluster.assertAtMost(
         "seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, MINUTE);

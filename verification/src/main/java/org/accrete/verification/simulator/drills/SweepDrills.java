@@ -139,7 +139,8 @@ final class SweepDrills {
         .watch(frame -> checkpointFrames[0] += frame.traffic() == Traffic.CHECKPOINTS ? 1 : 0);
     QueryReport calm = cluster.finish(first);
     long query = cluster.submitAgain(first);
-    cluster.advance((long) (calm.seconds() * SECOND) * cluster.random().between(60, 95) / 100);
+    long calmNanos = (long) (calm.seconds() * SECOND);
+    cluster.advance(calmNanos * cluster.random().between(60, 95) / 100);
     cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), 600 * SECOND);
     QueryReport ended = cluster.finish(query);
     cluster.assertAtMost("checkpoint frames", checkpointFrames[0], 0);
