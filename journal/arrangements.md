@@ -44,7 +44,7 @@ The three digests were equal. Each figure is of one run.
 
 **On 8 machines of 2 cores, loads of 1.2 billion rows did not gain overall.** These are single runs, and other changes lie between the builds.
 
-| until every copy exists | `49617126` | `5ec7abff` |
+| until every copy exists | `49617126` | `3d3c071e` |
 | --- | --- | --- |
 | universe: seconds, GiB sent, GiB written | 112, 42, 51 | 87, 32, 61 |
 | deep forest: the same | 139, 53, 81 | 147, 49, 104 |

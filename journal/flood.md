@@ -87,7 +87,7 @@ and messages were 1 KB, whose handling took 40% of the processors. Thirty millio
 The frontier is now a 256th of the keys, which is 17 times as wide there. A partition waits until it has a quarter of that, sorts the offers by hash, and fires each vector as soon as it has merged it.
 A table in memory with a key, its first neighbour and its cell in one cache line would touch one page. It would take 16 to 20 bytes a key, which hardly fits after a loss, and serve only keys of one number.
 
-One run of `5ec7abff` has that change, fuller messages and one lookup for each fact:
+One run of `3d3c071e` has that change, fuller messages and one lookup for each fact:
 
 | stage | seconds | processor seconds | GB sent | GB written |
 | --- | --- | --- | --- | --- |

@@ -46,7 +46,7 @@ The realistic universe's load went from 7 to 22, since rows in the order of thei
 | deep paths: first run | 9.31, 7.58, 8.47 | 4.62, 4.19, 4.15 |
 
 So the aim of a load as fast as the old plain one is missed by 1.6 to 1.8 times. The first runs include the other changes of that time.
-On 8 virtual machines of 2 cores, in one run at `5ec7abff`, 1.2 billion rows took 87 s for the universe and 147 s for the forest, against 23 to 32 and 56 s for the old plain loads.
+On 8 virtual machines of 2 cores, in one run at `3d3c071e`, 1.2 billion rows took 87 s for the universe and 147 s for the forest, against 23 to 32 and 56 s for the old plain loads.
 The forest wrote 104 GiB, about six times its size: the staged blocks, the sorted runs at the owner and at the backup, and the three copies.
 
 ## What went wrong

@@ -64,7 +64,7 @@ The gain of the last step is within the noise.
 
 ## What is left
 
-- **Two of issue 40's targets are missed**, in three runs on the quiet box (all figures are in docs/small-queries.md). With the leader paused, p99 is 3.9 to 5.0 s against 2.5 s; we did not profile why. Beside two heavy queries, p99 was 317, 553 and 634 ms against 500 ms, and the heavy queries took 1.4 to 1.6 s against 0.8 s alone. `infall` (58 to 73 ms) also misses 50 ms, and three other questions do in some runs.
+- **Two targets are missed**, in three runs on a quiet machine (all figures are in docs/small-queries.md). With the leader paused, p99 is 3.9 to 5.0 s against 2.5 s; we did not profile why. Beside two heavy queries, p99 was 317, 553 and 634 ms against 500 ms, and the heavy queries took 1.4 to 1.6 s against 0.8 s alone. `infall` (58 to 73 ms) also misses 50 ms, and three other questions do in some runs.
 - **Not measured:** 200 million haloes, and the start commit in turns with this one, because it lacks the scenario. The 745 ms and 1.3 answers a second are the issue's figures.
 - **New nodes are about 1.5 times slower** (two to three times on a busy machine) until the JVM has compiled this code, which takes some hundreds of queries.
 - **Hops.** A holder could follow a walk through its own rows, which by our count would cut 58 round trips to about 36 on four nodes, and nothing on 200. Rows stored by cell would help at every size.

@@ -54,7 +54,7 @@ On a quiet machine of 32 cores, with 8 nodes of two threads and 300 million edge
 
 Most of that first run's gain is the index, which moved into the load. The repeats waited for [hops](cheap-hops.md), which were shortened afterwards.
 
-On 8 machines of 2 cores, 1.2 billion edges of the forest took 52 to 55 s at `49617126` and 35.5 s at `5ec7abff`, with no fault. The target is 30 s with one, so **it is missed.**
+On 8 machines of 2 cores, 1.2 billion edges of the forest took 52 to 55 s at `49617126` and 35.5 s at `3d3c071e`, with no fault. The target is 30 s with one, so **it is missed.**
 
 So is three times the speed on the realistic graph, at least at the one size that was timed in turns: 20 million edges from the same files, on four local nodes of one thread. A first run there is largely the JVM's compiling.
 

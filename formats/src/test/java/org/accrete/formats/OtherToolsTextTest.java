@@ -38,6 +38,11 @@ class OtherToolsTextTest {
   }
 
   @Test
+  void aSentenceIsNoHeader() throws IOException {
+    text("# mass is in Msun\n1,2,3,4\n", "mass", "format=csv").fails("no column is named mass");
+  }
+
+  @Test
   void commentsAreSkippedOnlyWhereTheyCannotBeData() throws IOException {
     String content = "# id mass\n 1 2 # first\n # 5 6\n3 4\n";
     assertEquals(List.of("1|2", "3|4"), text(content, "id mass", "delimiter=whitespace").rows());
@@ -61,7 +66,7 @@ class OtherToolsTextTest {
 
   @Test
   void aRemarkIsNotTakenForTheHeader() throws IOException {
-    text("# id,mass,x,y\n# mass is in Msun\n1,2,3,4\n", "mass", "format=csv")
+    text("# id,mass,x,y\n# mass has solar units\n1,2,3,4\n", "mass", "format=csv")
         .fails("several comments");
     assertEquals(
         List.of("2"), text("# id,mass\n# mass is in Msun\n1,2\n", "mass", "format=csv").rows());

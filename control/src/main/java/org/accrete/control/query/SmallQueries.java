@@ -312,7 +312,7 @@ final class SmallQueries {
     } else if (query.waitsForIndexes++ == MOST_WAITS_FOR_INDEXES) {
       leaveToStages(query, "its indexes are evicted as fast as they are built");
     } else if (!demand.hasProvedSmall(query.question())) {
-      followOrGoFirst(query, "it lacks an " + build.stage().title());
+      followOrGoFirst(query, "it lacks the " + build.stage().title());
     } else {
       run.pendingPlan =
           new ActiveQuery.PendingPlan(

@@ -21,6 +21,10 @@ import org.accrete.formats.common.FileDirective;
 final class HeaderSearch {
   static final int MOST_TITLES = 20;
 
+  /** Words that show a comment to be a remark, if they stand between others. */
+  private static final Pattern PROSE =
+      Pattern.compile("(?i)\\s(and|are|by|for|in|is|of|the|was|with)\\s");
+
   private final LineBuffer lines;
   private final HeaderChecks checks;
   private final FieldTokenizer fields;
@@ -122,6 +126,9 @@ final class HeaderSearch {
                 comment.replaceFirst("^\\s*+(?:" + Pattern.quote(dialect.comment()) + ")++", ""))
             .strip();
     boolean isDelimited = !dialect.delimiter().matches(" *") && names.contains(dialect.delimiter());
+    if (!isDelimited && PROSE.matcher(names).find()) {
+      return List.of();
+    }
     return Arrays.stream(
             names.split(isDelimited ? Pattern.quote(dialect.delimiter()) : "[,\\s]+", -1))
         .map(name -> name.strip().replace("\"", ""))
