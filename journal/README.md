@@ -335,6 +335,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [vectors that were given up made a query 96 seconds late](bug-node-away-for-minutes.md) | fixed |
 | [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | traced to heavy programs, and not to recovery; the known seeds now pass |
 | [a crash costs over a minute on starved processors](bug-starved-processors.md), where small queries once lost 84 s | partly fixed |
+| [two drills miss promise 4 by a second](bug-handovers-between-crashes.md) | open |
 | **Backups and the nodes' files** | |
 | [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |
 | [a link with the name of a backup's marker emptied any file](bug-backup-marker-link.md) | fixed |

@@ -10,13 +10,14 @@ A load is timed until its last copy exists. The figures of `d8849938` were taken
 
 | seconds | `d8849938` | `49617126`, `--cluster-by` | `3d3c071e` | `05aab336` |
 | --- | --- | --- | --- | --- |
-| loading the universe | 23 to 32 | 112 | 87 | LU |
-| lineage | 329 | 33 | 36; a repeat 9 | LI |
-| loading the forest | 52 to 56 | 139 | 147, 158 | LF |
-| deep paths | 134 | 56, 52 | 36 | PA |
-| deep components | 541 | not done in 240 | 173; **200 with a worker lost** at 109 s | CO |
+| loading the universe | 23 to 32 | 112 | 87 | 78 |
+| lineage | 329 | 33 | 36; a repeat 9 | 30 |
+| loading the forest | 52 to 56 | 139 | 147, 158 | 154, 112 |
+| deep paths | 134 | 56, 52 | 36 | not read |
+| deep components | 541 | not done in 240 | 173; **200 with a worker lost** at 109 s | 192 |
 
-EXACT
+At `05aab336`, `bin/benchmark` found lineage and components exact by their independent answers. We gave the machines back before its run of paths had printed.
+The earlier runs were only compared with each other, and their digests agreed, with the loss too. One healthy node started 16 threads for speed tests in those ten minutes.
 
 ## What they showed
 
@@ -49,3 +50,5 @@ We suspected the format, and considered putting narrow rows in one cache line. [
 | power-law components | 3.0, 3.2, 3.0 | 4.4, 4.0, 3.6 | 1.6, 1.5, 1.3 | 5.1, 3.9, 4.0 | 3.3, 3.1, 3.4 | 1.5, 1.4, 1.4 |
 
 At this size nothing spilled before, so first runs gain only twofold, and 1.3 times with their loads.
+
+Shortest paths with a hub of 50 million edges (seed 4203, `be495357`) took 4.6, 4.9 and 4.4 s against 9.5, 7.7 and 8.3, and their repeats 2.8, 3.4 and 3.0 against 3.7, 3.4 and 3.7. The loads took about 6.2 s against 3.4.

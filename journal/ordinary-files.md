@@ -26,6 +26,8 @@ A second reading found files that these rules misread in silence, and the rules 
 - The header `t F` above floats was a row of booleans.
 - `nan=-1` replaced an expansion factor before it became a redshift, which gave -2.
 
+A lone remark such as `# mass is in Msun` has a word for each of four columns. It is told from a header only by its small English words, so one without them can still be taken for the header.
+
 ## Floats in text
 
 A million rows of three values in numpy's `%.18e`, on one core of a busy machine. Six timings each, old and new in turns.

@@ -49,6 +49,8 @@ final class StageInterpreter {
   private final List<Runnable> waiting = new ArrayList<>();
   private final List<Runnable> centres = new ArrayList<>();
   private final Map<Place, Map<List<Value>, List<Value>>> facts = new HashMap<>();
+  private final Map<List<Object>, Map<List<Value>, List<List<Value>>>> indexes = new HashMap<>();
+  private final Map<List<Object>, Integer> indexedCounts = new HashMap<>();
   private final Map<Place, Map<List<Value>, Set<Value>>> witnesses = new HashMap<>();
   private final Map<Place, Map<List<Value>, Map<Value, Long>>> slices = new HashMap<>();
   private final Set<List<Object>> accumulated = new HashSet<>();
@@ -182,19 +184,34 @@ final class StageInterpreter {
         .toList();
   }
 
+  /** A store only gains keys, so those that its index lacks are its last. */
+  private List<List<Value>> probe(Place place, List<Integer> columns, List<Value> wanted) {
+    Map<List<Value>, List<Value>> held = facts.getOrDefault(place, new LinkedHashMap<>());
+    var index = indexes.computeIfAbsent(List.of(place, columns), _ -> new HashMap<>());
+    int indexed =
+        Objects.requireNonNullElse(indexedCounts.put(List.of(place, columns), held.size()), 0);
+    for (var fact :
+        ((LinkedHashMap<List<Value>, List<Value>>) held)
+            .reversed().entrySet().stream().limit(held.size() - indexed).toList().reversed()) {
+      index
+          .computeIfAbsent(pick(fact.getValue(), columns), _ -> new ArrayList<>())
+          .add(fact.getKey());
+    }
+    return index.getOrDefault(wanted, List.of()).stream().map(held::get).toList();
+  }
+
   private List<List<Value>> apply(Step step, int partition, List<Value> row) {
     return switch (step) {
       case Step.Probe(long table, var key, var bindings) ->
           join(row, bindings, table(table).find(partition, pick(row, key)));
-      case Step.ProbeStore(int store, int lookup, var key, var bindings) -> {
-        List<Integer> columns = plan.stores().get(store).lookups().get(lookup);
-        yield join(
-            row,
-            bindings,
-            rows(store, partition).stream()
-                .filter(fact -> pick(fact, columns).equals(pick(row, key)))
-                .toList());
-      }
+      case Step.ProbeStore(int store, int lookup, var key, var bindings) ->
+          join(
+              row,
+              bindings,
+              probe(
+                  new Place(store, partition),
+                  plan.stores().get(store).lookups().get(lookup),
+                  pick(row, key)));
       case Step.Seek(long table, var key, Binding equal, var bindings) ->
           join(row, bindings, seek(table(table).find(partition, pick(row, key)), equal, row));
       case Step.AntiSeek(long table, var key, Binding equal) ->

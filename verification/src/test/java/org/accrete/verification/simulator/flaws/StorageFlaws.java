@@ -25,7 +25,7 @@ final class StorageFlaws {
           // This one was made.
           new Flaw(
               "DAMAGED_SPILLS_ARE_READ",
-              drill("ROT_IN_SPILLS"),
+              Catcher.test("MemoryBlockTest", "noWayOfReadingPassesAFlippedBit"),
               edit("LineChecksums", "sums.getLong(line * Long.BYTES) != sum", "false")));
 
   private StorageFlaws() {}
