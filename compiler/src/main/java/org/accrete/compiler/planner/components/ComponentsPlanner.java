@@ -59,7 +59,7 @@ final class ComponentsPlanner {
 
   private void reduce(ComponentsProblem problem, RelationStats links, Level level) {
     long propagatedEdges = worklist.context().thresholds().propagatedEdges();
-    long fewLinks = propagatedEdges * worklist.context().partitions();
+    long fewLinks = propagatedEdges * (level.isFirst() ? 1 : worklist.context().partitions());
     if (links.rows() <= propagatedEdges / FEW_LINKS_TO_PROPAGATED) {
       // Even as a path they take only a hundred hops.
       problem.propagate(worklist);
