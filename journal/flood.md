@@ -110,7 +110,7 @@ Both large stages outlast their grace, so a third of their bytes are checkpoints
 
 The first runs without a hub came last, when the code was warm, and the repeats first.
 
-`VertexElimination` stays for up to 16,384 links a partition, where its two stages beat the flood's five, and it ends the floods on any graph. Its slices, its labelling passes and the contraction of links in place are gone.
+`VertexElimination` stays for graphs of up to 16,384 links, and it ends the floods on any graph once so many are left for each partition. Its two stages beat the flood's five, so we first used the larger limit for whole graphs too, but paths of 20,000 vertices then took 355,000 joins, three times what their test allows. Its slices, its labelling passes and the contraction of links in place are gone.
 So are the previews that snapshots showed of its forest: a snapshot of components is now empty until the last stage.
 
 ## Crashes
