@@ -17,11 +17,15 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
   /** Compiled code, class metadata, thread stacks and the collector's own tables. */
   private static final long RUNTIME_BYTES = 160 * MEBIBYTE;
 
+  /** A busy JVM takes more than that. The engine spares this, out of what it has beyond 64 MiB. */
+  private static final long MARGIN_BYTES = 32 * MEBIBYTE;
+
   public static MemoryPlan of(long totalBytes) {
     long heap = Math.clamp(totalBytes / 4, 128 * MEBIBYTE, 8192 * MEBIBYTE);
     long direct = Math.clamp(totalBytes / 16, 96 * MEBIBYTE, 1024 * MEBIBYTE);
     long budget = Math.max(totalBytes - heap - direct - RUNTIME_BYTES, 32 * MEBIBYTE);
-    return new MemoryPlan(heap, direct, budget);
+    long margin = Math.clamp(budget - 64 * MEBIBYTE, 0, MARGIN_BYTES);
+    return new MemoryPlan(heap, direct, budget - margin);
   }
 
   /** What the JVM of a node with this many worker threads should be started with. */
@@ -32,7 +36,7 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
             "-XX:MaxDirectMemorySize=" + directBytes / MEBIBYTE + "m",
             "-XX:+UseG1GC",
             // The compiler frees much native memory, which the C library would otherwise keep.
-            "-XX:TrimNativeHeapInterval=5000",
+            "-XX:TrimNativeHeapInterval=2000",
             // The node counts processors again to choose its threads, and must come to the same
             // number.
             "-XX:ActiveProcessorCount=" + threads,
