@@ -25,8 +25,11 @@ A second reading found files that these rules misread in silence, and the rules 
 - pandas writes a row of missing values as commas alone. Skipping it as a spreadsheet's empty row shifted every later `@row`.
 - The header `t F` above floats was a row of booleans.
 - `nan=-1` replaced an expansion factor before it became a redshift, which gave -2.
+- `inspect` declared astropy's masks, and a declared mask hides nothing. It also took a trailing comment for more fields, or for part of a symbol.
 
-A lone remark such as `# mass is in Msun` has a word for each of four columns. It is told from a header only by its small English words, so one without them can still be taken for the header.
+A lone remark such as `# mass has solar units` has a word for each of four columns. A list of small English words caught only some such remarks, and refused columns named `by` or `in`.
+The rule now uses the file's structure. Above rows with commas, a header has commas too, or the declaration names all its words. Anything else is refused as ambiguous, also `# id mass x y` when only `mass` is wanted.
+Above rows with blanks, the remark has exactly the form of numpy's default header. Refusing that would refuse the commonest file, so the manual states the rule.
 
 ## Floats in text
 

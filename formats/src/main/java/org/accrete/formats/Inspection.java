@@ -14,7 +14,10 @@ import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.formats.common.ColumnConversion;
+import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.FileOpener;
 import org.accrete.formats.common.FileTable;
 import org.accrete.formats.common.InputVersions;
@@ -54,6 +57,7 @@ public final class Inspection {
               .orElse("Inspect a file that has rows."));
     }
     return tables.stream()
+        .map(Inspection::withoutMasks)
         .map(new Inspection(given, isName)::program)
         .collect(Collectors.joining("\n"));
   }
@@ -83,6 +87,33 @@ public final class Inspection {
       }
     }
     return new FileTable(table.name(), columns, table.options(), table.remarks());
+  }
+
+  /** A mask that is declared hides nothing, so the values under it would be read as data. */
+  private static FileTable withoutMasks(FileTable table) {
+    Set<String> masks =
+        table.columns().stream()
+            .map(column -> storedName(column) + ColumnConversion.MASK_SUFFIX)
+            .collect(Collectors.toSet());
+    Predicate<FileTable.Column> isMask =
+        column -> column.isBoolean() && masks.contains(storedName(column));
+    List<String> leftOut =
+        table.columns().stream().filter(isMask).map(Inspection::storedName).distinct().toList();
+    List<String> remarks = new ArrayList<>(table.remarks());
+    if (!leftOut.isEmpty()) {
+      remarks.add(
+          "A value is missing where %s is true. %s"
+              .formatted(String.join(" or ", leftOut), FileErrors.NAN_REMEDY));
+    }
+    List<FileTable.Column> columns = table.columns().stream().filter(isMask.negate()).toList();
+    return new FileTable(table.name(), columns, table.options(), remarks);
+  }
+
+  /** The components of a vector share it. */
+  private static String storedName(FileTable.Column column) {
+    return ColumnNames.isPosition(column.source())
+        ? column.name()
+        : column.source().replaceFirst("\\[\\d+]$", "");
   }
 
   private String program(FileTable table) {

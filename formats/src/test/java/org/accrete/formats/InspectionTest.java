@@ -9,6 +9,7 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.accrete.core.columns.Type;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,10 @@ class InspectionTest {
   private static final Pattern RELATION =
       Pattern.compile("(?m)^\\.decl \\w+\\((.*)\\)\n\\.input \\w+\\((.*)\\)$");
   private static final Pattern OPTION = Pattern.compile("(\\w+)=\"([^\"]*)\"");
+
+  private static TestInputs declared(Path folder, String content) throws IOException {
+    return declared(Files.writeString(folder.resolve("r.txt"), content)).getFirst();
+  }
 
   private static List<TestInputs> declared(Path file) {
     return RELATION
@@ -52,12 +57,50 @@ class InspectionTest {
         ",mass\n1,2.5\n2,0.5\n",
         "#ID(1)\tMvir(2)\t\n1\t2.5\t\n2\t0.5\t\n",
         "# a long note on the run\n1 2.5\n2 0.5\n",
+        "1 2.5 # the host\n2 0.5\n",
+        "1 2.5\n2 0.5 #last\n",
+        "1 2.5 # host\n2 0.5 # satellite\n",
+        "1 2.5 # large, old\n2 0.5 # small, young\n",
+        "id,mass\n1,2.5 # the host, by far\n2,0.5#last\n",
+        "1\t2.5\t# host\n2\t0.5 # satellite\n",
         "#desc_id(0) scale(1)\n#a\n1 2.5\n2 0.5\n"
       })
   void text(String content, @TempDir Path folder) throws IOException {
-    TestInputs relation = declared(Files.writeString(folder.resolve("r.txt"), content)).getFirst();
+    TestInputs relation = declared(folder, content);
     assertEquals(List.of(Type.NUMBER, Type.FLOAT), relation.schema().types());
     assertEquals(List.of("1|2.5", "2|0.5"), relation.rows());
+  }
+
+  @Test
+  void aMarkWithinASymbolIsData(@TempDir Path folder) throws IOException {
+    assertEquals(List.of("1|#f00", "2|#0f0"), declared(folder, "1\t#f00\n2\t#0f0\n").rows());
+    assertEquals(List.of("1|a # b|3", "2|c|4"), declared(folder, "1,a # b,3\n2,c,4\n").rows());
+    assertEquals(List.of("1|a # b|3"), declared(folder, "1,\"a # b\",3\n").rows());
+    assertEquals(List.of("1|a", "2|b"), declared(folder, "1 a # first\n2 b\n").rows());
+  }
+
+  @Test
+  void aRemarkBesideTheHeaderNamesNoColumn(@TempDir Path folder) throws IOException {
+    assertEquals(
+        List.of("id", "mass"),
+        declared(folder, "# id,mass\n# mass unknown\n1,2\n").schema().columns());
+    assertEquals(
+        List.of("column0", "column1"),
+        declared(folder, "# id mass\n# mass unknown\n1 2\n").schema().columns());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"masked.hdf5", "masked-datasets.hdf5", "masked.parquet"})
+  void masksStillHideTheirValues(String name) throws URISyntaxException {
+    TestInputs relation = declared(sample(name)).getFirst();
+    assertEquals(Set.of("id", "mass", "host"), Set.copyOf(relation.schema().columns()));
+    relation.fails("the value is masked");
+  }
+
+  @Test
+  void onlyBooleansAreAMaskInText(@TempDir Path folder) throws IOException {
+    declared(folder, "id mass mass.mask\n1 2.5 False\n2 0.0 True\n").fails("the value is masked");
+    assertEquals(List.of("1|12"), declared(folder, "flags,flags.mask\n1,12\n").rows());
   }
 
   @ParameterizedTest

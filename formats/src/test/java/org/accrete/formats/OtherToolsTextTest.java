@@ -37,9 +37,23 @@ class OtherToolsTextTest {
     assertEquals(List.of("1|2.5", "2|0.5"), text(content, "id mass:float", "format=csv").rows());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"mass is in Msun", "mass has solar units", "Note: mass en masses solaires"})
+  void aSentenceIsNoHeader(String remark) throws IOException {
+    String content = "# " + remark + "\n1,2,3,4\n";
+    text(content, "mass", "format=csv").fails("its header or a remark", "headers=false");
+    assertEquals(
+        List.of("2"),
+        text(content, "mass", "format=csv", "headers=false", "comment=#", "columns=1").rows());
+  }
+
   @Test
-  void aSentenceIsNoHeader() throws IOException {
-    text("# mass is in Msun\n1,2,3,4\n", "mass", "format=csv").fails("no column is named mass");
+  void aCommentThatIsDelimitedLikeTheRowsMayHaveOtherNames() throws IOException {
+    assertEquals(List.of("2"), text("# id,mass,x\n1,2,3\n", "mass", "format=csv").rows());
+    assertEquals(
+        List.of("2"),
+        text("# id mass x\n1 2 3\n", "mass", "format=csv", "delimiter=whitespace").rows());
   }
 
   @Test

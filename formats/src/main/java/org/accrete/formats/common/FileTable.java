@@ -20,8 +20,13 @@ public record FileTable(
    * One of the columns.
    *
    * @param source what chooses it in {@code columns}
+   * @param isBoolean whether its format's reader could take it for a mask
    */
-  public record Column(String name, String source, Type type) {
+  public record Column(String name, String source, Type type, boolean isBoolean) {
+    public Column(String name, String source, Type type) {
+      this(name, source, type, false);
+    }
+
     public Column(String name, Type type) {
       this(name, name, type);
     }

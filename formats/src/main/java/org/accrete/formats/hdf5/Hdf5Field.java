@@ -10,8 +10,9 @@ import org.accrete.core.columns.Type;
  * A dataset, or a member of a compound one, whose values can be a column or a few.
  *
  * @param components how many each row has; 0 if it is no vector
+ * @param isBoolean whether each value is a number of one byte, as h5py writes a boolean
  */
-public record Hdf5Field(String name, Type type, long rows, long components) {
+public record Hdf5Field(String name, Type type, long rows, long components, boolean isBoolean) {
   /**
    * The dataset or its members, but for those that hold neither numbers nor strings, nor vectors of
    * them.
@@ -34,6 +35,7 @@ public record Hdf5Field(String name, Type type, long rows, long components) {
   private static Optional<Hdf5Field> of(String name, long[] dataset, DataType held) {
     long[] shape = Hdf5Shapes.shapeOf(dataset, held);
     DataType value = Hdf5Shapes.valueType(held);
+    boolean isBoolean = Hdf5Number.of(value).filter(number -> number.size() == 1).isPresent();
     return Hdf5Number.of(value)
         .map(number ->
             number.type() == Type.UNSIGNED && number.size() < Long.BYTES
@@ -41,6 +43,7 @@ public record Hdf5Field(String name, Type type, long rows, long components) {
                 : number.type())
         .or(() -> Optional.of(Type.SYMBOL).filter(_ -> Hdf5String.is(value)))
         .filter(_ -> shape.length == 1 || (shape.length == 2 && shape[1] > 0))
-        .map(type -> new Hdf5Field(name, type, shape[0], shape.length == 1 ? 0 : shape[1]));
+        .map(type ->
+            new Hdf5Field(name, type, shape[0], shape.length == 1 ? 0 : shape[1], isBoolean));
   }
 }

@@ -17,6 +17,9 @@ public final class Hdf5Inspection {
   /** Some files have a group for each tree, and links can lead in circles. */
   private static final int MOST_GROUPS = 200;
 
+  /** Lines of YAML, of which there may happen to be as many as the table has rows. */
+  private static final String ASTROPY_METADATA = ".__table_column_meta__";
+
   private Hdf5Inspection() {}
 
   public static List<FileTable> tables(Path path) {
@@ -38,6 +41,9 @@ public final class Hdf5Inspection {
     Map<Long, List<FileTable.Column>> byLength = new LinkedHashMap<>();
     List<String> leftOut = new ArrayList<>();
     for (String name : group.names()) {
+      if (name.endsWith(ASTROPY_METADATA)) {
+        continue;
+      }
       String place = path.isEmpty() ? name : path + "/" + name;
       try {
         Optional<Hdf5Object> child = group.find(name);
@@ -78,11 +84,14 @@ public final class Hdf5Inspection {
   private static List<FileTable.Column> columnsOf(Hdf5Field field) {
     String name = field.name().substring(field.name().indexOf('/') + 1);
     return field.components() == 0
-        ? List.of(new FileTable.Column(name, field.name(), field.type()))
+        ? List.of(new FileTable.Column(name, field.name(), field.type(), field.isBoolean()))
         : LongStream.range(0, field.components())
             .mapToObj(each ->
                 new FileTable.Column(
-                    name + "_" + each, field.name() + "[" + each + "]", field.type()))
+                    name + "_" + each,
+                    field.name() + "[" + each + "]",
+                    field.type(),
+                    field.isBoolean()))
             .toList();
   }
 

@@ -1,6 +1,7 @@
 package org.accrete.formats.parquet;
 
 import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
@@ -44,11 +45,12 @@ public final class ParquetInspection {
               ? name
               : Integer.toString(schema.columnIndex());
       Optional<Type> type = ParquetField.typeOf(schema);
+      boolean isBoolean = schema.type() == PhysicalType.BOOLEAN;
       if (type.isEmpty()) {
         remarks.add(
             name + " is left out, since it holds neither numbers nor strings, nor lists of them.");
       } else if (schema.maxRepetitionLevel() == 0) {
-        columns.add(new FileTable.Column(name, source, type.get()));
+        columns.add(new FileTable.Column(name, source, type.get(), isBoolean));
       } else {
         ParquetField field =
             ParquetField.of(
@@ -63,7 +65,8 @@ public final class ParquetInspection {
             "%s holds lists, of which the first %d elements are read.".formatted(name, shown));
         for (int element = 0; element < shown; element++) {
           columns.add(
-              new FileTable.Column(name + "_" + element, source + "[" + element + "]", type.get()));
+              new FileTable.Column(
+                  name + "_" + element, source + "[" + element + "]", type.get(), isBoolean));
         }
       }
     }

@@ -3,16 +3,15 @@ package org.accrete.formats.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.SequencedSet;
 import java.util.stream.Collectors;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileErrors;
 
 /**
  * Finds the line that names a file's columns. It is the first that is neither blank nor a comment,
@@ -20,10 +19,8 @@ import org.accrete.formats.common.FileDirective;
  */
 final class HeaderSearch {
   static final int MOST_TITLES = 20;
-
-  /** Words that show a comment to be a remark, if they stand between others. */
-  private static final Pattern PROSE =
-      Pattern.compile("(?i)\\s(and|are|by|for|in|is|of|the|was|with)\\s");
+  private static final String BY_POSITION =
+      "headers=false, comment=\"#\", and give positions, as in columns=\"0:2\".";
 
   private final LineBuffer lines;
   private final HeaderChecks checks;
@@ -31,7 +28,7 @@ final class HeaderSearch {
   private final List<String> wanted;
 
   /** The comments so far that have all the wanted names. */
-  private final Set<List<String>> commented = new LinkedHashSet<>();
+  private final SequencedSet<CommentedHeader> commented = new LinkedHashSet<>();
 
   private int next;
 
@@ -71,20 +68,37 @@ final class HeaderSearch {
 
   /** A remark such as "mass is in Msun" may have the wanted names too. */
   private List<String> commentAbove(List<String> row) {
-    boolean isByName = FieldMapping.positions(checks.directive(), checks.dialect()).isEmpty();
-    List<List<String>> fitting =
-        commented.stream().filter(names -> names.size() == row.size()).toList();
-    if (isByName && fitting.stream().map(this::placesOfWanted).distinct().count() > 1) {
+    List<CommentedHeader> fitting =
+        commented.stream().filter(each -> each.names().size() == row.size()).toList();
+    List<CommentedHeader> candidates = fitting.isEmpty() ? List.of(commented.getLast()) : fitting;
+    if (!row.isEmpty() && FieldMapping.positions(checks.directive(), checks.dialect()).isEmpty()) {
+      refuseIfAmbiguous(candidates);
+    }
+    return candidates.getLast().names();
+  }
+
+  /** Without the rows' delimiter, only a declaration of every word shows that they are names. */
+  private void refuseIfAmbiguous(List<CommentedHeader> candidates) {
+    if (candidates.stream().map(this::placesOfWanted).distinct().count() > 1) {
       throw new BadFieldException(
           0,
           "several comments above this row could be its header, and they differ",
-          "Say headers=false, comment=\"#\", and give positions, as in columns=\"0:2\".");
+          "Say " + BY_POSITION);
     }
-    return (fitting.isEmpty() ? List.copyOf(commented) : fitting).getLast();
+    long taken = checks.directive().wantedColumns().stream().distinct().count();
+    if (candidates.stream().noneMatch(each -> each.isDelimited() || each.names().size() <= taken)) {
+      throw new BadFieldException(
+          0,
+          "the comment '%s' above this row may be its header or a remark, since it lacks the rows' delimiter"
+              .formatted(FileErrors.excerpt(String.join(" ", candidates.getLast().names()))),
+          "If it is the header, put the delimiter between its names, or declare them all. Or say "
+              + BY_POSITION);
+    }
   }
 
-  private List<Integer> placesOfWanted(List<String> names) {
-    return wanted.stream().map(names.stream().map(ColumnNames::plain).toList()::indexOf).toList();
+  private List<Integer> placesOfWanted(CommentedHeader comment) {
+    List<String> names = comment.names().stream().map(ColumnNames::plain).toList();
+    return wanted.stream().map(names::indexOf).toList();
   }
 
   /** The header in the usual place. */
@@ -108,31 +122,15 @@ final class HeaderSearch {
       next = lines.tokenizeInto(fields);
       if (fields.count() == 0 || fields.isIndentedComment()) {
         String comment = new String(lines.text, lines.position, next - lines.position, UTF_8);
-        List<String> names = namesIn(comment, checks.dialect());
-        if (hasWantedNames(names)) {
-          commented.add(names);
+        CommentedHeader header = CommentedHeader.of(comment, checks.dialect());
+        if (hasWantedNames(header.names())) {
+          commented.add(header);
         }
       } else if (!fields.blankFrom(0) || checks.directive().schema().arity() == 0) {
         return fields.strings();
       }
     }
     return List.of();
-  }
-
-  /** numpy writes the header that it is given, which may have blanks where the rows have commas. */
-  static List<String> namesIn(String comment, TextDialect dialect) {
-    String names =
-        HeaderChecks.bareNames(
-                comment.replaceFirst("^\\s*+(?:" + Pattern.quote(dialect.comment()) + ")++", ""))
-            .strip();
-    boolean isDelimited = !dialect.delimiter().matches(" *") && names.contains(dialect.delimiter());
-    if (!isDelimited && PROSE.matcher(names).find()) {
-      return List.of();
-    }
-    return Arrays.stream(
-            names.split(isDelimited ? Pattern.quote(dialect.delimiter()) : "[,\\s]+", -1))
-        .map(name -> name.strip().replace("\"", ""))
-        .toList();
   }
 
   /** A title is text in the first cell alone. */

@@ -1,7 +1,5 @@
 package org.accrete.formats.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,27 +18,7 @@ import org.accrete.formats.common.FileTable;
 
 /** Works out a text file's layout from its first lines, for a user to check and then declare. */
 public final class TextInspection {
-  private static final int SAMPLED_BYTES = 1 << 20;
   private static final List<String> DELIMITERS = List.of("\t", ";", ",", "|", "");
-
-  /** The first lines, cut at one delimiter. */
-  private record Sample(
-      TextDialect dialect, List<List<String>> comments, List<List<String>> lines) {
-    /** Titles come first, so the last line is a row. */
-    int width() {
-      return lines.isEmpty() ? 0 : lines.getLast().size();
-    }
-
-    List<List<String>> belowTitles() {
-      return lines.stream()
-          .dropWhile(line -> width() > 1 && HeaderSearch.mayBeTitle(line))
-          .toList();
-    }
-
-    boolean isRegular() {
-      return width() > 1 && belowTitles().stream().allMatch(line -> line.size() == width());
-    }
-  }
 
   private TextInspection() {}
 
@@ -50,7 +28,9 @@ public final class TextInspection {
    */
   public static List<String> columnNames(Path path, TextDialect dialect) {
     List<String> first =
-        sample(TextFile.of(path), dialect, HeaderSearch.MOST_TITLES + 1).belowTitles().stream()
+        TextSample.of(TextFile.of(path), dialect, HeaderSearch.MOST_TITLES + 1)
+            .belowTitles()
+            .stream()
             .findFirst()
             .orElse(List.of());
     List<String> filled = first.reversed().stream().dropWhile(String::isEmpty).toList().reversed();
@@ -61,12 +41,11 @@ public final class TextInspection {
 
   public static FileTable table(Path path) {
     TextFile file = TextFile.of(path);
-    Sample sample =
+    TextSample sample =
         DELIMITERS.stream()
-            .flatMap(delimiter -> sampleIfSound(file, delimiter).stream())
-            .filter(Sample::isRegular)
+            .flatMap(delimiter -> sampleIfRegular(file, dialect(delimiter)).stream())
             .findFirst()
-            .orElseGet(() -> sample(file, dialect("\t")));
+            .orElseGet(() -> TextSample.withoutTrailingComments(file, dialect("\t")));
     List<List<String>> lines =
         sample.belowTitles().stream().filter(line -> line.size() == sample.width()).toList();
     if (lines.isEmpty()) {
@@ -77,20 +56,20 @@ public final class TextInspection {
         lines.getFirst().stream().noneMatch(HeaderChecks::isNumeric)
             && lines.stream().flatMap(List::stream).anyMatch(HeaderChecks::isNumeric);
     List<List<String>> rows = lines.subList(hasHeader ? 1 : 0, lines.size());
-    Optional<List<String>> names =
-        hasHeader
-            ? Optional.of(lines.getFirst())
-            : sample.comments().reversed().stream()
-                .filter(comment ->
-                    comment.size() == sample.width()
-                        && comment.stream().noneMatch(HeaderChecks::isNumeric))
-                .findFirst();
+    List<List<String>> headers = hasHeader ? lines.subList(0, 1) : sample.commentedHeaders();
+    Optional<List<String>> names = headers.stream().findFirst().filter(_ -> headers.size() == 1);
+    List<String> remarks = new ArrayList<>();
+    if (!hasHeader && !headers.isEmpty()) {
+      remarks.add(
+          names.isPresent()
+              ? "The names come from a comment. Check that it is the header."
+              : "Several comments could be the header, so the columns are numbered.");
+    }
     List<FileTable.Column> columns = new ArrayList<>();
     Map<String, String> options = options(sample.dialect(), names.isPresent());
-    if (!sample.comments().isEmpty()) {
+    if (!sample.comments().isEmpty() || sample.hasTrailingComments()) {
       options.put("comment", "#");
     }
-    List<String> incomplete = new ArrayList<>();
     for (int field = 0; field < sample.width(); field++) {
       int position = field;
       List<String> values = rows.stream().map(row -> row.get(position)).toList();
@@ -104,20 +83,27 @@ public final class TextInspection {
             new FileTable.Column(
                 name.isEmpty() ? "column" + field : name,
                 isFound ? name : Integer.toString(field),
-                type));
+                type,
+                values.stream().allMatch(value -> value.matches("(?i)true|false"))));
         if (type != Type.SYMBOL && values.stream().anyMatch(NumberSpellings::isMissing)) {
-          incomplete.add(
-              columns.getLast().name() + " has missing values. " + FileErrors.NAN_REMEDY);
+          remarks.add(columns.getLast().name() + " has missing values. " + FileErrors.NAN_REMEDY);
         }
       }
     }
-    return new FileTable("", columns, options, incomplete);
+    if (sample.hasTrailingComments()
+        && !sample.dialect().delimiter().isEmpty()
+        && typeOf(rows.stream().map(List::getLast).toList()) == Type.SYMBOL) {
+      remarks.add("A # within the last field begins no comment, since that field is a symbol.");
+    }
+    return new FileTable("", columns, options, remarks);
   }
 
   /** The same for a file of consistent-trees, which has a count of trees above its rows. */
   public static Optional<FileTable> trees(Path path) {
-    Sample sample = sample(TextFile.of(path), TextDialect.haloFinder());
-    List<String> names = sample.comments().stream().findFirst().orElse(List.of());
+    TextSample sample =
+        TextSample.of(TextFile.of(path), TextDialect.haloFinder(), Integer.MAX_VALUE);
+    List<String> names =
+        sample.comments().stream().map(CommentedHeader::names).findFirst().orElse(List.of());
     if (!names.containsAll(List.of("scale", "desc_id"))) {
       return Optional.empty();
     }
@@ -175,44 +161,19 @@ public final class TextInspection {
     return new TextDialect(delimiter, "#", false, !delimiter.equals("\t"), TextDialect.Header.NONE);
   }
 
-  /** Quotes that are sound under one delimiter are out of place under another. */
-  private static Optional<Sample> sampleIfSound(TextFile file, String delimiter) {
+  /**
+   * A # is taken for data if the rows are regular only so, unless the delimiter occurs nowhere but
+   * after one. Quotes that are sound under one delimiter are out of place under another.
+   */
+  private static Optional<TextSample> sampleIfRegular(TextFile file, TextDialect dialect) {
     try {
-      return Optional.of(sample(file, dialect(delimiter)));
+      TextSample cut = TextSample.withoutTrailingComments(file, dialect);
+      boolean mayBeData =
+          !cut.isRegular() && cut.lines().stream().skip(1).anyMatch(line -> line.size() > 1);
+      return Optional.of(mayBeData ? TextSample.of(file, dialect, Integer.MAX_VALUE) : cut)
+          .filter(TextSample::isRegular);
     } catch (InputError _) {
       return Optional.empty();
     }
-  }
-
-  private static Sample sample(TextFile file, TextDialect dialect) {
-    return sample(file, dialect, Integer.MAX_VALUE);
-  }
-
-  private static Sample sample(TextFile file, TextDialect dialect, int mostLines) {
-    return file.read(
-        file.firstLineOffset(),
-        lines -> {
-          Sample sample = new Sample(dialect, new ArrayList<>(), new ArrayList<>());
-          FieldTokenizer fields = new FieldTokenizer(dialect);
-          while (sample.lines().size() < mostLines
-              && lines.offset() < SAMPLED_BYTES
-              && lines.hasNext()) {
-            int next = lines.tokenizeInto(fields);
-            if (fields.count() > 0 && !fields.isIndentedComment()) {
-              if (!fields.blankFrom(0)) {
-                sample.lines().add(fields.strings());
-              }
-            } else if (sample.lines().isEmpty()) {
-              sample
-                  .comments()
-                  .add(
-                      HeaderSearch.namesIn(
-                          new String(lines.text, lines.position, next - lines.position, UTF_8),
-                          dialect));
-            }
-            lines.position = next;
-          }
-          return sample;
-        });
   }
 }

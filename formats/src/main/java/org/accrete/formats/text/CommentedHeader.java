@@ -1,0 +1,27 @@
+package org.accrete.formats.text;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * A comment, read as a list of names.
+ *
+ * @param isDelimited whether they are separated as the rows' fields are. numpy writes the header
+ *     that it is given, which may have blanks where the rows have commas, but so has any sentence.
+ */
+record CommentedHeader(List<String> names, boolean isDelimited) {
+  static CommentedHeader of(String comment, TextDialect dialect) {
+    String text =
+        HeaderChecks.bareNames(
+                comment.replaceFirst("^\\s*+(?:" + Pattern.quote(dialect.comment()) + ")++", ""))
+            .strip();
+    boolean rowsHaveBlanks = dialect.delimiter().matches(" *");
+    boolean hasDelimiter = !rowsHaveBlanks && text.contains(dialect.delimiter());
+    return new CommentedHeader(
+        Arrays.stream(text.split(hasDelimiter ? Pattern.quote(dialect.delimiter()) : "[,\\s]+", -1))
+            .map(name -> name.strip().replace("\"", ""))
+            .toList(),
+        rowsHaveBlanks || hasDelimiter);
+  }
+}
