@@ -15,6 +15,7 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryPool;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.usage.UsageMeter;
@@ -24,7 +25,6 @@ import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.ArrivalSpace;
 import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.memory.MemoryAdmission;
-import org.accrete.runtime.memory.SortMemory;
 import org.accrete.runtime.output.SealQueue;
 import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.port.ClusterOrders;
@@ -69,7 +69,7 @@ public final class Engine implements Network.Receiver {
   private final NodeId self;
   private final Scheduler scheduler;
   private final HeapBudget heapBudget;
-  private final Memory memory;
+  private final MemoryPool memory;
   private final ArrivalSpace arrivals;
   private final long mostEarlyBytes;
   private final List<Worker> workers = new ArrayList<>();
@@ -99,7 +99,7 @@ public final class Engine implements Network.Receiver {
       HeapBudget heapBudget,
       Scheduler scheduler,
       Network network,
-      Memory memory,
+      Memory offHeap,
       PartStorage parts,
       CheckpointStorage checkpoints,
       StageDecisions decisions,
@@ -107,7 +107,7 @@ public final class Engine implements Network.Receiver {
     this.self = self;
     this.scheduler = scheduler;
     this.heapBudget = heapBudget;
-    this.memory = memory;
+    memory = MemoryPool.of(offHeap);
     arrivals = new ArrivalSpace(memory, limits.heapBytes() / ARRIVALS_PER_HEAP);
     mostEarlyBytes = limits.heapBytes() / ARRIVALS_PER_HEAP;
     WorkerContext context =
@@ -120,7 +120,6 @@ public final class Engine implements Network.Receiver {
             memory,
             new MemoryAdmission(memory.pager()),
             new SealQueue(memory.pager()::capacityBytes),
-            new SortMemory(memory.pager(), limits.sortBufferBytes()),
             parts,
             checkpoints,
             meter);

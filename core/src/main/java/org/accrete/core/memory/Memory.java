@@ -27,6 +27,11 @@ public interface Memory {
   /** Gives back a block that {@link #allocate(long)} returned. It must not be used afterwards. */
   void free(MemoryBlock block);
 
+  /** An empty reservation, for a holder that can flush. Outside a pool it is never refused. */
+  default Reservation reserve() {
+    return Reservation.root(_ -> Long.MAX_VALUE, () -> Long.MAX_VALUE);
+  }
+
   default Pager pager() {
     return Pager.NONE;
   }

@@ -147,9 +147,8 @@ public final class OwnedPartition implements AutoCloseable {
         assignment.order,
         number,
         context.limits(),
-        context.sortMemory(),
         new RunContext(memory, assignment.symbols, limits),
-        new PartBuilder(new RunContext(context.memory(), assignment.symbols, limits)),
+        new PartBuilder(new RunContext(assignment.memory, assignment.symbols, limits)),
         new PartPublisher(
             context.parts(),
             context.scheduler()::compute,

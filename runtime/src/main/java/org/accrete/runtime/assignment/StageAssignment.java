@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
-import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryPool;
 import org.accrete.core.storage.Replicas;
 import org.accrete.runtime.exchange.ArrivalSpace;
 import org.accrete.runtime.exchange.FrameCodec;
@@ -36,6 +36,7 @@ public final class StageAssignment {
   public final ClusterOrders orders;
   public final StageOrder order;
   public final FragmentedPlan fragmentedPlan;
+  public final MemoryPool memory;
   public final HeapBudget.Account heap;
   public final SymbolDictionary symbols;
   public final List<Inbox> inboxes;
@@ -61,13 +62,14 @@ public final class StageAssignment {
       StageOrder order,
       List<Runnable> wakers,
       HeapBudget heapBudget,
-      Memory memory,
+      MemoryPool pool,
       ArrivalSpace arrivals,
       @Nullable StageAssignment before) {
     this.orders = orders;
     this.order = order;
     orders.members().forEach(member -> places.put(member, places.size()));
     fragmentedPlan = before == null ? new FragmentedPlan(order.plan()) : before.fragmentedPlan;
+    memory = before == null ? pool.ofAnalyst(order.analyst()).child() : before.memory;
     warm = before == null ? ConcurrentHashMap.newKeySet() : before.warm;
 
     stageSymbols =

@@ -8,7 +8,6 @@ import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.usage.UsageMeter;
 import org.accrete.runtime.memory.MemoryAdmission;
-import org.accrete.runtime.memory.SortMemory;
 import org.accrete.runtime.output.SealQueue;
 import org.accrete.runtime.port.RuntimeLimits;
 
@@ -22,7 +21,6 @@ public record WorkerContext(
     Memory memory,
     MemoryAdmission admission,
     SealQueue sealQueue,
-    SortMemory sortMemory,
     PartStorage parts,
     CheckpointStorage checkpoints,
     UsageMeter meter) {}

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.Pager;
+import org.accrete.core.memory.Reservation;
 
 /**
  * What one partition touches at random: the blocks of its stores, and the tables that it probes. It
@@ -58,6 +59,11 @@ public final class WorkingSet implements Memory {
     outside.remove(block);
     bytes -= block.size();
     memory.free(block);
+  }
+
+  @Override
+  public Reservation reserve() {
+    return memory.reserve();
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.accrete.runtime.output;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.accrete.core.memory.Reservation;
 import org.accrete.core.table.HashRange;
 import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RowMerge;
@@ -16,29 +17,33 @@ import org.accrete.core.table.TableImage;
  * which may spill, since they are only written and read in order.
  */
 final class ExternalSort implements AutoCloseable {
-  private static final int MEMORY_DIVISOR = 8;
-
   private final RunSchema schema;
   private final RunContext context;
   private final List<TableImage> runs = new ArrayList<>();
+  private final Reservation room;
   private RunSorter sorter;
 
   ExternalSort(RunSchema schema, RunContext context) {
     this.schema = schema;
     this.context = context;
+    room = context.memory().reserve();
     sorter = new RunSorter(schema, context);
   }
 
   /** The rows in order, for as long as this is open. */
   RowCursor of(RowCursor rows, RowMerge merge) {
-    long shareBytes = context.memory().pager().capacityBytes() / MEMORY_DIVISOR;
-    long runRows =
-        Math.max(
-            context.limits().batchRows(), shareBytes / Long.BYTES / Math.max(1, schema.width()));
-    for (rows.drainTo(sorter, runRows); sorter.size() == runRows; rows.drainTo(sorter, runRows)) {
-      runs.add(TableImage.ordered(sorter.sorted(merge), schema, context));
-      sorter.close();
-      sorter = new RunSorter(schema, context);
+    int step = context.limits().batchRows();
+    for (boolean more = true; more; ) {
+      long before = sorter.size();
+      rows.drainTo(sorter, step);
+      more = sorter.size() - before == step;
+      room.resize(sorter.bytes());
+      // However small the share is, the runs must be few enough to merge at once.
+      if (more && room.isOverShare() && sorter.size() > (long) step * runs.size()) {
+        runs.add(TableImage.ordered(sorter.sorted(merge), schema, context));
+        sorter.close();
+        sorter = new RunSorter(schema, context);
+      }
     }
     List<RowCursor> cursors = new ArrayList<>(List.of(sorter.sorted(RowMerge.ALL)));
     runs.forEach(run -> cursors.add(run.open(context.symbols()).cursor(HashRange.ALL)));
@@ -48,6 +53,7 @@ final class ExternalSort implements AutoCloseable {
   @Override
   public void close() {
     sorter.close();
+    room.close();
     runs.forEach(TableImage::close);
   }
 }

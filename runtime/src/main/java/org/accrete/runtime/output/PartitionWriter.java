@@ -16,7 +16,6 @@ import org.accrete.core.table.RunSchema;
 import org.accrete.core.table.RunSorter;
 import org.accrete.core.table.RunWriter;
 import org.accrete.core.table.TableFile;
-import org.accrete.runtime.memory.SortMemory;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageDecisions.WrittenTable;
 import org.accrete.runtime.port.StageOrder;
@@ -33,7 +32,6 @@ public final class PartitionWriter implements RunFlusher {
   private final StageOrder order;
   private final int partition;
   private final RuntimeLimits limits;
-  private final SortMemory sortMemory;
   private final RunContext context;
   private final PartBuilder builder;
   private final PartPublisher publisher;
@@ -42,14 +40,12 @@ public final class PartitionWriter implements RunFlusher {
       StageOrder order,
       int partition,
       RuntimeLimits limits,
-      SortMemory sortMemory,
       RunContext context,
       PartBuilder builder,
       PartPublisher publisher) {
     this.order = order;
     this.partition = partition;
     this.limits = limits;
-    this.sortMemory = sortMemory;
     this.context = context;
     this.builder = builder;
     this.publisher = publisher;
@@ -66,18 +62,16 @@ public final class PartitionWriter implements RunFlusher {
 
   @Override
   public RunSorter newBuffer(Store store) {
-    sortMemory.addBuffers(1);
     return new RunSorter(schemaOf(store), context);
   }
 
   @Override
   public long mostBufferBytes() {
-    return sortMemory.bytesPerBuffer();
+    return limits.sortBufferBytes();
   }
 
   @Override
   public CompletableFuture<StoredRun> flush(Store store, RunSorter buffer, int runNumber) {
-    sortMemory.addBuffers(-1);
     // A rebuild's table is committed, and takes no new parts. So runs go under the stage's own ids.
     return publisher
         .keepRun(
@@ -96,7 +90,6 @@ public final class PartitionWriter implements RunFlusher {
 
   @Override
   public void release(RunSorter buffer) {
-    sortMemory.addBuffers(-1);
     buffer.close();
   }
 
@@ -157,7 +150,6 @@ public final class PartitionWriter implements RunFlusher {
     }
     CompletableFuture<WrittenTable> table = new CompletableFuture<>();
     rows.compact((buffer, earlier) -> {
-      sortMemory.addBuffers(-1);
       CompletableFuture<PartPublisher.Upload> upload =
           earlier
               .thenCompose(runs -> publish(store, runs, Optional.of(buffer), List.of()))

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import org.accrete.core.memory.Reservation;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.table.HashRange;
 import org.accrete.core.table.Part;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * may be cut differently, but slices never overlap in part, so sealing can count each row once.
  *
  * <p>A slice begins as one position, and doubles while twice as much is within the {@link
- * SliceLimits}. Keys come in order of their hashes, so the first half foretells the second.
+ * SliceLimits}, and its memory can be reserved. Keys come in order of their hashes, so the first
+ * half foretells the second.
  *
  * <p>A slice outlasts an epoch, since it depends only on the table. What was sent of it is sent
  * again.
@@ -48,6 +50,7 @@ public final class SliceAggregator implements AutoCloseable {
 
   private final ScratchBuffers scratch;
   private final SliceLimits limits;
+  private final Reservation room;
   private final LongSupplier clock;
   private final ScanWindow window;
   private final List<OperatorChain> chains;
@@ -116,6 +119,7 @@ public final class SliceAggregator implements AutoCloseable {
 
     this.scratch = scratch;
     this.limits = limits;
+    room = scratch.memory.reserve();
     this.clock = clock;
     outgoing = new long[accumulation.store().types().size()][scratch.vectorRows()];
     window = new ScanWindow(accumulation.table(), accumulation.columnsRead(), scratch.vectorRows());
@@ -301,8 +305,8 @@ public final class SliceAggregator implements AutoCloseable {
         (double) (bytes - current.earlierBytes) / (current.positions - current.earlierPositions);
     double factor = 1 + (double) morePositions / current.positions;
     return current.positions + morePositions <= limits.rows()
-        && bytes + bytesPerPosition * morePositions <= limits.bytes()
-        && (double) (clock.getAsLong() - current.startNanos) * factor <= limits.nanos();
+        && (double) (clock.getAsLong() - current.startNanos) * factor <= limits.nanos()
+        && room.tryResize(bytes + (long) (bytesPerPosition * morePositions));
   }
 
   private int send(Progress current, Outbox outbox) {
@@ -338,6 +342,7 @@ public final class SliceAggregator implements AutoCloseable {
   public void close() {
     if (slice != null) {
       slice.aggregates.close();
+      room.close();
       slice = null;
     }
   }

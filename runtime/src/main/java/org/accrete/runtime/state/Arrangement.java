@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.FutureLists;
+import org.accrete.core.memory.Reservation;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.RunSorter;
@@ -33,6 +34,7 @@ public final class Arrangement implements StoreState, RowList {
   private final Store store;
   private final ScratchBuffers scratch;
   private final RunFlusher flusher;
+  private final Reservation room;
   private final List<CompletableFuture<StoredRun>> runs = new ArrayList<>();
   private @Nullable RunSorter buffer;
   private RowStore recent;
@@ -50,6 +52,7 @@ public final class Arrangement implements StoreState, RowList {
     this.store = store;
     this.scratch = scratch;
     this.flusher = flusher;
+    room = scratch.memory.reserve();
     recent = new RowStore(store.types(), Store.Merge.COLLECT, scratch);
   }
 
@@ -83,7 +86,8 @@ public final class Arrangement implements StoreState, RowList {
     for (; writtenRuns < runs.size() && runs.get(writtenRuns).isDone(); writtenRuns++) {
       writtenBytes += resultOf(runs.get(writtenRuns)).part().bytes();
     }
-    if (buffer == null || buffer.bytes() < flusher.mostBufferBytes()) {
+    room.resize(buffer == null ? 0 : buffer.bytes());
+    if (buffer == null || (room.bytes() < flusher.mostBufferBytes() && !room.isOverShare())) {
       return true;
     } else if (writtenRuns == runs.size()) {
       flush();
@@ -144,6 +148,7 @@ public final class Arrangement implements StoreState, RowList {
   private RunSorter takeBuffer() {
     RunSorter taken = openBuffer();
     buffer = null;
+    room.close();
     overflowed = false;
     forgetRecent();
     return taken;
@@ -245,6 +250,7 @@ public final class Arrangement implements StoreState, RowList {
   public void close() {
     recent.close();
     Optional.ofNullable(buffer).ifPresent(flusher::release);
+    room.close();
     buffer = null;
   }
 }

@@ -12,7 +12,7 @@ public interface RunFlusher {
   /** Its memory is never paged, since another thread will sort it. */
   RunSorter newBuffer(Store store);
 
-  /** The size at which a buffer should now be flushed. */
+  /** The size at which a buffer is flushed, however much memory is free. */
   long mostBufferBytes();
 
   /** Sorts and writes the buffer on another thread, and then releases it. */

@@ -55,7 +55,6 @@ final class SliceAggregators implements AutoCloseable {
   }
 
   private SliceAggregator open(Accumulation accumulation, StageAssignment assignment) {
-    int sharers = context.workers() * assignment.fragmentedPlan.accumulations().size();
     SliceAggregator aggregator =
         new SliceAggregator(
             accumulation,
@@ -71,7 +70,7 @@ final class SliceAggregators implements AutoCloseable {
                     this::chargeHeap,
                     window),
             scratch,
-            SliceLimits.of(context.limits(), scratch.memory, sharers),
+            SliceLimits.of(context.limits()),
             context.scheduler()::nanos);
     chargeHeap(aggregator.heapBytes());
     return aggregator;

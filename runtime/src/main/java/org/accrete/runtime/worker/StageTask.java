@@ -7,12 +7,12 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.MemoryPool;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkCounters;
 import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.SharedCredit;
-import org.accrete.runtime.memory.MemoryAccount;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.port.StageProgress.Phase;
@@ -36,7 +36,7 @@ final class StageTask implements AutoCloseable {
 
   private final WorkerContext context;
   private final int worker;
-  private final MemoryAccount memory;
+  private final MemoryPool memory;
   private final ScratchBuffers scratch;
   private final WorkCounters counters;
   private final ByteSink buffer;
@@ -70,7 +70,7 @@ final class StageTask implements AutoCloseable {
     this.buffer = buffer;
     startedNanos = context.scheduler().nanos();
     assigned = assignment.partitionsOf(worker);
-    memory = new MemoryAccount(context.memory());
+    memory = assignment.memory.child();
     scratch = new ScratchBuffers(memory, assignment.symbols, context.limits().vectorRows());
     counters =
         new WorkCounters(assignment.order.plan().pipelines().size(), context.scheduler()::nanos);

@@ -15,10 +15,10 @@ import java.util.stream.IntStream;
 import org.accrete.core.columns.RunLengthCodec;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.core.memory.MemoryPool;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Store;
-import org.accrete.runtime.memory.MemoryAccount;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.junit.jupiter.api.Test;
@@ -43,7 +43,7 @@ class LargeClusterHeapTest {
   /** Each sender stays within its credit until its first vector has gone. */
   @Test
   void rowsThatAllNodesSendToOneWaitOffItsHeap() {
-    MemoryAccount memory = new MemoryAccount(new NativeMemory());
+    MemoryPool memory = MemoryPool.of(new NativeMemory());
     ArrivalSpace space = new ArrivalSpace(memory, HEAP_BYTES / 8);
     Inbox inbox = new Inbox(CHANNELS, space, () -> {});
     long before = heapInUse();

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import java.lang.reflect.Proxy;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryBlock;
+import org.accrete.core.memory.MemoryPool;
 import org.accrete.core.memory.Pager;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,6 @@ class PagerDelegationTest {
             return pager;
           }
         };
-    assertSame(pager, new WorkingSet(new MemoryAccount(node)).pager());
+    assertSame(pager, new WorkingSet(MemoryPool.of(node).child()).pager());
   }
 }

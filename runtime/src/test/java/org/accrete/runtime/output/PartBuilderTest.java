@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.core.memory.MemoryPool;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Route;
@@ -17,13 +18,12 @@ import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.query.Cancellation;
 import org.accrete.core.table.RunContext;
-import org.accrete.runtime.memory.MemoryAccount;
 import org.junit.jupiter.api.Test;
 
 class PartBuilderTest {
   private static final int ROWS = 100_000;
 
-  private final MemoryAccount memory = new MemoryAccount(new NativeMemory());
+  private final MemoryPool memory = MemoryPool.of(new NativeMemory());
 
   @Test
   void anIntermediateTableHasTheSameBytesWhateverOrderItsRowsCameIn() {

@@ -22,6 +22,7 @@ import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.core.memory.MemoryPool;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
@@ -32,7 +33,6 @@ import org.accrete.core.table.RunLimits;
 import org.accrete.core.table.RunSchema;
 import org.accrete.core.table.RunSorter;
 import org.accrete.core.table.TableImage;
-import org.accrete.runtime.memory.MemoryAccount;
 import org.junit.jupiter.api.Test;
 
 /** A row is a key and its own number. */
@@ -51,7 +51,7 @@ final class ArrangementTest implements RunFlusher {
           List.of(),
           Optional.of(new Seal("rows", SCHEMA.key(), new Seal.Temporary(), Optional.empty())));
 
-  private final MemoryAccount memory = new MemoryAccount(new NativeMemory());
+  private final MemoryPool memory = MemoryPool.of(new NativeMemory());
   private final SymbolDictionary symbols = new SymbolDictionary();
   private final RunContext context =
       new RunContext(memory, symbols, RunLimits.forVectorsOf(VECTOR));

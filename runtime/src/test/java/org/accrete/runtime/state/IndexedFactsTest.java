@@ -14,6 +14,7 @@ import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryPool;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.KeyedProbe;
@@ -28,7 +29,6 @@ import org.accrete.core.table.RunSchema;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.table.TableImage;
-import org.accrete.runtime.memory.MemoryAccount;
 import org.accrete.runtime.port.Rewind;
 import org.junit.jupiter.api.Test;
 
@@ -95,7 +95,7 @@ class IndexedFactsTest {
 
   @Test
   void aFewFactsTakeNoMemoryForTheOtherKeysEvenWhenCheckpointed() {
-    MemoryAccount memory = new MemoryAccount(new NativeMemory());
+    MemoryPool memory = MemoryPool.of(new NativeMemory());
     StoreState store = store(memory, Optional.of(index()));
     mergeSome(store, 2, 1_000);
     fireAll(store, 1);
@@ -178,7 +178,7 @@ class IndexedFactsTest {
   }
 
   private long bytesForEveryKey(Optional<IndexKeys> index) {
-    MemoryAccount memory = new MemoryAccount(new NativeMemory());
+    MemoryPool memory = MemoryPool.of(new NativeMemory());
     StoreState store = store(memory, index);
     for (int key = 0; key < INDEXED * INDEXED; key++) {
       store.merge(new long[][] {{key / INDEXED}, {2L * (key % INDEXED)}, {key}}, 1);
