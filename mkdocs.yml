@@ -22,6 +22,7 @@ nav:
   - Guides:
       - docs/install.md
       - docs/simulations.md
+      - docs/refresh.md
       - docs/library.md
       - docs/python.md
       - docs/fast-rules.md

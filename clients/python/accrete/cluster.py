@@ -10,7 +10,7 @@ import uuid
 import warnings
 from pathlib import Path
 
-from . import backups, blocks, command, programs, whereabouts
+from . import backups, blocks, command, programs, refreshes, whereabouts
 from .connection import Connection, change, path
 from .errors import Forbidden, InputError, NotFound
 from .loading import Loader
@@ -93,6 +93,18 @@ class Cluster:
             raise InputError("drop needs a name. To drop a whole data set, leave `relation` out.")
         steps = ["datasets", dataset] + ([] if relation is None else ["relations", relation])
         self._connection.call("DELETE", change(*steps, if_match=self._version(dataset)))
+
+    def refresh(self, dataset: str, *, progress: "bool | None" = None) -> dict:
+        """Brings a data set's stale relations up to date, all at once, or raises `QueryFailed`.
+
+        Returns a dict with `refreshed`, `skipped` and the statuses of its `queries`.
+        """
+        return refreshes.run(self._connection, dataset, progress)
+
+    def explain_refresh(self, dataset: str) -> str:
+        """What a refresh would continue, what it would compute whole, and why."""
+        target = path("datasets", dataset, "refresh")
+        return self._connection.json("GET", target, costly=True)["plan"]
 
     def preview(self, dataset, relation, rows=20):
         """A frame with some rows of a stored relation. No query is run."""

@@ -405,6 +405,40 @@ paths:
       summary: Forget an ended query and its result (its owner or the operator)
       parameters: *change
       responses: *done
+  /api/v1/datasets/{dataset}/refresh:
+    parameters: [{name: dataset, in: path, required: true, schema: *string}]
+    post:
+      summary: Begin to bring a data set's stale relations up to date (its owner or the operator)
+      parameters: *change
+      responses: &refresh
+        "200":
+          description: The refresh. Unless it is complete, it has changed nothing.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  id: *string
+                  dataset: *string
+                  state: {enum: [queued, running, complete, failed, cancelled]}
+                  reason: {type: [string, "null"]}
+                  queries: {type: array, items: {$ref: "#/components/schemas/QueryStatus"}}
+                  refreshed: {type: array, items: *string}
+                  skipped: {type: array, items: *string, description: The stale relations that it left as they were}
+                  notes: {type: array, items: *string}
+        default: *problem
+    get:
+      summary: What a refresh would continue, what it would compute whole, and why
+      responses:
+        "200": {description: The plan, content: {application/json: {schema: {type: object, properties: {plan: *string}}}}}
+        default: *problem
+  /api/v1/refreshes/{refresh}:
+    parameters: [{name: refresh, in: path, required: true, schema: *string}]
+    get:
+      summary: A refresh's status, until 30 minutes after its end
+      parameters:
+        - {name: wait, in: query, description: "Seconds to wait for it to end, 60 at most", schema: *number}
+      responses: *refresh
   /api/v1/queries/{query}/cancel:
     parameters: [*query]
     post:

@@ -18,6 +18,7 @@ import org.accrete.cli.command.data.DropCommand;
 import org.accrete.cli.command.data.GenerateCommand;
 import org.accrete.cli.command.data.InspectCommand;
 import org.accrete.cli.command.data.LoadCommand;
+import org.accrete.cli.command.data.RefreshCommand;
 import org.accrete.cli.command.data.RestoreCommand;
 import org.accrete.cli.command.data.ViewsCommand;
 import org.accrete.cli.command.query.CancelCommand;
@@ -56,6 +57,7 @@ final class Commands {
           BackupCommand.class,
           RestoreCommand.class,
           DropCommand.class,
+          RefreshCommand.class,
           ViewsCommand.class,
           QueryCommand.class,
           ShellCommand.class,

@@ -18,6 +18,7 @@ import org.accrete.client.api.QueryLimits;
 import org.accrete.client.api.QueryProfile;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
+import org.accrete.client.api.RefreshStatus;
 import org.accrete.client.api.SignInLink;
 import org.accrete.client.api.SnapshotInfo;
 import org.accrete.client.api.VersionInfo;
@@ -168,6 +169,35 @@ public final class Client {
     return connection
         .call(ApiRequest.post("explain", submission).asCostly(), QuerySubmission.Explanation.class)
         .plan();
+  }
+
+  /**
+   * Brings the data set's stale relations up to date, all at once or not at all. Returns when that
+   * has ended, and until then shows the watcher how it is doing.
+   */
+  public RefreshStatus refresh(String dataset, Consumer<RefreshStatus> watcher) {
+    connection.discoverNodes();
+    RefreshStatus status =
+        connection.call(ApiRequest.post(refreshPath(dataset)).withNewId(), RefreshStatus.class);
+    ApiRequest poll =
+        ApiRequest.get("refreshes/" + status.id() + "?wait=" + LONGEST_POLL.toMillis() / 1000.0)
+            .heldFor(LONGEST_POLL);
+    while (!status.state().ended()) {
+      watcher.accept(status);
+      status = connection.call(poll, RefreshStatus.class);
+    }
+    return status;
+  }
+
+  /** What a refresh would continue, and what it would compute whole. */
+  public String explainRefresh(String dataset) {
+    return connection
+        .call(ApiRequest.get(refreshPath(dataset)).asCostly(), QuerySubmission.Explanation.class)
+        .plan();
+  }
+
+  private static String refreshPath(String dataset) {
+    return "datasets/" + escape(dataset) + "/refresh";
   }
 
   /** Newest first. */

@@ -7,11 +7,17 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.context.StoredNames;
+import org.accrete.compiler.planner.incremental.SavedChange;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.plan.Table;
 
 /**
@@ -35,15 +41,29 @@ public final class ClusteringPlanner {
   /** {@code keys} gives the position of each stored relation's key. */
   public static NextAction next(Map<String, Integer> keys, PlanningContext context) {
     Map<String, Index> indexes = new TreeMap<>();
-    keys.forEach((relation, key) ->
-        indexes.put(
-            relation,
-            indexOf(
-                relation,
-                Objects.requireNonNull(context.stored().get(relation)),
-                context.stored().getOrDefault(restOf(relation), List.of()),
-                key,
-                context)));
+    for (Map.Entry<String, Integer> each : keys.entrySet()) {
+      String relation = each.getKey();
+      List<Table> rows = Objects.requireNonNull(context.stored().get(relation));
+      List<Table> removed =
+          context.stored().getOrDefault(StoredNames.removed(relation, 0), List.of());
+      if (!removed.isEmpty()) {
+        Worklist worklist = new Worklist(context);
+        String live = defineDifference(relation, rows, removed, worklist);
+        if (worklist.need(live).isEmpty()) {
+          StageBuilder stage = worklist.stage();
+          return new NextAction.Run(stage.plan(), stage.state(), List.of(), List.of());
+        }
+        rows = List.of(context.table(live));
+      }
+      indexes.put(
+          relation,
+          indexOf(
+              relation,
+              rows,
+              context.stored().getOrDefault(restOf(relation), List.of()),
+              each.getValue(),
+              context));
+    }
     return build(indexes, Map.of(), context);
   }
 
@@ -52,7 +72,7 @@ public final class ClusteringPlanner {
    * since queries copy it to every partition anyway.
    */
   public static NextAction beforeSaving(NextAction next, PlanningContext context) {
-    if (!(next instanceof NextAction.Done(Map<String, Table> answers))) {
+    if (!(next instanceof NextAction.Done(Map<String, Table> answers, _))) {
       return next;
     }
     Map<String, Index> indexes = new TreeMap<>();
@@ -65,7 +85,27 @@ public final class ClusteringPlanner {
         }
       }
     });
-    return build(indexes, answers, context);
+    NextAction built = build(indexes, answers, context);
+    return built instanceof NextAction.Done(Map<String, Table> tables, _)
+        ? new NextAction.Done(
+            tables,
+            context.saving().orElseThrow().outputs().stream()
+                .map(name ->
+                    SavedChange.whole(
+                        name, true, Optional.empty(), Objects.requireNonNull(tables.get(name))))
+                .toList())
+        : built;
+  }
+
+  private static String defineDifference(
+      String relation, List<Table> rows, List<Table> removed, Worklist worklist) {
+    RelationStats all = statsOf("segments of " + relation, rows, worklist.context());
+    RelationStats dead = statsOf("tombstones of " + relation, removed, worklist.context());
+    worklist.give(all);
+    worklist.give(dead);
+    Clause live =
+        Clause.difference("rows of " + relation, all.name(), List.of(dead.name()), all.types());
+    return worklist.define(Definition.of(Merge.SET, List.of(live)).stored());
   }
 
   private static NextAction build(

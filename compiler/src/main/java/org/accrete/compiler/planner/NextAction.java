@@ -2,6 +2,8 @@ package org.accrete.compiler.planner;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.accrete.compiler.planner.incremental.SavedChange;
 import org.accrete.compiler.planner.stage.StateEstimate;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
@@ -24,8 +26,19 @@ public sealed interface NextAction {
    *
    * @param answers by output or counted relation, a table of this query's own that holds each row
    *     exactly once, with columns in the order declared
+   * @param changes what to store, if the query saves its outputs. A refresh has only these.
    */
-  record Done(Map<String, Table> answers) implements NextAction {}
+  record Done(Map<String, Table> answers, List<SavedChange> changes) implements NextAction {
+    public Done(Map<String, Table> answers) {
+      this(answers, List.of());
+    }
+
+    /** Those that must be safe before the query is called complete. */
+    public List<Table> tables() {
+      return Stream.concat(answers.values().stream(), changes.stream().flatMap(SavedChange::tables))
+          .toList();
+    }
+  }
 
   /** A rule could not be computed on final values. */
   record Fail(String reason) implements NextAction {}

@@ -86,7 +86,8 @@ final class QueryExplainer {
         real.hubs(),
         real.observedRows(),
         real.mostDerivedRows(),
-        real.thresholds());
+        real.thresholds(),
+        real.saving());
   }
 
   private void seal(StageBuilder stage) {

@@ -132,6 +132,15 @@ public interface ClusterService {
   /** The plan as text, given the data set's statistics and the indexes kept so far. */
   CompletableFuture<String> explain(Caller caller, QueryRequest request);
 
+  /** Begins to bring the data set's stale relations up to date. */
+  CompletableFuture<RefreshReport> refresh(Caller caller, String requestId, String dataset);
+
+  /** Completes when the refresh has ended, or the time has passed. */
+  CompletableFuture<RefreshReport> awaitRefresh(long id, Duration timeout);
+
+  /** How one of the data set's recipes would be run again. */
+  CompletableFuture<String> explainRefresh(Caller caller, String dataset, long recipe);
+
   CompletableFuture<QueryReport> status(long query);
 
   /** Answers as soon as the query has ended, or else after {@code timeout} (a minute at most). */

@@ -20,15 +20,17 @@ public record QueryResult(
    * One output relation, with no parts if it has no rows yet.
    *
    * @param slice if present, it has all the rows, and there are no parts
+   * @param removed tombstones, each of which cancels a row of a part of the same partition
    */
   public record Relation(
       RelationSchema schema,
       long rows,
       long digest,
       List<Part> parts,
-      Optional<AnswerFile.Slice> slice) {
+      Optional<AnswerFile.Slice> slice,
+      List<Part> removed) {
     public Relation(RelationSchema schema, long rows, long digest, List<Part> parts) {
-      this(schema, rows, digest, parts, Optional.empty());
+      this(schema, rows, digest, parts, Optional.empty(), List.of());
     }
   }
 }

@@ -10,4 +10,9 @@ import java.util.List;
  *     since
  * @param bytes about what its recipe takes
  */
-public record Save(long version, List<String> relations, List<String> outdatedInputs, long bytes) {}
+public record Save(
+    long version,
+    List<String> relations,
+    List<String> outdatedInputs,
+    long bytes,
+    boolean isStale) {}

@@ -23,6 +23,7 @@ import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RecipeEntry;
+import org.accrete.control.state.RefreshEntry;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
@@ -92,6 +93,10 @@ public final class CatalogueGc {
                 && !receipt.isKeptForGood()
                 && !isOfKeptQuery(receipt));
     removeIf(TablePin.class, pin -> now > pin.untilMillis());
+    removeIf(
+        RefreshEntry.class,
+        refresh ->
+            refresh.state().ended() && now - refresh.endedAtMillis() > RequestReceipt.KEPT_MILLIS);
     Set<Long> programs = new HashSet<>();
     state
         .all(QueryOutcome.class)
@@ -202,6 +207,7 @@ public final class CatalogueGc {
   private Set<Long> referencedTables() {
     Set<Long> tables = new HashSet<>();
     state.all(DatasetEntry.class).forEach(dataset -> tables.addAll(dataset.tables()));
+    state.all(RefreshEntry.class).forEach(refresh -> tables.addAll(refresh.tables()));
     Set<Long> relations = tables.stream().map(state::sourceOf).collect(Collectors.toSet());
     state.all(TablePin.class).stream()
         .flatMap(pin -> pin.tables().stream())

@@ -10,9 +10,19 @@ public interface ClusteringQueries {
    * Some tables that are to become one segment of a relation.
    *
    * @param rest the relation's other segments
+   * @param removed the tombstones of those tables
    * @param key the column that its owner chose
    */
-  record Job(String relation, List<Long> tables, List<Long> rest, Optional<Integer> key) {}
+  record Job(
+      String relation,
+      List<Long> tables,
+      List<Long> rest,
+      List<Long> removed,
+      Optional<Integer> key) {
+    public Job(String relation, List<Long> tables, List<Long> rest, Optional<Integer> key) {
+      this(relation, tables, rest, List.of(), key);
+    }
+  }
 
   /** Returns the query's id. Its answers will have the names of the relations. */
   long startClustering(Caller owner, String title, List<Job> jobs);

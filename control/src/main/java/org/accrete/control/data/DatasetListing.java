@@ -15,6 +15,7 @@ import org.accrete.control.message.Page;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.RecipeEntry;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Part;
@@ -76,9 +77,11 @@ record DatasetListing(Catalogue state, Staleness staleness, Set<Long> lostTables
         different.putIfAbsent(
             List.of(table.statistics().rows(), table.statistics().digest()), table.id()));
     List<Long> counted = List.copyOf(different.values());
-    long rows = total(counted, Part::rows);
+    long rows = total(counted, Part::rows) - total(stored.removed(), Part::rows);
     boolean exact =
-        rows <= 1 || (tables.size() == 1 && !(tables.getFirst().route() instanceof Route.Anywhere));
+        rows <= 1
+            || isAsDerived(stored)
+            || (tables.size() == 1 && !(tables.getFirst().route() instanceof Route.Anywhere));
     boolean isSmall =
         rows * stored.schema().arity() <= MOST_COUNTED_VALUES
             && total(counted, Part::bytes) <= MOST_COUNTED_VALUES * Long.BYTES;
@@ -87,8 +90,8 @@ record DatasetListing(Catalogue state, Staleness staleness, Set<Long> lostTables
         rows,
         exact,
         stored.loadedRows(),
-        total(stored.tables(), Part::bytes),
-        exact || !isSmall
+        total(stored.allTables(), Part::bytes),
+        exact || !isSmall || !stored.removed().isEmpty()
             ? List.of()
             : counted.stream().flatMap(table -> state.parts(table).stream()).toList(),
         new DatasetStatus.Provenance(
@@ -96,8 +99,17 @@ record DatasetListing(Catalogue state, Staleness staleness, Set<Long> lostTables
             stored.version(),
             state.recipe(stored.created()).isPresent(),
             staleness.reason(dataset, stored.name()),
-            !Collections.disjoint(lostTables, stored.tables())),
+            !Collections.disjoint(lostTables, stored.allTables())),
         layout(stored, tables));
+  }
+
+  /** A refresh adds no row that the relation has. */
+  private boolean isAsDerived(DatasetEntry.StoredRelation stored) {
+    return stored.version() == stored.created()
+        && state
+            .find(RecipeEntry.class, stored.created())
+            .filter(entry -> entry.baseline().relations().containsValue(stored.name()))
+            .isPresent();
   }
 
   private static DatasetStatus.Layout layout(

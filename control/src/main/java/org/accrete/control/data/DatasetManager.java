@@ -1,6 +1,7 @@
 package org.accrete.control.data;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -90,6 +91,11 @@ public final class DatasetManager {
     return state.find(DatasetEntry.class, name).orElseThrow(() -> unknown(name));
   }
 
+  /** Whether each of its parts was on a live node when the nodes last reported. */
+  public boolean isAvailable(DatasetEntry.StoredRelation relation) {
+    return Collections.disjoint(replicaTracker.lastReportedUnavailable(), relation.allTables());
+  }
+
   /** Refuses unless the caller could add these relations, or append to them. */
   public void checkAddition(
       Caller caller, String name, List<RelationSchema> relations, boolean append) {
@@ -110,6 +116,11 @@ public final class DatasetManager {
         throw Refusal.badRequest(
             "data set %s already has %s; append to it (--append), or drop it first (accrete drop %1$s --relation %2$s)"
                 .formatted(name, schema.relation()));
+      }
+      if (stored.filter(relation -> !relation.removed().isEmpty()).isPresent()) {
+        throw Refusal.badRequest(
+            "a refresh has taken rows out of %s in data set %s, so nothing can be appended to it; load the rows under another name, or save it again with --replace first"
+                .formatted(schema.relation(), name));
       }
       stored.ifPresent(relation -> checkSchema(name, relation.schema(), schema));
     }
@@ -280,7 +291,10 @@ public final class DatasetManager {
             + name);
     staleness()
         .beforeDrop(name, relation)
-        .forEach(recipe -> workingState.put(new RecipeEntry(recipe)));
+        .forEach(recipe ->
+            workingState.put(
+                new RecipeEntry(
+                    recipe, state.get(RecipeEntry.class, recipe.version()).baseline())));
     long version = workingState.issueVersion();
     if (relation.isPresent() && dataset.relations().size() > 1) {
       state.cachedFrom(stored(dataset, relation.get()).tables()).forEach(workingState::remove);

@@ -50,7 +50,8 @@ record OlderFormats(WorkingState workingState, Catalogue state) {
         relation.version(),
         tables.stream().mapToLong(table -> table.statistics().rows()).sum(),
         wasChosen ? Optional.of(first.key().getFirst()) : Optional.empty(),
-        wasComputed);
+        wasComputed,
+        List.of());
   }
 
   /**

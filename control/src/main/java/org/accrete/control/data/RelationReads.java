@@ -56,14 +56,18 @@ public final class RelationReads {
         numbering
             .flatMap(earlier -> state.find(TablePin.class, prefix + earlier))
             .map(TablePin::tables)
-            .orElse(stored.tables());
+            .orElse(stored.allTables());
     long name = tables.stream().reduce(Hashing.SEED, Hashing::extend);
-    if (!tables.equals(stored.tables()) || !RewritePolicy.isFinal(stored, state)) {
+    if (!tables.equals(stored.allTables()) || !RewritePolicy.isFinal(stored, state)) {
       renew(prefix + Digest.format(name), tables);
     }
-    List<Part> parts = partsOf(tables);
-    return new QueryResult.Relation(
-        stored.schema(), parts.stream().mapToLong(Part::rows).sum(), name, parts);
+    long source = state.sourceOf(tables.getFirst());
+    List<Long> segments = tables.stream().filter(table -> state.sourceOf(table) == source).toList();
+    List<Part> parts = partsOf(segments);
+    List<Part> removed = partsOf(tables.subList(segments.size(), tables.size()));
+    long rows =
+        parts.stream().mapToLong(Part::rows).sum() - removed.stream().mapToLong(Part::rows).sum();
+    return new QueryResult.Relation(stored.schema(), rows, name, parts, Optional.empty(), removed);
   }
 
   /** Pins the data set as it is now. Returns the key of each relation for which one was chosen. */

@@ -20,6 +20,8 @@ final class RenewalAdvice {
   private final Set<Long> visited = new HashSet<>();
   private final Set<String> remarks = new LinkedHashSet<>();
   private final List<String> commands = new ArrayList<>();
+  private final List<String> refreshes = new ArrayList<>();
+  private final Set<String> placeholders = new LinkedHashSet<>();
 
   private RenewalAdvice(Staleness staleness) {
     this.staleness = staleness;
@@ -29,6 +31,12 @@ final class RenewalAdvice {
     RenewalAdvice advice = new RenewalAdvice(staleness);
     stale.forEach(advice::renew);
     List<String> lines = new ArrayList<>(advice.remarks);
+    if (lines.isEmpty() && !advice.refreshes.isEmpty()) {
+      lines.add(
+          "`%s` computes only what has changed. The commands below start afresh."
+              .formatted(String.join(" && ", advice.refreshes)));
+    }
+    lines.addAll(advice.placeholders);
     if (!advice.commands.isEmpty()) {
       lines.add("To renew what is stale, run:");
       advice.commands.forEach(command -> lines.add("  " + command));
@@ -68,7 +76,17 @@ final class RenewalAdvice {
     } else {
       recipe.inputs().forEach(this::renew);
       commands.add(command(relation, recipe));
+      String refresh = "accrete refresh " + relation.dataset();
+      if (refreshes.isEmpty() || !refreshes.getLast().equals(refresh)) {
+        refreshes.add(refresh);
+      }
     }
+  }
+
+  static boolean canRunAgain(String dataset, Recipe recipe) {
+    return !recipe.request().program().isEmpty()
+        && !needsFormerName(dataset, recipe)
+        && recipe.superseded().isEmpty();
   }
 
   /**
@@ -111,7 +129,7 @@ final class RenewalAdvice {
       given.facts().forEach(fact -> words.addAll(List.of("--fact", fact)));
     } else {
       words.addAll(List.of("-F", "FOLDER"));
-      remarks.add(
+      placeholders.add(
           "FOLDER stands for the rows of %s that came with the query."
               .formatted(String.join(", ", given.factRows().keySet())));
     }
@@ -129,7 +147,7 @@ final class RenewalAdvice {
     } else if (!given.source().isEmpty()) {
       return List.of("-e", given.source());
     }
-    remarks.add(
+    placeholders.add(
         "PROGRAM stands for the one at /api/v1/datasets/%s/relations/%s/recipe."
             .formatted(relation.dataset(), relation.relation()));
     return List.of("PROGRAM");

@@ -88,7 +88,7 @@ public final class ReplicationPolicy {
     return state.all(DatasetEntry.class).stream()
         .flatMap(dataset ->
             dataset.relations().stream()
-                .filter(stored -> !Collections.disjoint(lost, stored.tables()))
+                .filter(stored -> !Collections.disjoint(lost, stored.allTables()))
                 .map(stored -> new ClusterReport.LostRelation(dataset.name(), stored.name())))
         .toList();
   }

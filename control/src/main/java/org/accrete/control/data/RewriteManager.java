@@ -1,12 +1,12 @@
 package org.accrete.control.data;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.api.Caller;
 import org.accrete.control.leadership.DeferredReply;
@@ -108,13 +108,15 @@ public final class RewriteManager {
       mergingTables.keySet().removeIf(id -> state.find(Rewrite.class, id).isEmpty());
       Map<Long, Watch> earlier = watches;
       watches = new HashMap<>();
+      SegmentBoundaries boundaries = new SegmentBoundaries(state);
       for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
-        for (DatasetEntry.StoredRelation relation : dataset.relations()) {
+        for (DatasetEntry.StoredRelation relation : dataset.allRelations()) {
           if (!RewritePolicy.isFinal(relation, state)) {
             long id = state.sourceOf(relation.tables().getFirst());
             consider(
                 dataset,
                 relation,
+                boundaries,
                 watches.computeIfAbsent(id, _ -> earlier.getOrDefault(id, new Watch())));
           }
         }
@@ -124,7 +126,11 @@ public final class RewriteManager {
     }
   }
 
-  private void consider(DatasetEntry dataset, DatasetEntry.StoredRelation relation, Watch watch) {
+  private void consider(
+      DatasetEntry dataset,
+      DatasetEntry.StoredRelation relation,
+      SegmentBoundaries boundaries,
+      Watch watch) {
     long now = workingState.millis();
     if (watch.version != relation.version()) {
       watch.version = relation.version();
@@ -136,7 +142,8 @@ public final class RewriteManager {
     List<Table> misfits = policy.toCluster(relation);
     boolean isMerge = misfits.isEmpty();
     List<Long> segments =
-        Table.segmentsOf(isMerge ? policy.toMerge(relation, now - watch.changedAtMillis) : misfits);
+        Table.segmentsOf(
+            isMerge ? policy.toMerge(relation, boundaries, now - watch.changedAtMillis) : misfits);
     if (!segments.isEmpty() && mayStart(segments)) {
       long query = isMerge ? 0 : cluster(dataset, relation, segments);
       Rewrite rewrite =
@@ -155,7 +162,13 @@ public final class RewriteManager {
     return clusterings.start(
         new Caller(dataset.owner(), false),
         "conversion of " + dataset.name(),
-        List.of(new ClusteringQueries.Job(relation.name(), segments, rest, relation.clusterBy())));
+        List.of(
+            new ClusteringQueries.Job(
+                relation.name(),
+                segments.stream().filter(relation.tables()::contains).toList(),
+                rest,
+                relation.removed(),
+                relation.clusterBy())));
   }
 
   /** Large rewrites take turns, and all of them wait for repair and leave half of the free disk. */
@@ -197,8 +210,8 @@ public final class RewriteManager {
     Optional<DatasetEntry> dataset = state.find(DatasetEntry.class, rewrite.dataset());
     Optional<DatasetEntry.StoredRelation> relation =
         dataset
-            .flatMap(found -> found.find(rewrite.relation()))
-            .filter(found -> found.tables().containsAll(rewrite.segments()));
+            .flatMap(found -> found.findAmongAll(rewrite.relation()))
+            .filter(found -> stillApplies(rewrite, found));
     Optional<Long> result =
         rewrite.isMerge()
             ? Optional.of(rewrite.id()).filter(state::hasTable)
@@ -212,6 +225,14 @@ public final class RewriteManager {
     } else if (failure.isPresent()) {
       giveUp(rewrite, failure.get());
     }
+  }
+
+  /** Tombstones must lie as their rows do, so a change of layout applies all of them. */
+  private static boolean stillApplies(Rewrite rewrite, DatasetEntry.StoredRelation relation) {
+    return relation.allTables().containsAll(rewrite.segments())
+        && (rewrite.isMerge()
+            || relation.removed().isEmpty()
+            || rewrite.segments().containsAll(relation.allTables()));
   }
 
   private Optional<String> failureOf(Rewrite rewrite, Optional<Long> result) {
@@ -239,12 +260,23 @@ public final class RewriteManager {
             .span()
             .orElseThrow()
             .through(state.table(old.getLast()).span().orElseThrow());
-    List<Long> tables = new ArrayList<>(relation.tables());
-    tables.set(tables.indexOf(old.getFirst()), result.id());
-    tables.removeAll(old);
+    if (!rewrite.isMerge() && !relation.removed().isEmpty()) {
+      // Its segments have lost rows, so nothing that was made of the old ones can follow them.
+      span = new Table.Span(result.id(), relation.version(), relation.version());
+    }
+    UnaryOperator<List<Long>> replacing =
+        tables ->
+            tables.stream()
+                .map(each -> each.equals(old.getFirst()) ? result.id() : each)
+                .filter(each -> !old.contains(each))
+                .toList();
+    DatasetEntry.StoredRelation rewritten =
+        relation
+            .in(replacing.apply(relation.tables()))
+            .withRemoved(replacing.apply(relation.removed()));
     workingState.put(new TableDescription(result.spanning(span)));
-    datasets.chargeFor(dataset.owner(), result.id(), tables);
-    workingState.put(dataset.withRewritten(relation.in(List.copyOf(tables))));
+    datasets.chargeFor(dataset.owner(), result.id(), rewritten.allTables());
+    workingState.put(dataset.withRewritten(rewritten));
     workingState.put(
         new TablePin("replaced/" + rewrite.id(), old, workingState.millis() + GRACE_MILLIS));
   }

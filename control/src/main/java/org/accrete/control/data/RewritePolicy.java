@@ -1,6 +1,7 @@
 package org.accrete.control.data;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,7 +11,6 @@ import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
-import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.Table;
 
 /**
@@ -34,6 +34,7 @@ record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
   static boolean isFinal(DatasetEntry.StoredRelation relation, Catalogue state) {
     return relation.loadedRows() == 0
         || (relation.tables().size() == 1
+            && relation.removed().size() <= 1
             && hasItsKey(relation, state.table(relation.tables().getFirst())));
   }
 
@@ -44,9 +45,9 @@ record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
 
   /** From the first to the last segment that does not lie as the newest one with a layout does. */
   List<Table> toCluster(DatasetEntry.StoredRelation relation) {
-    List<Table> segments = segmentsOf(relation);
+    List<Table> segments = tables(relation.tables());
     Table first = segments.getFirst();
-    if (segments.size() == 1
+    if (relation.allTables().size() == 1
         && first.inRuns()
         && relation.clusterBy().isEmpty()
         && first.statistics().rows() <= thresholds.unclusteredRows()) {
@@ -59,14 +60,28 @@ record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
             .filter(at -> model.filter(segments.get(at)::hasLayoutOf).isEmpty())
             .boxed()
             .toList();
-    return misfits.isEmpty()
-        ? List.of()
-        : segments.subList(misfits.getFirst(), misfits.getLast() + 1);
+    if (misfits.isEmpty()) {
+      return List.of();
+    }
+    return relation.removed().isEmpty()
+        ? segments.subList(misfits.getFirst(), misfits.getLast() + 1)
+        : tables(relation.allTables());
   }
 
   /** For a relation whose segments all lie alike, and which has not changed for so long. */
-  List<Table> toMerge(DatasetEntry.StoredRelation relation, long idleMillis) {
-    List<Table> segments = segmentsOf(relation);
+  List<Table> toMerge(
+      DatasetEntry.StoredRelation relation, SegmentBoundaries boundaries, long idleMillis) {
+    return Stream.of(relation.tables(), relation.removed())
+        .filter(ids -> ids.size() > 1)
+        .map(this::tables)
+        .flatMap(segments -> groups(segments, boundaries.within(segments)).stream())
+        .map(group -> toMerge(group, idleMillis))
+        .filter(chosen -> chosen.size() > 1)
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private List<Table> toMerge(List<Table> segments, long idleMillis) {
     int first = segments.size();
     long laterRows = 0;
     for (int at = segments.size() - 1; at >= 0; at--) {
@@ -76,11 +91,8 @@ record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
     }
     if (segments.size() - first >= TIER) {
       return segments.subList(first, segments.size());
-    } else if (idleMillis < quietMillis(laterRows)) {
-      return List.of();
     }
-    return firstGroup(
-        segments, laterRows > thresholds.largeRows() ? indexedVersions(relation) : List.of());
+    return idleMillis < quietMillis(laterRows) ? List.of() : segments;
   }
 
   /** It grows with the square, or hourly appends would each have a huge relation merged whole. */
@@ -90,28 +102,18 @@ record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
     return QUIET_MILLIS + 1_000 * seconds * (1 + seconds);
   }
 
-  /** A cached index can follow appends only while the rows since its version lie apart. */
-  private List<Long> indexedVersions(DatasetEntry.StoredRelation relation) {
-    return state.cachedFrom(relation.tables()).stream()
-        .flatMap(cached -> state.table(cached.table()).derivation().stream())
-        .flatMap(made ->
-            made instanceof Derivation.ByIndexing index ? index.state().stream() : Stream.empty())
-        .map(Derivation.State::version)
-        .toList();
-  }
-
-  /** The first neighbours that none of these versions divides. */
-  private static List<Table> firstGroup(List<Table> segments, List<Long> versions) {
+  /** The neighbours that none of these versions divides. */
+  private static Collection<List<Table>> groups(List<Table> segments, List<Long> versions) {
     Map<Long, List<Table>> groups = new TreeMap<>();
     for (Table segment : segments) {
       long last = segment.span().orElseThrow().lastVersion();
       long earlier = versions.stream().filter(version -> version < last).count();
       groups.computeIfAbsent(earlier, _ -> new ArrayList<>()).add(segment);
     }
-    return groups.values().stream().filter(group -> group.size() > 1).findFirst().orElse(List.of());
+    return groups.values();
   }
 
-  private List<Table> segmentsOf(DatasetEntry.StoredRelation relation) {
-    return relation.tables().stream().map(state::table).toList();
+  private List<Table> tables(List<Long> ids) {
+    return ids.stream().map(state::table).toList();
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.accrete.compiler.planner.incremental.SavedChange;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.IfMatch;
 import org.accrete.control.api.NameLimit;
@@ -15,10 +16,12 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Save;
 import org.accrete.control.api.Versioned;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Baseline;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RecipeEntry;
+import org.accrete.control.state.RelationChange;
 import org.accrete.control.state.SaveTarget;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.rows.RelationSchema;
@@ -74,7 +77,8 @@ public final class SavedRelations {
   }
 
   /** Saves a query's answers in one step and returns its notes, or refuses and changes nothing. */
-  public List<String> commit(SubmissionEntry submission, Map<String, Long> answers) {
+  public List<String> commit(
+      SubmissionEntry submission, Map<String, Long> answers, List<SavedChange> derived) {
     String name = submission.request().saveAs().orElseThrow();
     SaveTarget then = submission.target();
     SaveTarget now = target(name, submission.outputs(), then.inputs());
@@ -93,8 +97,12 @@ public final class SavedRelations {
     RecipeInputs inputs =
         RecipeInputs.of(state, datasets.staleness(), then.inputs(), name, now.replaced().keySet());
     long version = datasets.replace(submission.caller(), name, submission.outputs(), tables);
+    RelationChanges changing = new RelationChanges(workingState, datasets);
+    List<RelationChange> changes = RelationChanges.named(submission, derived);
+    changing.commit(name, changes.stream().filter(each -> !each.isOutput()).toList(), version);
     keep(
         name,
+        StoredInputs.baseline(submission.stored(), changes, state),
         then.isKnown()
             ? new Recipe(
                 version, submission.request(), inputs.kept(), relations, inputs.superseded())
@@ -123,7 +131,8 @@ public final class SavedRelations {
                         version,
                         relations,
                         outdatedInputs(dataset, recipe),
-                        state.recipeBytes(recipe.version())))));
+                        state.recipeBytes(recipe.version()),
+                        datasets.staleness().reason(dataset, relations.getFirst()).isPresent()))));
     return saves;
   }
 
@@ -141,12 +150,12 @@ public final class SavedRelations {
         .toList();
   }
 
-  private void keep(String dataset, Recipe recipe) {
-    workingState.put(new RecipeEntry(recipe));
+  void keep(String dataset, Baseline baseline, Recipe recipe) {
+    workingState.put(new RecipeEntry(recipe, baseline));
     datasets.budget().charge(datasets.named(dataset).owner(), state.recipeBytes(recipe.version()));
   }
 
-  private void checkPermitted(Caller caller, String name) {
+  void checkPermitted(Caller caller, String name) {
     datasets.checkAddition(caller, name, List.of(), false);
     datasets.budget().checkShare(caller.analyst());
   }
@@ -175,6 +184,7 @@ public final class SavedRelations {
           .flatMap(found -> found.find(output.relation()))
           .ifPresent(stored -> replaced.put(stored.name(), stored.version()));
     }
-    return new SaveTarget(dataset.map(DatasetEntry::created), replaced, inputs, true);
+    return new SaveTarget(
+        dataset.map(DatasetEntry::created), replaced, inputs, true, Optional.empty());
   }
 }

@@ -97,12 +97,20 @@ final class Staleness {
    */
   List<String> checkReading(List<Recipe.Input> inputs) {
     List<Recipe.Input> contradicting =
-        inputs.stream()
-            .filter(each -> changesOf(each.dataset(), each.relation()).containsKey(each.dataset()))
-            .toList();
+        inputs.stream().filter(each -> contradicts(each.dataset(), each.relation())).toList();
     if (!contradicting.isEmpty()) {
       throw Refusal.badRequest(explain(contradicting));
     }
+    return advice(inputs);
+  }
+
+  /** Whether a change in its own data set has made the relation stale. */
+  boolean contradicts(String dataset, String relation) {
+    return changesOf(dataset, relation).containsKey(dataset);
+  }
+
+  /** Why some of these relations are stale and what to do about it, if any is. */
+  List<String> advice(List<Recipe.Input> inputs) {
     List<Recipe.Input> stale =
         inputs.stream()
             .filter(each -> reason(each.dataset(), each.relation()).isPresent())

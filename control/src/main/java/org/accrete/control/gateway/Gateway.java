@@ -27,6 +27,7 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Recipe;
+import org.accrete.control.api.RefreshReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.RestoredRecipe;
 import org.accrete.control.api.Save;
@@ -279,6 +280,30 @@ public final class Gateway implements ClusterService {
   public CompletableFuture<String> explain(Caller caller, QueryRequest request) {
     return ask(
         new LeaderRequest.Explain(caller, request), LeaderReply.Text.class, LeaderReply.Text::text);
+  }
+
+  @Override
+  public CompletableFuture<RefreshReport> refresh(Caller caller, String requestId, String dataset) {
+    return ask(
+        new LeaderRequest.BeginRefresh(caller, requestId, dataset),
+        LeaderReply.Refresh.class,
+        LeaderReply.Refresh::status);
+  }
+
+  @Override
+  public CompletableFuture<RefreshReport> awaitRefresh(long id, Duration timeout) {
+    return ask(
+        new LeaderRequest.AwaitRefresh(id, TimeUnit.NANOSECONDS.convert(timeout)),
+        LeaderReply.Refresh.class,
+        LeaderReply.Refresh::status);
+  }
+
+  @Override
+  public CompletableFuture<String> explainRefresh(Caller caller, String dataset, long recipe) {
+    return ask(
+        new LeaderRequest.ExplainRefresh(caller, dataset, recipe),
+        LeaderReply.Text.class,
+        LeaderReply.Text::text);
   }
 
   @Override

@@ -34,6 +34,7 @@ final class RequestLimits {
           }
           case LeaderRequest.RecordBlock _ -> encodedBytes;
           case LeaderRequest.BeginLoad begin -> check(begin.load());
+          case LeaderRequest.BeginRefresh refresh -> checkId(refresh.requestId());
           case LeaderRequest.Drop drop -> checkId(drop.requestId());
           case LeaderRequest.DropViews drop -> checkId(drop.requestId());
           default -> 0;

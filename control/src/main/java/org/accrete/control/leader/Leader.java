@@ -220,6 +220,7 @@ public final class Leader {
   private LeaderReply repeat(LeaderRequest request, long id) {
     return switch (request) {
       case LeaderRequest.Submit _, LeaderRequest.RefuseSubmission _ -> queries.submittedBefore(id);
+      case LeaderRequest.BeginRefresh _ -> queries.refreshes().status(id);
       case LeaderRequest.BeginLoad _ -> new LeaderReply.Begun(id);
       case LeaderRequest.ChangePolicy _ -> new LeaderReply.Policy(workingState.state().policy());
       default -> new LeaderReply.Done();
@@ -274,6 +275,13 @@ public final class Leader {
       case LeaderRequest.Submit r -> queries.submit(r.caller(), r.query(), ifMatch);
       case LeaderRequest.RefuseSubmission r -> throw r.reason().toRefusal();
       case LeaderRequest.Explain r -> queries.explain(r.caller(), r.query());
+      case LeaderRequest.BeginRefresh r -> {
+        queries.checkRoom(r.caller());
+        yield DeferredReply.of(queries.refreshes().begin(r.caller(), r.requestId(), r.dataset()));
+      }
+      case LeaderRequest.AwaitRefresh r -> queries.refreshes().await(r.id(), r.timeoutNanos());
+      case LeaderRequest.ExplainRefresh r ->
+          queries.explainRefresh(r.caller(), r.dataset(), r.recipe());
       case LeaderRequest.Await r -> queries.await(r.query(), r.timeoutNanos());
       case LeaderRequest.FindSubmission r -> DeferredReply.of(queries.request(r.query()));
       case LeaderRequest.FindProfile r -> DeferredReply.of(queries.profile(r.query()));

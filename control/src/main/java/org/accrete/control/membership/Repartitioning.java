@@ -7,6 +7,7 @@ import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
+import org.accrete.control.state.RefreshEntry;
 import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
@@ -40,10 +41,11 @@ final class Repartitioning {
     return partitions > MOST_EXCESS * Placement.partitionsFor(live);
   }
 
-  /** Whether no query, load or drain has begun anything that depends on the number. */
+  /** Whether no query, load, refresh or drain has begun anything that depends on the number. */
   static boolean isPossible(Catalogue state) {
     return state.count(RunningStage.class) == 0
         && state.all(SealedWork.class).stream().allMatch(work -> work.heldTables().isEmpty())
+        && state.all(RefreshEntry.class).stream().allMatch(refresh -> refresh.work().isEmpty())
         && state.all(LoadEntry.class).stream()
             .allMatch(load -> load.phase() == LoadEntry.Phase.COMMITTED)
         && state.view().live().stream()

@@ -14,6 +14,7 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Recipe;
+import org.accrete.control.api.RefreshReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Save;
 import org.accrete.control.api.Timeline;
@@ -76,6 +77,8 @@ public sealed interface LeaderReply {
   record Saves(List<Save> saves) implements LeaderReply {}
 
   record FoundRecipe(Recipe recipe) implements LeaderReply {}
+
+  record Refresh(RefreshReport status) implements LeaderReply {}
 
   record Text(String text) implements LeaderReply {}
 

@@ -89,6 +89,12 @@ public sealed interface LeaderRequest {
 
   record Explain(Caller caller, QueryRequest query) implements LeaderRequest {}
 
+  record BeginRefresh(Caller caller, String requestId, String dataset) implements LeaderRequest {}
+
+  record AwaitRefresh(long id, long timeoutNanos) implements LeaderRequest {}
+
+  record ExplainRefresh(Caller caller, String dataset, long recipe) implements LeaderRequest {}
+
   record Await(long query, long timeoutNanos) implements LeaderRequest {}
 
   record FindSubmission(long query) implements LeaderRequest {}

@@ -19,6 +19,8 @@ import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.data.DatasetManager;
+import org.accrete.control.data.StoredInputs;
+import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -97,18 +99,15 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
    *
    * @param usual where to look unless an {@code .input} names a data set
    */
-  Binding bind(Optional<DatasetEntry> usual, Function<String, DatasetEntry> datasets) {
+  Binding bind(
+      Optional<DatasetEntry> usual, Function<String, DatasetEntry> datasets, Catalogue state) {
     Map<String, List<Long>> tables = new TreeMap<>();
     Set<Recipe.Input> read = new LinkedHashSet<>();
     Set<String> needed = program.neededRelations();
     for (Relation input : program.inputs()) {
       List<Source> sources =
           supplied.containsKey(input.name()) ? List.of() : sourcesOf(input, usual, datasets);
-      if (!sources.isEmpty()) {
-        tables.put(
-            input.name(),
-            sources.stream().flatMap(each -> each.stored().tables().stream()).distinct().toList());
-      }
+      sources.forEach(each -> StoredInputs.add(tables, input.name(), each.stored(), state));
       if (needed.contains(input.name())) {
         sources.forEach(each ->
             read.add(

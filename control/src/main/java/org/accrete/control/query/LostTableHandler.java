@@ -18,6 +18,7 @@ import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.RefreshEntry;
 import org.accrete.control.state.Rewrite;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
@@ -74,6 +75,7 @@ final class LostTableHandler {
       return;
     }
     state.all(DatasetEntry.class).forEach(dataset -> dataset.tables().forEach(lost::remove));
+    state.all(RefreshEntry.class).forEach(refresh -> refresh.tables().forEach(lost::remove));
     state.all(LoadEntry.class).forEach(load -> load.tables().forEach(lost::remove));
     state.all(TablePin.class).forEach(pin -> pin.tables().forEach(lost::remove));
     state.all(Rewrite.class).forEach(rewrite -> rewrite.tables().forEach(lost::remove));

@@ -9,11 +9,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.context.StoredNames;
 import org.accrete.compiler.planner.notes.MergedRows;
 import org.accrete.compiler.program.EmptyOutputs;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.data.RefreshResults;
 import org.accrete.control.data.SavedRelations;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
@@ -36,6 +39,7 @@ final class QueryFinisher {
   private final WorkingState workingState;
   private final Catalogue state;
   private final SavedRelations saves;
+  private final RefreshResults refreshes;
   private final SharedPrograms sharedPrograms;
   private final StageLifecycle stages;
   private final HistoryRecorder historyRecorder;
@@ -43,11 +47,13 @@ final class QueryFinisher {
   QueryFinisher(
       WorkingState workingState,
       SavedRelations saves,
+      RefreshResults refreshes,
       StageLifecycle stages,
       HistoryRecorder historyRecorder) {
     this.workingState = workingState;
     this.state = workingState.state();
     this.saves = saves;
+    this.refreshes = refreshes;
     sharedPrograms = new SharedPrograms(workingState);
     this.stages = stages;
     this.historyRecorder = historyRecorder;
@@ -60,8 +66,15 @@ final class QueryFinisher {
     end(run, ending, reason, Map.of(), List.of());
   }
 
-  void complete(ActiveQuery run, Map<String, Table> answers) {
+  void complete(ActiveQuery run, NextAction.Done done) {
     SubmissionEntry submission = run.submission;
+    if (submission.target().refreshed().isPresent()) {
+      Map<String, QueryOutcome.SavedAnswer> saved = refreshes.add(submission, done.changes());
+      end(run, QueryState.COMPLETE, "", Map.of(), submission.notes());
+      workingState.put(state.get(QueryOutcome.class, run.id()).with(saved));
+      return;
+    }
+    Map<String, Table> answers = done.answers();
     Map<String, Long> tables = new TreeMap<>();
     answers.forEach((relation, table) -> tables.put(relation, table.id()));
     Map<String, Long> rows = new HashMap<>();
@@ -69,7 +82,7 @@ final class QueryFinisher {
     List<String> notes = new ArrayList<>(notes(run, rows));
     if (submission.request().saveAs().isPresent()) {
       try {
-        notes.addAll(saves.commit(submission, tables));
+        notes.addAll(saves.commit(submission, tables, done.changes()));
       } catch (Refusal refusal) {
         // A client that waits for `complete` must not take the outputs for saved.
         String reason =
@@ -121,6 +134,15 @@ final class QueryFinisher {
     run.submission
         .stored()
         .forEach((relation, ids) -> stored.put(relation, ids.stream().map(state::table).toList()));
+    // The statistics of a relation that has tombstones count rows that it lacks.
+    stored
+        .entrySet()
+        .removeIf(input ->
+            Table.spansOf(input.getValue()).stream()
+                .anyMatch(span ->
+                    run.submission
+                        .stored()
+                        .containsKey(StoredNames.removed(input.getKey(), span.relation()))));
     List<Table> indexes =
         state.all(CachedIndex.class).stream().map(index -> state.table(index.table())).toList();
     List<String> merged =
@@ -200,6 +222,7 @@ final class QueryFinisher {
             watermark.sequence() + 1,
             notes,
             smallAnswers,
-            sharedProgram));
+            sharedProgram,
+            Map.of()));
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.compiler.planner.ClusteringPlanner;
+import org.accrete.compiler.planner.context.StoredNames;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.IfMatch;
 import org.accrete.control.api.QueryReport;
@@ -15,6 +16,7 @@ import org.accrete.control.api.Timeline;
 import org.accrete.control.data.CatalogueGc;
 import org.accrete.control.data.ClusteringQueries;
 import org.accrete.control.data.DatasetManager;
+import org.accrete.control.data.RefreshResults;
 import org.accrete.control.data.SavedRelations;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.LeaderContext;
@@ -27,6 +29,7 @@ import org.accrete.control.message.Page;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SaveTarget;
@@ -63,6 +66,7 @@ public final class QueryManager implements ClusteringQueries {
   private final StatusReporter statusReporter;
   private final SubmissionBudget budget;
   private final SubmissionIntake intake;
+  private final RefreshManager refreshes;
   private long recountAtMillis;
 
   public QueryManager(
@@ -80,7 +84,9 @@ public final class QueryManager implements ClusteringQueries {
     copyPolicy = new CopyPolicy(context, workingState, replicaTracker);
     stages = new StageLifecycle(workingState, historyRecorder, budget, copyPolicy);
     saves = new SavedRelations(workingState, datasets);
-    QueryFinisher finisher = new QueryFinisher(workingState, saves, stages, historyRecorder);
+    RefreshResults results = new RefreshResults(workingState, datasets);
+    QueryFinisher finisher =
+        new QueryFinisher(workingState, saves, results, stages, historyRecorder);
 
     queryScheduler =
         new QueryScheduler(
@@ -97,11 +103,19 @@ public final class QueryManager implements ClusteringQueries {
     rebuilder = new PartRebuilder(workingState, replicaTracker, historyRecorder, queryScheduler);
     snapshots = new SnapshotManager(workingState, replicaTracker, stages, queryScheduler);
     statusReporter = new StatusReporter(workingState, queryScheduler, historyRecorder, lostTables);
+    refreshes =
+        new RefreshManager(
+            context, workingState, datasets, results, queryScheduler, statusReporter);
+  }
+
+  public RefreshManager refreshes() {
+    return refreshes;
   }
 
   public void step() {
     lostTables.step(queryScheduler.all());
     queryScheduler.step();
+    refreshes.step();
     copyPolicy.step();
     rebuilder.step();
   }
@@ -172,6 +186,7 @@ public final class QueryManager implements ClusteringQueries {
     for (Job job : jobs) {
       stored.put(job.relation(), job.tables());
       stored.put(ClusteringPlanner.restOf(job.relation()), job.rest());
+      stored.put(StoredNames.removed(job.relation(), 0), job.removed());
       keys.put(job.relation(), job.key().orElse(ClusteringPlanner.DEFAULT_KEY));
     }
     QueryRequest request = QueryRequest.clustering(title, keys);
@@ -199,6 +214,17 @@ public final class QueryManager implements ClusteringQueries {
         compiled ->
             queryScheduler.planningContext(
                 compiled, inputsToExplain(request, compiled), SealedWork.none(0)));
+  }
+
+  public DeferredReply explainRefresh(Caller caller, String dataset, long version) {
+    RecipeEntry recipe = state.get(RecipeEntry.class, saves.recipe(version).version());
+    if (recipe.recipe().request().program().isEmpty()) {
+      throw Refusal.failed("an earlier release stored it without its program");
+    }
+    return intake.explain(
+        caller,
+        recipe.recipe().request(),
+        compiled -> refreshes.contextOf(recipe, datasets.named(dataset), compiled));
   }
 
   public DeferredReply await(long query, long timeoutNanos) {
@@ -278,11 +304,7 @@ public final class QueryManager implements ClusteringQueries {
   private long accept(
       Caller caller, QueryRequest request, IfMatch ifMatch, CompiledQuery compiled, long atMillis) {
 
-    RecordedSnapshots snapshots =
-        RecordedSnapshots.bind(
-            compiled.program(),
-            compiled.bind(request.dataset().map(datasets::named), datasets::named),
-            state);
+    RecordedSnapshots snapshots = RecordedSnapshots.bind(compiled, request, datasets::named, state);
     CompiledQuery.Binding binding = snapshots.binding();
     Map<String, List<Long>> stored = binding.tables();
     List<String> notes = new ArrayList<>(saves.checkReading(binding.read()));
@@ -326,8 +348,10 @@ public final class QueryManager implements ClusteringQueries {
         .filter(input -> input.inputs().stream().noneMatch(IoDirective::namesDataset))
         .filter(input -> dataset.flatMap(found -> found.find(input.name())).isEmpty())
         .forEach(input -> given.putIfAbsent(input.name(), List.of()));
-    var binding = new CompiledQuery(compiled.program(), given).bind(dataset, datasets::named);
-    return RecordedSnapshots.bind(compiled.program(), binding, state).binding().tables();
+    return RecordedSnapshots.bind(
+            new CompiledQuery(compiled.program(), given), request, datasets::named, state)
+        .binding()
+        .tables();
   }
 
   public LeaderReply status(long query) {

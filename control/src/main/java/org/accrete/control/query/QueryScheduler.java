@@ -267,7 +267,8 @@ final class QueryScheduler {
     SealedWork work = state.get(SealedWork.class, run.id());
     if (run.review.isDue(stage, progress.get(), work, context.thresholds())) {
       CompiledQuery compiled = run.compiled.resultNow();
-      PlanningContext planningContext = planningContext(compiled, run.submission.stored(), work);
+      PlanningContext planningContext =
+          planningContext(compiled, run.submission.stored(), work).with(run.submission.saving());
       run.review.start(
           stage,
           progress.get(),
@@ -313,8 +314,8 @@ final class QueryScheduler {
     } else if (awaited.isDone() && (pendingPlan == null || isStale(pendingPlan))) {
       CompiledQuery compiled = run.compiled.resultNow();
       PlanningContext planningContext =
-          planningContext(compiled, run.submission.stored(), state.get(SealedWork.class, run.id()));
-
+          planningContext(compiled, run.submission.stored(), state.get(SealedWork.class, run.id()))
+              .with(run.submission.saving());
       run.pendingPlan =
           new ActiveQuery.PendingPlan(
               planningContext,
@@ -327,7 +328,7 @@ final class QueryScheduler {
     } else if (awaited.isDone() && pendingPlan != null) {
       switch (pendingPlan.next().resultNow()) {
         case NextAction.Run next -> start(run, next, pendingPlan.context());
-        case NextAction.Done(Map<String, Table> answers) -> complete(run, answers);
+        case NextAction.Done done -> complete(run, done);
         case NextAction.Fail(String reason) -> stop(run, QueryState.FAILED, reason);
       }
     }
@@ -343,7 +344,7 @@ final class QueryScheduler {
                   || StageLifecycle.keptNames(plan).stream()
                       .filter(name -> !then.sealed().containsKey(name))
                       .anyMatch(name -> state.find(CachedIndex.class, name).isPresent());
-          case NextAction.Done(Map<String, Table> answers) -> !exist(answers.values());
+          case NextAction.Done done -> !exist(done.tables());
           case NextAction.Fail _ -> false;
         };
   }
@@ -414,11 +415,11 @@ final class QueryScheduler {
     historyRecorder.waitsItsTurn(run);
   }
 
-  private void complete(ActiveQuery run, Map<String, Table> answers) {
-    stages.requireCopies(answers.values());
-    if (answers.values().stream().allMatch(table -> replicaTracker.isSafe(table.id()))) {
+  private void complete(ActiveQuery run, NextAction.Done done) {
+    stages.requireCopies(done.tables());
+    if (done.tables().stream().allMatch(table -> replicaTracker.isSafe(table.id()))) {
       smallQueries.learnFrom(run);
-      finisher.complete(run, answers);
+      finisher.complete(run, done);
       runs.remove(run.id());
     } else {
       run.waitReason =

@@ -1,15 +1,18 @@
 package org.accrete.control.query;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.NameLimit;
+import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Recipe;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.state.Catalogue;
@@ -28,7 +31,16 @@ import org.accrete.core.simulation.SnapshotList;
  */
 record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
 
-  static RecordedSnapshots bind(Program program, CompiledQuery.Binding others, Catalogue state) {
+  /** Binds all of a query's inputs, to the data sets as {@code datasets} gives them. */
+  static RecordedSnapshots bind(
+      CompiledQuery compiled,
+      QueryRequest request,
+      Function<String, DatasetEntry> datasets,
+      Catalogue state) {
+    Program program = compiled.program();
+    Map<String, DatasetEntry> used = new TreeMap<>();
+    Function<String, DatasetEntry> using = name -> used.computeIfAbsent(name, datasets);
+    CompiledQuery.Binding others = compiled.bind(request.dataset().map(using), using, state);
     Map<String, List<Long>> inputs = others.tables();
     Set<Recipe.Input> read = new LinkedHashSet<>(others.read());
     Set<String> needed = program.neededRelations();
@@ -39,7 +51,8 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
           input.inputs().stream()
               .flatMap(directive -> directive.snapshotsOf().stream())
               .filter(particles -> program.find(particles).filter(Relation::isInput).isPresent())
-              .map(particles -> simulationWith(inputs.getOrDefault(particles, List.of()), state))
+              .map(particles ->
+                  simulationWith(inputs.getOrDefault(particles, List.of()), used.values()))
               .distinct()
               .toList();
       if (needed.contains(input.name()) && origins.size() == 1 && origins.getFirst().isPresent()) {
@@ -56,8 +69,9 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
         new CompiledQuery.Binding(stored, List.copyOf(read)), notes.stream().distinct().toList());
   }
 
-  private static Optional<DatasetEntry> simulationWith(List<Long> tables, Catalogue state) {
-    return state.all(DatasetEntry.class).stream()
+  private static Optional<DatasetEntry> simulationWith(
+      List<Long> tables, Collection<DatasetEntry> datasets) {
+    return datasets.stream()
         .filter(dataset -> dataset.simulation().isPresent() && has(dataset, tables))
         .filter(dataset -> dataset.find(SimulationLoad.SCALE).isPresent())
         .findFirst();

@@ -280,10 +280,19 @@ final class SnapshotManager {
             .filter(_ -> complete)
             .map(QueryOutcome::smallAnswers)
             .orElse(Map.of());
+    Map<String, QueryOutcome.SavedAnswer> saved =
+        state
+            .find(QueryOutcome.class, submission.query())
+            .filter(_ -> complete)
+            .map(QueryOutcome::savedAnswers)
+            .orElse(Map.of());
     for (RelationSchema schema : submission.outputs()) {
-      if (small.get(schema.relation())
+      if (saved.get(schema.relation()) instanceof QueryOutcome.SavedAnswer answer) {
+        relations.add(answer.locate(schema, state));
+        continue;
+      } else if (small.get(schema.relation())
           instanceof QueryOutcome.SmallAnswer(long rows, long digest, var slice)) {
-        relations.add(new QueryResult.Relation(schema, rows, digest, List.of(), slice));
+        relations.add(new QueryResult.Relation(schema, rows, digest, List.of(), slice, List.of()));
         continue;
       }
       Long table = tables.get(schema.relation());

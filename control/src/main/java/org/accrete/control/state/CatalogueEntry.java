@@ -27,6 +27,7 @@ public sealed interface CatalogueEntry
         Rewrite,
         TablePin,
         RecipeEntry,
+        RefreshEntry,
         SettingVersion,
         StagedRecipe,
         CachedIndex,

@@ -2,6 +2,10 @@ package org.accrete.control.state;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.wire.Tag;
@@ -19,6 +23,9 @@ import org.accrete.core.wire.Tag;
  * @param simulation where its snapshots came from, if that is known
  * @param lastViewDrop the version at which all its cached views were last dropped, or else {@code
  *     created}
+ * @param intermediates what the saves derived on the way to their outputs, for a refresh to
+ *     continue from. Each has its recipe's number as {@code created}, and goes with that recipe's
+ *     last output. No user sees them.
  */
 @Tag(10)
 public record DatasetEntry(
@@ -29,18 +36,32 @@ public record DatasetEntry(
     @Tag(5) long version,
     @Tag(6) long lastDrop,
     @Tag(7) Optional<SimulationRecord> simulation,
-    @Tag(8) long lastViewDrop)
+    @Tag(8) long lastViewDrop,
+    @Tag(9) List<StoredRelation> intermediates)
     implements CatalogueEntry {
+
+  public DatasetEntry {
+    if (!intermediates.isEmpty()) {
+      Set<Long> recipes =
+          relations.stream().map(StoredRelation::created).collect(Collectors.toSet());
+      intermediates =
+          intermediates.stream().filter(each -> recipes.contains(each.created())).toList();
+    }
+  }
+
   /**
    * A relation.
    *
    * @param tables its segments, oldest first. A load adds one, and a {@link Rewrite} joins some.
-   * @param created the version at which it was loaded, saved or replaced. Since then it has only
-   *     gained rows. If it was saved, its {@link RecipeEntry} has this number.
+   * @param created the version at which it was loaded, saved, refreshed or replaced. Since then it
+   *     has only gained rows. If it was saved, its {@link RecipeEntry} has this number.
    * @param version that at which its rows last changed
    * @param loadedRows how many rows it was given, repeats included
    * @param clusterBy the column that its owner chose as its key, if any
    * @param wasComputed whether a stage made its first table, in a format that kept no recipes
+   * @param removed tombstones, oldest first: the rows that refreshes have taken out. The relation
+   *     is its segments less these. If there are any, each of their rows is in exactly one of them
+   *     and one segment, no two segments share a row, and all were written in one layout.
    */
   public record StoredRelation(
       @Tag(1) RelationSchema schema,
@@ -49,9 +70,10 @@ public record DatasetEntry(
       @Tag(4) long version,
       @Tag(5) long loadedRows,
       @Tag(6) Optional<Integer> clusterBy,
-      @Tag(7) boolean wasComputed) {
+      @Tag(7) boolean wasComputed,
+      @Tag(8) List<Long> removed) {
     public StoredRelation(RelationSchema schema, List<Long> tables, long created, long version) {
-      this(schema, tables, created, version, 0, Optional.empty(), false);
+      this(schema, tables, created, version, 0, Optional.empty(), false, List.of());
     }
 
     public String name() {
@@ -59,51 +81,86 @@ public record DatasetEntry(
     }
 
     public StoredRelation withoutRecipe() {
-      return new StoredRelation(schema, tables, 0, version, loadedRows, clusterBy, wasComputed);
+      return new StoredRelation(
+          schema, tables, 0, version, loadedRows, clusterBy, wasComputed, removed);
     }
 
     public StoredRelation createdAt(long next) {
-      return new StoredRelation(schema, tables, next, next, loadedRows, clusterBy, wasComputed);
+      return new StoredRelation(
+          schema, tables, next, next, loadedRows, clusterBy, wasComputed, removed);
     }
 
     /** The same rows, in other tables. */
     public StoredRelation in(List<Long> segments) {
       return new StoredRelation(
-          schema, segments, created, version, loadedRows, clusterBy, wasComputed);
+          schema, segments, created, version, loadedRows, clusterBy, wasComputed, removed);
+    }
+
+    public StoredRelation withRemoved(List<Long> tombstones) {
+      return new StoredRelation(
+          schema, tables, created, version, loadedRows, clusterBy, wasComputed, tombstones);
+    }
+
+    /** Its segments and its tombstones. */
+    public List<Long> allTables() {
+      return Stream.concat(tables.stream(), removed.stream()).toList();
     }
 
     public StoredRelation grownBy(long rows, long next) {
       return new StoredRelation(
-          schema, tables, created, next, loadedRows + rows, clusterBy, wasComputed);
+          schema, tables, created, next, loadedRows + rows, clusterBy, wasComputed, removed);
     }
 
     public StoredRelation clusteredBy(int column) {
       return new StoredRelation(
-          schema, tables, created, version, loadedRows, Optional.of(column), wasComputed);
+          schema, tables, created, version, loadedRows, Optional.of(column), wasComputed, removed);
     }
   }
 
   /** A data set that has no relations yet. */
   public static DatasetEntry empty(String name, String owner, long version) {
     return new DatasetEntry(
-        name, owner, List.of(), version, version, version, Optional.empty(), version);
+        name, owner, List.of(), version, version, version, Optional.empty(), version, List.of());
   }
 
   /** Its next version, in which relations have been added, extended or replaced. */
   public DatasetEntry with(List<StoredRelation> all, long next) {
     return new DatasetEntry(
-        name, owner, List.copyOf(all), created, next, lastDrop, simulation, lastViewDrop);
+        name,
+        owner,
+        List.copyOf(all),
+        created,
+        next,
+        lastDrop,
+        simulation,
+        lastViewDrop,
+        intermediates);
   }
 
   /** The same version, in which a relation of the same rows takes the place of its namesake. */
   public DatasetEntry withRewritten(StoredRelation same) {
-    return with(
-        relations.stream().map(each -> each.name().equals(same.name()) ? same : each).toList(),
-        version);
+    UnaryOperator<StoredRelation> swap = each -> each.name().equals(same.name()) ? same : each;
+    return with(relations.stream().map(swap).toList(), version)
+        .withIntermediates(intermediates.stream().map(swap).toList());
+  }
+
+  public DatasetEntry withIntermediates(List<StoredRelation> all) {
+    return new DatasetEntry(
+        name, owner, relations, created, version, lastDrop, simulation, lastViewDrop, all);
+  }
+
+  /** Its relations and its intermediates. Their names all differ. */
+  public List<StoredRelation> allRelations() {
+    return Stream.concat(relations.stream(), intermediates.stream()).toList();
+  }
+
+  public Optional<StoredRelation> findAmongAll(String relation) {
+    return allRelations().stream().filter(stored -> stored.name().equals(relation)).findAny();
   }
 
   public DatasetEntry recording(Optional<SimulationRecord> run) {
-    return new DatasetEntry(name, owner, relations, created, version, lastDrop, run, lastViewDrop);
+    return new DatasetEntry(
+        name, owner, relations, created, version, lastDrop, run, lastViewDrop, intermediates);
   }
 
   /** Its next version, which lacks one relation. */
@@ -112,12 +169,14 @@ public record DatasetEntry(
         relations.stream().filter(stored -> !stored.name().equals(relation)).toList();
     Optional<SimulationRecord> kept =
         simulation.filter(run -> rest.stream().anyMatch(stored -> run.describes(stored.name())));
-    return new DatasetEntry(name, owner, rest, created, next, next, kept, lastViewDrop);
+    return new DatasetEntry(
+        name, owner, rest, created, next, next, kept, lastViewDrop, intermediates);
   }
 
   /** Its next version, which has no cached views. */
   public DatasetEntry withoutViews(long next) {
-    return new DatasetEntry(name, owner, relations, created, next, lastDrop, simulation, next);
+    return new DatasetEntry(
+        name, owner, relations, created, next, lastDrop, simulation, next, intermediates);
   }
 
   public Optional<StoredRelation> find(String relation) {
@@ -130,7 +189,7 @@ public record DatasetEntry(
   }
 
   public List<Long> tables() {
-    return relations.stream().flatMap(stored -> stored.tables.stream()).toList();
+    return allRelations().stream().flatMap(stored -> stored.allTables().stream()).toList();
   }
 
   @Override

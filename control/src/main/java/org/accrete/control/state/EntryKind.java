@@ -67,6 +67,8 @@ public enum EntryKind {
   TIMELINE(TimelineEntry.class, false),
   @Tag(20)
   RECIPE(RecipeEntry.class, false),
+  @Tag(90)
+  REFRESH(RefreshEntry.class, false),
   @Tag(21)
   SETTING_VERSION(SettingVersion.class, false),
   @Tag(22)

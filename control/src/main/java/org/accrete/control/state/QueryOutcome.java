@@ -4,10 +4,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.accrete.control.api.NameLimit;
+import org.accrete.control.api.QueryResult;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.AnswerFile;
+import org.accrete.core.table.Part;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -19,6 +23,7 @@ import org.accrete.core.wire.Tag;
  * @param notes why outputs are empty
  * @param smallAnswers what a small query has in place of {@code answers}
  * @param sharedProgram if present, the submission has no text, and the history no costs of rules
+ * @param savedAnswers what a query of a refresh has in place of {@code answers}
  */
 @Tag(15)
 public record QueryOutcome(
@@ -30,7 +35,8 @@ public record QueryOutcome(
     @Tag(6) long sequence,
     @Tag(7) List<String> notes,
     @Tag(8) Map<String, SmallAnswer> smallAnswers,
-    @Tag(9) Optional<SharedProgram.Difference> sharedProgram)
+    @Tag(9) Optional<SharedProgram.Difference> sharedProgram,
+    @Tag(10) Map<String, SavedAnswer> savedAnswers)
     implements CatalogueEntry {
   /** Every listing has the reason, and programs choose what is quoted in it. */
   public static final int LONGEST_REASON = 4000;
@@ -41,6 +47,30 @@ public record QueryOutcome(
   public record SmallAnswer(
       @Tag(1) long rows, @Tag(2) long digest, @Tag(3) Optional<AnswerFile.Slice> slice) {}
 
+  /**
+   * A refreshed relation. The outcome does not keep its tables alive, or a week of refreshes would
+   * keep a week of versions.
+   */
+  public record SavedAnswer(
+      @Tag(1) long rows,
+      @Tag(2) long digest,
+      @Tag(3) List<Long> segments,
+      @Tag(4) List<Long> removed) {
+
+    /** It has no parts once any of its tables has gone. */
+    public QueryResult.Relation locate(RelationSchema schema, Catalogue state) {
+      boolean isKept = Stream.concat(segments.stream(), removed.stream()).allMatch(state::hasTable);
+      Function<List<Long>, List<Part>> parts =
+          tables ->
+              tables.stream()
+                  .filter(_ -> isKept)
+                  .flatMap(table -> state.parts(table).stream())
+                  .toList();
+      return new QueryResult.Relation(
+          schema, rows, digest, parts.apply(segments), Optional.empty(), parts.apply(removed));
+    }
+  }
+
   /** Of a query that was run in stages. */
   public QueryOutcome(
       long query,
@@ -50,13 +80,37 @@ public record QueryOutcome(
       Map<String, Long> answers,
       long sequence,
       List<String> notes) {
-    this(query, state, reason, atMillis, answers, sequence, notes, Map.of(), Optional.empty());
+    this(
+        query,
+        state,
+        reason,
+        atMillis,
+        answers,
+        sequence,
+        notes,
+        Map.of(),
+        Optional.empty(),
+        Map.of());
   }
 
   /** Also shortens what an earlier build has stored. */
   public QueryOutcome {
     reason = NameLimit.shortened(reason, LONGEST_REASON);
     notes = notes.stream().map(note -> NameLimit.shortened(note, LONGEST_REASON)).toList();
+  }
+
+  public QueryOutcome with(Map<String, SavedAnswer> saved) {
+    return new QueryOutcome(
+        query,
+        state,
+        reason,
+        atMillis,
+        answers,
+        sequence,
+        notes,
+        smallAnswers,
+        sharedProgram,
+        saved);
   }
 
   /** The tables that hold the answer, shared or not. */

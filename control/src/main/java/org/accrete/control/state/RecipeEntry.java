@@ -8,7 +8,12 @@ import org.accrete.core.wire.Tag;
  * and a {@link DatasetEntry} is logged whole at every append.
  */
 @Tag(20)
-public record RecipeEntry(@Tag(1) Recipe recipe) implements CatalogueEntry {
+public record RecipeEntry(@Tag(1) Recipe recipe, @Tag(2) Baseline baseline)
+    implements CatalogueEntry {
+  public RecipeEntry(Recipe recipe) {
+    this(recipe, Baseline.NONE);
+  }
+
   @Override
   public EntryKey key() {
     return EntryKey.of(EntryKind.RECIPE, recipe.version());

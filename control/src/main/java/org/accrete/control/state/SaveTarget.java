@@ -13,12 +13,14 @@ import org.accrete.core.wire.Tag;
  * @param replaced the version of each relation that the query is to replace
  * @param inputs the stored relations that the query reads
  * @param isKnown false if the query saves nothing, or was stored in format 3 or earlier
+ * @param refreshed present if the query is a step of a refresh, which then saves its outputs
  */
 public record SaveTarget(
     @Tag(1) Optional<Long> created,
     @Tag(2) Map<String, Long> replaced,
     @Tag(3) List<Recipe.Input> inputs,
-    @Tag(4) boolean isKnown) {
+    @Tag(4) boolean isKnown,
+    @Tag(5) Optional<Baseline> refreshed) {
   public static final SaveTarget NONE =
-      new SaveTarget(Optional.empty(), Map.of(), List.of(), false);
+      new SaveTarget(Optional.empty(), Map.of(), List.of(), false, Optional.empty());
 }

@@ -2,6 +2,8 @@ package org.accrete.control.state;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.accrete.compiler.planner.context.Saving;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.core.rows.RelationSchema;
@@ -31,6 +33,16 @@ public record SubmissionEntry(
   /** Whether the leader runs it to cluster stored rows. Its id is negative, and no user sees it. */
   public boolean isClustering() {
     return !request.clusterKeys().isEmpty();
+  }
+
+  /** What the planner must know, if the query saves its outputs. */
+  public Optional<Saving> saving() {
+    return request
+        .saveAs()
+        .map(_ ->
+            new Saving(
+                outputs.stream().map(RelationSchema::relation).toList(),
+                target.refreshed().map(Baseline::inputs)));
   }
 
   public List<Long> storedTables() {

@@ -6,20 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Optional;
-import org.accrete.control.api.QueryReport;
-import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Recipe;
-import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
-import org.accrete.control.state.DatasetEntry;
-import org.accrete.core.query.QueryState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Saved relations whose inputs change. */
-class StaleRelationsTest extends QueryScenario {
-  private int changes;
+class StaleRelationsTest extends SavingScenario {
 
   @Test
   void anAppendStopsQueriesThatReadWhatWasSavedBesideIt() {
@@ -243,62 +237,5 @@ class StaleRelationsTest extends QueryScenario {
     drop("sky", Optional.of("reach"));
     cluster.pass(1000);
     assertEquals(0, cluster.state().recipes().size());
-  }
-
-  /** A program that copies {@code DATASET.RELATION}. */
-  private static String copy(String source, String output) {
-    String[] names = source.split("\\.", 2);
-    return """
-    .decl source(x: number) .input source(dataset="%s", relation="%s")
-    .decl %3$s(x: number) .output %3$s
-    %3$s(x + 1) :- source(x).
-    """
-        .formatted(names[0], names[1], output);
-  }
-
-  private void save(String dataset, String program) {
-    QueryReport ended = finish(submit(ADA, saving("save" + changes++, dataset, program)));
-    assertEquals(QueryState.COMPLETE, ended.state(), ended.reason());
-  }
-
-  private void append(int rows) {
-    long load = cluster.beginLoad("sky", true);
-    if (rows > 0) {
-      cluster.putBlock(load, 0, rows);
-    }
-    cluster.ask(
-        new LeaderRequest.CommitLoad(ADA, load, rows > 0 ? 1 : 0), LeaderReply.Datasets.class);
-  }
-
-  private void drop(String dataset, Optional<String> relation) {
-    cluster.ask(
-        new LeaderRequest.Drop(ADA, "drop" + changes++, dataset, relation), LeaderReply.Done.class);
-  }
-
-  private DatasetEntry.StoredRelation edge() {
-    return cluster.state().find(DatasetEntry.class, "sky").orElseThrow().find("edge").orElseThrow();
-  }
-
-  private List<String> notesOnReading(String source) {
-    return finish(submit(ADA, request(copy(source, "out")))).notes();
-  }
-
-  private String refusalOfReading(String source) {
-    QueryRequest reading = request(copy(source, "out"));
-    return cluster.refusal(new LeaderRequest.Submit(ADA, reading)).message();
-  }
-
-  private List<String> stale() {
-    return cluster
-        .ask(new LeaderRequest.ListDatasets("", 1 << 20), LeaderReply.Datasets.class)
-        .statuses()
-        .stream()
-        .flatMap(dataset ->
-            dataset.relations().stream()
-                .flatMap(relation ->
-                    relation.provenance().staleness().stream()
-                        .map(why ->
-                            dataset.name() + "." + relation.schema().relation() + ": " + why)))
-        .toList();
   }
 }

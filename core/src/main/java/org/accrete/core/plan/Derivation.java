@@ -33,7 +33,9 @@ public sealed interface Derivation {
    */
   record State(String series, long version) {
     public boolean precedes(State other) {
-      return series.equals(other.series) && version < other.version;
+      return series.equals(other.series)
+          && version < other.version
+          && !Table.Span.isPending(version);
     }
   }
 }

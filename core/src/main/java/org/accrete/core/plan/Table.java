@@ -2,7 +2,9 @@ package org.accrete.core.plan;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.Type;
 import org.accrete.core.table.Statistics;
@@ -43,6 +45,21 @@ public record Table(
    * @param relation the id of the relation's first table, which names it until it is replaced
    */
   public record Span(@Tag(1) long relation, @Tag(2) long firstVersion, @Tag(3) long lastVersion) {
+    private static final long FIRST_PENDING = 1L << 62;
+
+    /**
+     * The version of what this query of a refresh has derived, until the refresh commits. It is
+     * later than every real version, so nothing that is cached of such rows can serve another
+     * query.
+     */
+    public static long pendingVersion(long query) {
+      return FIRST_PENDING + query;
+    }
+
+    public static boolean isPending(long version) {
+      return version >= FIRST_PENDING;
+    }
+
     /** From the start of this span to the end of a later one. */
     public Span through(Span later) {
       return new Span(relation, firstVersion, later.lastVersion);
@@ -99,6 +116,16 @@ public record Table(
   /** The {@link #segments} of all these tables, each once. */
   public static List<Long> segmentsOf(Collection<Table> tables) {
     return tables.stream().flatMap(table -> table.segments().stream()).distinct().toList();
+  }
+
+  /** One span for each stored relation that has rows among these segments. */
+  public static List<Span> spansOf(List<Table> segments) {
+    Map<Long, Span> byRelation = new TreeMap<>();
+    segments.stream()
+        .filter(segment -> segment.statistics.rows() > 0)
+        .flatMap(segment -> segment.span.stream())
+        .forEachOrdered(span -> byRelation.merge(span.relation, span, Span::through));
+    return List.copyOf(byRelation.values());
   }
 
   /** Whether it is routed by its very key, as a stored relation should be. */

@@ -29,7 +29,6 @@ import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.simulation.SimulationRecord;
-import org.accrete.core.table.Part;
 import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.MalformedMessage;
 import org.accrete.server.backup.BackupFolder;
@@ -56,8 +55,8 @@ final class BackupRoutes {
   private static final int TASK_HEAP_BYTES =
       4 * (VALUES_PER_GROUP * Long.BYTES + TEXT_BYTES_PER_GROUP);
 
-  /** Consecutive rows of one part. */
-  record PartSlice(Part part, int from, int rows) {}
+  /** Consecutive rows of one group of parts. */
+  record PartSlice(PartGroup part, long from, int rows) {}
 
   /** What a task says: which rows go into which file. */
   record FileTask(RelationSchema schema, int number, List<PartSlice> slices) {}
@@ -119,7 +118,7 @@ final class BackupRoutes {
     Iterator<Schema> schemas = moment.schemas().iterator();
     Map<String, BackupApi.RecipeFile> files = recipes.plan(request, moment.saves());
     for (QueryResult.Relation stored : moment.relations()) {
-      long rows = stored.parts().stream().mapToLong(Part::rows).sum();
+      long rows = stored.rows();
       relations.add(
           new BackupApi.Relation(schemas.next(), rows, files.get(stored.schema().relation())));
       for (FileTask task : cutIntoFiles(stored, rows)) {
@@ -210,8 +209,8 @@ final class BackupRoutes {
     int groupRows = groupRows(relation.schema());
     long room = 0;
     long groupsLeft = 0;
-    for (Part part : relation.parts()) {
-      for (int from = 0; from < part.rows(); ) {
+    for (PartGroup part : PartGroup.of(relation)) {
+      for (long from = 0; from < part.rows(); ) {
         if (room == 0 || groupsLeft == 0) {
           files.add(new FileTask(relation.schema(), files.size(), new ArrayList<>()));
           room = rowsPerFile;

@@ -78,7 +78,9 @@ public final class HttpApi implements RequestHandler {
     ProgramRoutes.addTo(routeTable, compiler, new ProgramLinker(service, compiler.programs()));
     new LoadRoutes(service, cluster, localNode).addTo(routeTable);
     new BackupRoutes(service, reader, localNode).addTo(routeTable);
-    new QueryRoutes(service, cluster, compiler, results).addTo(routeTable);
+    QueryRoutes queries = new QueryRoutes(service, cluster, compiler, results);
+    queries.addTo(routeTable);
+    new RefreshRoutes(service, queries).addTo(routeTable);
     new ResultPageRoutes(service, results, reader).addTo(routeTable);
     new MetricsRoute(service, localNode).addTo(routeTable);
   }

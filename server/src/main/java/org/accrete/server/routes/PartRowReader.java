@@ -4,10 +4,13 @@ import static org.accrete.server.routes.Futures.await;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.accrete.control.api.ClusterService;
@@ -42,8 +45,8 @@ public final class PartRowReader {
   /** The rows, the buffer in which they are encoded, and the reply's frame. */
   private static final int COPIES_TO_SERVE = 4;
 
-  /** Some rows of one part: as many as hold {@code textBytes} of symbols, and at least one. */
-  record Range(Part part, int from, int count, int columns, long textBytes) {}
+  /** Some rows of one group: as many as hold {@code textBytes} of symbols, and at least one. */
+  record Range(PartGroup group, long from, int count, int columns, long textBytes) {}
 
   private final ClusterService service;
   private final HeapBudget heap;
@@ -68,7 +71,8 @@ public final class PartRowReader {
 
   RowBlock read(AnswerFile.Slice slice) {
     AnswerFile.Extent extent = slice.extent();
-    return extent.decode(read(new Range(slice.part(), extent.firstRow(), extent.rows(), 1, 0)));
+    return extent.decode(
+        read(new Range(PartGroup.of(slice.part()), extent.firstRow(), extent.rows(), 1, 0)));
   }
 
   /** Reads rows of any width. Before it tries for a wider row, it asks for so much heap. */
@@ -84,7 +88,7 @@ public final class PartRowReader {
 
   /** Empty if the first row is too wide. */
   private Optional<RowBlock> tryRead(Range range) {
-    List<NodeId> holders = service.holders(range.part());
+    List<NodeId> holders = service.holders(range.group().parts().getFirst());
     for (NodeId holder : holders.contains(self) ? List.<NodeId>of() : holders) {
       try {
         byte[] request = Codec.encode(Range.class, range);
@@ -115,25 +119,36 @@ public final class PartRowReader {
     try {
       return readCopy(range, rowBytes);
     } catch (CorruptBlock _) {
-      service.suspect(range.part());
+      range.group().parts().forEach(service::suspect);
+      range.group().removed().forEach(service::suspect);
       return readCopy(range, rowBytes);
     }
   }
 
   private Optional<RowBlock> readCopy(Range range, long rowBytes) {
-    try (PartLease file = await(service.read(range.part()))) {
+    Map<Part, PartLease> leases = new HashMap<>();
+    Function<Part, PartLease> lease =
+        part -> leases.computeIfAbsent(part, _ -> await(service.read(part)));
+    try {
       for (int count = range.count(); count > 0; count = count == 1 ? 0 : Math.ceilDiv(count, 8)) {
         SymbolDictionary symbols =
             boundedDictionary(2 * (count == 1 ? rowBytes : range.textBytes()));
         try {
           return Optional.of(
-                  TableFile.open(range.part(), file.bytes(), symbols).read(range.from(), count))
+                  range
+                      .group()
+                      .read(
+                          part -> TableFile.open(part, lease.apply(part).bytes(), symbols),
+                          range.from(),
+                          count))
               .filter(rows -> rows.rows() == 0 || textBytes(rows, 0) <= rowBytes)
               .map(rows -> fitting(rows, range.textBytes()));
         } catch (LimitExceeded _) {
           // Fewer rows may fit.
         }
       }
+    } finally {
+      leases.values().forEach(PartLease::close);
     }
     return Optional.empty();
   }

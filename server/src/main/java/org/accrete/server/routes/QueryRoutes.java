@@ -135,9 +135,13 @@ final class QueryRoutes {
             .toList());
   }
 
-  private QueryStatus status(RouteRequest request) {
+  static Duration waitOf(RouteRequest request) {
     double seconds = request.optional("wait").map(Double::parseDouble).orElse(0.0);
-    Duration timeout = Duration.ofMillis((long) (1000 * Math.min(seconds, MAX_WAIT_SECONDS)));
+    return Duration.ofMillis((long) (1000 * Math.min(seconds, MAX_WAIT_SECONDS)));
+  }
+
+  private QueryStatus status(RouteRequest request) {
+    Duration timeout = waitOf(request);
     long query = request.id("query");
     ClusterService own = service.from(request.origin());
     return view(
@@ -168,7 +172,7 @@ final class QueryRoutes {
     return new SnapshotInfo(taken.answer().complete(), taken.answer().sequence(), taken.outputs());
   }
 
-  private QueryStatus view(RouteRequest request, QueryReport status) {
+  QueryStatus view(RouteRequest request, QueryReport status) {
     return view(request, status, List.of());
   }
 

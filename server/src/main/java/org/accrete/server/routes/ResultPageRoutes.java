@@ -141,18 +141,24 @@ final class ResultPageRoutes {
           column -> Arrays.copyOfRange(all.columns()[column], (int) from, (int) from + count));
       return new RowBlock(types, some, count, all.symbols());
     }
+    if (relation.parts().isEmpty() && count > 0) {
+      throw Refusal.notFound(
+          "a refresh keeps no answer of its own for long; read "
+              + relation.schema().relation()
+              + " from its data set");
+    }
     RowBlock page =
         new RowBlock(types, new long[types.size()][count], count, new SymbolDictionary());
     int filled = 0;
     long skip = from;
     long textBytes = 0;
-    for (Part part : relation.parts()) {
+    for (PartGroup part : PartGroup.of(relation)) {
       int wanted = Math.clamp(part.rows() - skip, 0, count - filled);
       if (wanted > 0) {
         RowBlock piece =
             reader.read(
                 new PartRowReader.Range(
-                    part, (int) skip, wanted, types.size(), MOST_TEXT_BYTES - textBytes));
+                    part, skip, wanted, types.size(), MOST_TEXT_BYTES - textBytes));
         textBytes += piece.textBytes();
         copy(piece, page, filled);
         filled += piece.rows();

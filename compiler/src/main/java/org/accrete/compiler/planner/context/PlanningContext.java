@@ -3,6 +3,7 @@ package org.accrete.compiler.planner.context;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.plan.EvaluationError;
@@ -30,7 +31,34 @@ public record PlanningContext(
     List<Hub> hubs,
     Map<String, Long> observedRows,
     long mostDerivedRows,
-    PlannerThresholds thresholds) {
+    PlannerThresholds thresholds,
+    Optional<Saving> saving) {
+
+  /** For a query that saves nothing. */
+  public PlanningContext(
+      int partitions,
+      int nodes,
+      Map<String, List<Table>> stored,
+      Map<String, List<RowBlock>> supplied,
+      Map<String, Table> sealed,
+      Set<EvaluationError> errors,
+      List<Hub> hubs,
+      Map<String, Long> observedRows,
+      long mostDerivedRows,
+      PlannerThresholds thresholds) {
+    this(
+        partitions,
+        nodes,
+        stored,
+        supplied,
+        sealed,
+        errors,
+        hubs,
+        observedRows,
+        mostDerivedRows,
+        thresholds,
+        Optional.empty());
+  }
 
   /** A cluster with no data, for explaining a program by itself. */
   public static PlanningContext withoutData(int partitions, int nodes) {
@@ -58,7 +86,23 @@ public record PlanningContext(
         hubs,
         observedRows,
         mostDerivedRows,
-        sizes);
+        sizes,
+        saving);
+  }
+
+  public PlanningContext with(Optional<Saving> save) {
+    return new PlanningContext(
+        partitions,
+        nodes,
+        stored,
+        supplied,
+        sealed,
+        errors,
+        hubs,
+        observedRows,
+        mostDerivedRows,
+        thresholds,
+        save);
   }
 
   public Table table(String name) {

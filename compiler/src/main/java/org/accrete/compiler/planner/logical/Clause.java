@@ -33,6 +33,19 @@ public record Clause(int rule, Variables variables, Atom head, List<Goal> body) 
         NO_RULE, variables, Atom.of(head, row), List.of(new Goal.Match(Atom.of(other, row))));
   }
 
+  /** Gives the head every row of one relation that is in none of the others. */
+  public static Clause difference(String head, String all, List<String> others, List<Type> types) {
+    Clause copy = copying(head, all, types);
+    return copy.and(
+        others.stream()
+            .map(each -> new Goal.Absent(Atom.of(each, copy.head.variables())))
+            .toArray(Goal[]::new));
+  }
+
+  public Clause and(Goal... more) {
+    return with(head, Lists.concat(body, List.of(more)));
+  }
+
   public Clause with(Atom newHead, List<Goal> newBody) {
     return new Clause(rule, variables, newHead, newBody);
   }

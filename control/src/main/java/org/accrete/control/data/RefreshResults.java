@@ -1,0 +1,238 @@
+package org.accrete.control.data;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.accrete.compiler.planner.incremental.SavedChange;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.Recipe;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Baseline;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.DatasetEntry.StoredRelation;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.RefreshEntry;
+import org.accrete.control.state.RelationChange;
+import org.accrete.control.state.SubmissionEntry;
+import org.accrete.control.state.TablePin;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.Statistics;
+
+/**
+ * Holds back what the queries of a refresh derive, and then saves all of it in one commit.
+ *
+ * <p>Invariant: every query of a refresh reads one snapshot of the data sets, plus the results of
+ * the queries before it. The commit records those very versions, so whatever has changed meanwhile
+ * leaves the results stale, and never wrong. It replaces only relations that are still as their
+ * recipes saved them, so it can destroy nothing that a user stored.
+ */
+public final class RefreshResults {
+  /** For so long, compaction leaves a query's answer to be fetched. */
+  private static final long FETCH_MILLIS = 120_000;
+
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final DatasetManager datasets;
+  private final SavedRelations saves;
+  private final RelationChanges changing;
+
+  public RefreshResults(WorkingState workingState, DatasetManager datasets) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.datasets = datasets;
+    saves = new SavedRelations(workingState, datasets);
+    changing = new RelationChanges(workingState, datasets);
+  }
+
+  /** Refuses unless the caller could save in the data set now. */
+  public void checkPermitted(Caller caller, String dataset) {
+    saves.checkPermitted(caller, datasets.named(dataset).name());
+    datasets.diskShares().checkRoomToStore(caller);
+  }
+
+  /** Takes the snapshot, and lists the recipes that are stale in it. */
+  public RefreshEntry begin(RefreshEntry queued) {
+    DatasetEntry dataset = datasets.named(queued.dataset());
+    Staleness staleness = datasets.staleness();
+    List<StoredRelation> stale =
+        dataset.relations().stream()
+            .filter(each -> staleness.reason(dataset.name(), each.name()).isPresent())
+            .toList();
+    List<Long> recipes = stale.stream().map(StoredRelation::created).distinct().sorted().toList();
+    List<DatasetEntry> snapshot =
+        Stream.concat(
+                Stream.of(dataset.name()),
+                recipes.stream()
+                    .flatMap(each -> saves.recipe(each).inputs().stream())
+                    .map(Recipe.Input::dataset))
+            .distinct()
+            .flatMap(name -> state.find(DatasetEntry.class, name).stream())
+            .toList();
+    List<String> unreadable =
+        stale.stream()
+            .map(StoredRelation::name)
+            .filter(name -> staleness.contradicts(dataset.name(), name))
+            .toList();
+    return queued
+        .with(new RefreshEntry.Work(snapshot, recipes, false, List.of()))
+        .withSkipped(unreadable, List.of());
+  }
+
+  /** Refuses a query of the refresh that reads what no other query could. Returns its notes. */
+  public List<String> checkReading(RefreshEntry refresh, Recipe recipe, List<Recipe.Input> read) {
+    DatasetEntry dataset = refresh.work().orElseThrow().snapshot().getFirst();
+    for (StoredRelation output : outputsOf(dataset, recipe.version())) {
+      if (output.version() != output.created()) {
+        throw Refusal.failed("that would delete the rows that were appended to " + output.name());
+      }
+    }
+    if (!RenewalAdvice.canRunAgain(dataset.name(), recipe)) {
+      throw Refusal.failed("the query that saved it cannot simply be run again");
+    }
+    for (Recipe.Input input : read) {
+      if (input.dataset().equals(dataset.name()) && refresh.skipped().contains(input.relation())) {
+        throw Refusal.failed("it is made from " + input.relation() + ", which stays stale");
+      }
+    }
+    return saves.checkReading(
+        read.stream().filter(input -> !input.dataset().equals(dataset.name())).toList());
+  }
+
+  /** Puts what a query has derived into its refresh's snapshot, and returns its outputs. */
+  public Map<String, QueryOutcome.SavedAnswer> add(
+      SubmissionEntry query, List<SavedChange> derived) {
+    RefreshEntry refresh =
+        state.all(RefreshEntry.class).stream()
+            .filter(each -> each.queries().contains(query.query()))
+            .findAny()
+            .orElseThrow();
+    RefreshEntry.Work work = refresh.work().orElseThrow();
+    List<RelationChange> changes = RelationChanges.named(query, derived);
+    long version = Table.Span.pendingVersion(query.query());
+    List<RefreshEntry.Result> results = new ArrayList<>(work.results());
+    results.add(
+        new RefreshEntry.Result(
+            work.waiting().getFirst(),
+            version,
+            query.target().inputs(),
+            StoredInputs.baseline(query.stored(), changes, state),
+            changes));
+    List<DatasetEntry> snapshot = new ArrayList<>(work.snapshot());
+    snapshot.set(0, changing.applied(snapshot.getFirst(), changes, version));
+
+    Map<String, QueryOutcome.SavedAnswer> answers = new TreeMap<>();
+    List<StoredRelation> outputs = outputsOf(snapshot.getFirst(), version);
+    outputs.forEach(output -> answers.put(output.name(), answerOf(output)));
+    workingState.put(
+        refresh
+            .with(
+                new RefreshEntry.Work(
+                    List.copyOf(snapshot),
+                    work.waiting().stream().skip(1).toList(),
+                    false,
+                    List.copyOf(results)))
+            .withRefreshed(List.copyOf(answers.keySet())));
+    workingState.put(
+        new TablePin(
+            "refreshed/" + refresh.dataset() + "/" + outputs.getFirst().name(),
+            outputs.stream().flatMap(output -> output.allTables().stream()).toList(),
+            workingState.millis() + FETCH_MILLIS));
+    return answers;
+  }
+
+  private QueryOutcome.SavedAnswer answerOf(StoredRelation output) {
+    return new QueryOutcome.SavedAnswer(
+        sum(output.tables(), Statistics::rows) - sum(output.removed(), Statistics::rows),
+        sum(output.tables(), Statistics::digest) - sum(output.removed(), Statistics::digest),
+        output.tables(),
+        output.removed());
+  }
+
+  private long sum(List<Long> tables, ToLongFunction<Statistics> measure) {
+    return tables.stream().map(table -> state.table(table).statistics()).mapToLong(measure).sum();
+  }
+
+  /** Saves every result and returns advice on what was skipped, or refuses and changes nothing. */
+  public List<String> commit(RefreshEntry refresh) {
+    String name = refresh.dataset();
+    RefreshEntry.Work work = refresh.work().orElseThrow();
+    saves.checkPermitted(refresh.caller(), datasets.named(name).name());
+    work.results().forEach(result -> checkUnchanged(datasets.named(name), result));
+    Map<Long, Long> committed = new HashMap<>();
+    LongUnaryOperator real = version -> committed.getOrDefault(version, version);
+    for (RefreshEntry.Result result : work.results()) {
+      Recipe former = saves.recipe(result.recipe());
+      List<Recipe.Input> read =
+          result.read().stream()
+              .map(each ->
+                  new Recipe.Input(
+                      each.dataset(), each.relation(), real.applyAsLong(each.version())))
+              .toList();
+      List<Recipe.Input> inputs = RecipeInputs.withAncestors(datasets.staleness(), read, name);
+      long version = workingState.issueVersion();
+      committed.put(result.pendingVersion(), version);
+      changing.commit(name, result.changes(), version);
+      saves.keep(
+          name,
+          renumbered(result.baseline(), real),
+          new Recipe(version, former.request(), inputs, former.outputs(), List.of()));
+    }
+    if (!work.results().isEmpty()) {
+      workingState.logAfterCommit(refresh.caller().analyst() + " refreshed data set " + name);
+    }
+    return datasets
+        .staleness()
+        .advice(
+            refresh.skipped().stream()
+                .map(relation -> new Recipe.Input(name, relation, 0))
+                .toList());
+  }
+
+  private void checkUnchanged(DatasetEntry dataset, RefreshEntry.Result result) {
+    for (RelationChange change : result.changes()) {
+      String name = change.schema().relation();
+      Optional<StoredRelation> now =
+          dataset.findAmongAll(name).filter(each -> each.version() == result.recipe());
+      if (change.isOutput() && now.isEmpty()) {
+        throw Refusal.failed(
+            "%s in data set %s was changed or dropped meanwhile".formatted(name, dataset.name()));
+      } else if (change.continues() && now.filter(each -> fits(change, each)).isEmpty()) {
+        throw Refusal.failed(
+            "%s in data set %s was clustered anew meanwhile".formatted(name, dataset.name()));
+      }
+    }
+  }
+
+  /** Tombstones must lie beside the rows that they cancel. */
+  private boolean fits(RelationChange change, StoredRelation relation) {
+    return change.removed().map(state::table).stream()
+        .allMatch(removed ->
+            relation.allTables().stream().map(state::table).allMatch(removed::hasLayoutOf));
+  }
+
+  private static Baseline renumbered(Baseline baseline, LongUnaryOperator real) {
+    Map<String, List<Table.Span>> inputs = new TreeMap<>(baseline.inputs());
+    inputs.replaceAll((_, spans) ->
+        spans.stream()
+            .map(span ->
+                new Table.Span(
+                    span.relation(),
+                    real.applyAsLong(span.firstVersion()),
+                    real.applyAsLong(span.lastVersion())))
+            .toList());
+    return new Baseline(inputs, baseline.relations());
+  }
+
+  /** An output that has since been dropped or replaced must stay so. */
+  public static List<StoredRelation> outputsOf(DatasetEntry dataset, long recipe) {
+    return dataset.relations().stream().filter(each -> each.created() == recipe).toList();
+  }
+}

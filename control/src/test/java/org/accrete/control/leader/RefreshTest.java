@@ -1,0 +1,118 @@
+package org.accrete.control.leader;
+
+import static org.accrete.control.leader.LeaderFixture.ADA;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.control.api.RefreshReport;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.core.query.QueryState;
+import org.junit.jupiter.api.Test;
+
+/** What a refresh saves, and when, whatever else happens to its data set meanwhile. */
+class RefreshTest extends SavingScenario {
+
+  RefreshTest() {
+    save("sky", REACH);
+    save("sky", copy("sky.reach", "next"));
+    append(10);
+  }
+
+  @Test
+  void nothingIsSavedUntilEverythingIs() {
+    long refresh = begin("a");
+    finishOneQuery(refresh);
+    assertEquals(2, stale().size());
+    cluster.replaceLeader();
+
+    RefreshReport ended = end(refresh);
+    assertEquals(QueryState.COMPLETE, ended.state());
+    assertEquals(List.of("reach", "next"), ended.refreshed());
+    assertEquals(2, ended.queries().size());
+    assertEquals(List.of(), stale());
+  }
+
+  @Test
+  void aRepeatIsTheSameRefreshAndAnotherWaitsItsTurn() {
+    long first = begin("a");
+    assertEquals(first, begin("a"));
+    long second = begin("b");
+    assertEquals(QueryState.QUEUED, status(second).state());
+
+    end(first);
+    assertEquals(QueryState.COMPLETE, end(second).state());
+    assertEquals(List.of(), status(second).queries());
+  }
+
+  @Test
+  void anAppendMeanwhileLeavesTheResultsStale() {
+    long refresh = begin("a");
+    append(10);
+
+    assertEquals(QueryState.COMPLETE, end(refresh).state());
+    assertEquals(2, stale().size());
+    end(begin("b"));
+    assertEquals(List.of(), stale());
+  }
+
+  @Test
+  void aRelationThatIsDroppedMeanwhileStaysDropped() {
+    long refresh = begin("a");
+    finishOneQuery(refresh);
+    drop("sky", Optional.of("next"));
+
+    assertEquals("next in data set sky was changed or dropped meanwhile", end(refresh).reason());
+    assertEquals(List.of("sky.reach: edge in data set sky has gained rows"), stale());
+    assertEquals(List.of("reach"), end(begin("b")).refreshed());
+  }
+
+  @Test
+  void cancellingItsQueryCancelsIt() {
+    long refresh = begin("a");
+    finishOneQuery(refresh);
+    cluster.ask(
+        new LeaderRequest.Cancel(ADA, status(refresh).queries().getLast().id()),
+        LeaderReply.Queries.class);
+
+    assertEquals(QueryState.CANCELLED, end(refresh).state());
+    assertEquals(2, stale().size());
+  }
+
+  @Test
+  void whatCannotBeRunAgainIsNamedWithAllThatReadsIt() {
+    drop("sky", Optional.of("edge"));
+
+    RefreshReport ended = end(begin("a"));
+    assertEquals(List.of("next", "reach"), ended.skipped());
+    assertTrue(ended.notes().getLast().contains("First load or save edge"), ended::toString);
+  }
+
+  private long begin(String requestId) {
+    return cluster
+        .ask(new LeaderRequest.BeginRefresh(ADA, requestId, "sky"), LeaderReply.Refresh.class)
+        .status()
+        .id();
+  }
+
+  private RefreshReport status(long refresh) {
+    cluster.pass(50);
+    return cluster
+        .ask(new LeaderRequest.AwaitRefresh(refresh, 0), LeaderReply.Refresh.class)
+        .status();
+  }
+
+  private void finishOneQuery(long refresh) {
+    finish(status(refresh).queries().getLast().id());
+    cluster.pass(50);
+  }
+
+  private RefreshReport end(long refresh) {
+    for (int query = 0; query < 10 && !status(refresh).state().ended(); query++) {
+      finishOneQuery(refresh);
+    }
+    return status(refresh);
+  }
+}
