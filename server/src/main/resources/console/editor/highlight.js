@@ -5,7 +5,7 @@ import { h } from "../dom.js";
 export const TOKENS = {
   comment: /\/\/.*/,
   literal: /"(?:\\.|[^"\\\n])*"|\b\d\w*(?:\.\d+)?/,
-  keyword: /(?<![\w)])\.[a-z]+|:-|\b(?:min|max|union|count|sum|mean)\b/,
+  keyword: /(?<![\w)])\.[a-z]+|:-|\b(?:min|max|union|count|sum|mean|median|quantile|stddev|order by|limit)\b/,
   relation: /\b\w+(?=\()/,
 };
 

@@ -96,7 +96,8 @@ final class ColumnChanges {
                       var inner,
                       var outer,
                       var locals,
-                      var repeated) ->
+                      var repeated,
+                      var fraction) ->
                   new Literal.Aggregate(
                       function,
                       result,
@@ -104,7 +105,8 @@ final class ColumnChanges {
                       mapAtoms(inner, relation, other, change),
                       outer,
                       locals,
-                      repeated);
+                      repeated,
+                      fraction);
               default -> literal;
             })
         .toList();

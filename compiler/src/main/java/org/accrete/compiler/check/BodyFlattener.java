@@ -194,7 +194,13 @@ final class BodyFlattener {
     }
     literals.add(
         new UntypedLiteral.Aggregate(
-            aggregate.function(), result, inside, outer, repeated.size(), aggregate.span()));
+            aggregate.function(),
+            result,
+            inside,
+            outer,
+            repeated.size(),
+            aggregate.fraction().map(ConstantTyping::fraction).orElse(0.5),
+            aggregate.span()));
     literals.addAll(repeated);
   }
 

@@ -69,7 +69,7 @@ public final class Checker {
     HeadInference heads = new HeadInference(declarations, budget);
     for (Statement statement : statements) {
       errors.collect(() -> {
-        switch (statement) {
+        switch (PiSubstitution.apply(statement, budget)) {
           case Statement.Clause clause -> add(clause);
           case Statement.Query query -> add(heads.of(query));
           case Statement.Assertion assertion -> add(heads.of(assertion));
@@ -98,6 +98,10 @@ public final class Checker {
     }
     errors.stopIfAny();
     List<Stratum> strata = dependencies.strata();
+    strata.stream()
+        .filter(Stratum::recursive)
+        .flatMap(stratum -> stratum.relations().stream())
+        .forEach(this::checkUnlimited);
     Program checked =
         new Program(
             relations,
@@ -124,6 +128,16 @@ public final class Checker {
     return statements.stream().anyMatch(Statement.Only.class::isInstance)
         ? UnneededInputs.remove(whole)
         : whole;
+  }
+
+  private void checkUnlimited(String recursive) {
+    if (declarations.relation(recursive).ordering().isLimited()) {
+      throw declarations
+          .placeOf(recursive)
+          .error(
+              "a question with a limit cannot depend on its own answer",
+              "derive the recursion in a relation of its own, and ask about that");
+    }
   }
 
   private void add(Statement.Parameter parameter) {

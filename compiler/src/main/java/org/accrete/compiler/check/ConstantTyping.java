@@ -44,6 +44,23 @@ final class ConstantTyping {
     }
   }
 
+  /** Of a quantile. */
+  static double fraction(Argument written) {
+    if (written instanceof Argument.Constant constant
+        && value(constant, Type.FLOAT) instanceof Term.Constant(long bits, _)) {
+      double fraction = Double.longBitsToDouble(bits);
+      if (fraction >= 0 && fraction <= 1) {
+        return fraction;
+      }
+    }
+    throw written
+        .span()
+        .error(
+            "a quantile needs a constant or a parameter from 0 to 1, not "
+                + written.span().quoted(),
+            "write the 16th percentile as `quantile(0.16) x : { ... }`");
+  }
+
   private static String range(Type type) {
     return switch (type) {
       case NUMBER ->

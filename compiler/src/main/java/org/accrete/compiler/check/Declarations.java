@@ -45,20 +45,28 @@ final class Declarations {
         only.add(name.text());
       }
     }
-    written.forEach(
-        (name, each) -> errors.collect(() -> relations.put(name, resolve(each, Optional.empty()))));
+    written.forEach((name, each) ->
+        errors.collect(
+            () -> relations.put(name, resolve(each, Optional.empty(), Optional.empty()))));
     errors.stopIfAny();
   }
 
   /** Declares the relation behind a query, which is an output, or behind an assertion. */
-  void declareInferred(Statement.Declaration declaration, Optional<Assertion> assertion) {
+  void declareInferred(
+      Statement.Declaration declaration,
+      Optional<Assertion> assertion,
+      Optional<Statement.Query> query) {
     Token name = declaration.name();
     declare(declaration);
-    if (assertion.isEmpty()) {
+    if (query.isPresent()) {
+      List<String> columns =
+          declaration.columns().stream().map(column -> column.name().text()).toList();
       ioStatementsOf(name)
-          .add(new Statement.IoStatement(Statement.Direction.OUTPUT, name, List.of()));
+          .add(
+              new Statement.IoStatement(
+                  Statement.Direction.OUTPUT, name, Orderings.optionsOf(query.get(), columns)));
     }
-    relations.put(name.text(), resolve(declaration, assertion));
+    relations.put(name.text(), resolve(declaration, assertion, query));
   }
 
   /** Where a relation's name stands in its declaration. */
@@ -148,7 +156,10 @@ final class Declarations {
     return ioStatements.computeIfAbsent(name.text(), _ -> new ArrayList<>());
   }
 
-  private Relation resolve(Statement.Declaration declaration, Optional<Assertion> assertion) {
+  private Relation resolve(
+      Statement.Declaration declaration,
+      Optional<Assertion> assertion,
+      Optional<Statement.Query> query) {
     List<Relation.Column> columns = new ArrayList<>();
     Set<String> names = new HashSet<>();
     Mark mark = Mark.NONE;
@@ -182,6 +193,10 @@ final class Declarations {
         IoDirectiveChecker.of(own, Statement.Direction.INPUT, ".facts"),
         IoDirectiveChecker.of(own, Statement.Direction.OUTPUT, ".csv"),
         own.stream().anyMatch(each -> each.direction() == Statement.Direction.PRINTSIZE),
-        assertion);
+        assertion,
+        Orderings.of(
+            ioStatementsOf(declaration.name()),
+            query,
+            columns.stream().map(Relation.Column::name).toList()));
   }
 }

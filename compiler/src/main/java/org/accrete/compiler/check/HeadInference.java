@@ -38,7 +38,8 @@ final class HeadInference {
     alternatives.forEach(each -> shown.keySet().retainAll(variables(each).keySet()));
     shown.keySet().removeIf(name -> name.startsWith("_"));
     String name = Statement.Query.relation(++queries);
-    return withHead(query.clause(), name, List.copyOf(shown.values()), Optional.empty());
+    return withHead(
+        query.clause(), name, List.copyOf(shown.values()), Optional.empty(), Optional.of(query));
   }
 
   Statement.Clause of(Statement.Assertion assertion) {
@@ -64,14 +65,16 @@ final class HeadInference {
       }
     }
     Assertion checked = new Assertion(assertion.clause().span().position(), message.text());
-    return withHead(assertion.clause(), "error#" + ++assertions, shown, Optional.of(checked));
+    return withHead(
+        assertion.clause(), "error#" + ++assertions, shown, Optional.of(checked), Optional.empty());
   }
 
   private Statement.Clause withHead(
       Statement.Clause clause,
       String relation,
       List<Argument.Variable> shown,
-      Optional<Assertion> assertion) {
+      Optional<Assertion> assertion,
+      Optional<Statement.Query> query) {
     List<Argument> arguments = List.copyOf(shown);
     List<Type> types = types(clause.body().orElseThrow(), arguments);
     List<Statement.Column> columns = new ArrayList<>();
@@ -93,7 +96,7 @@ final class HeadInference {
               variable.span()));
     }
     Token name = new Token(Token.Kind.WORD, relation, clause.span());
-    declarations.declareInferred(new Statement.Declaration(name, columns, false), assertion);
+    declarations.declareInferred(new Statement.Declaration(name, columns, false), assertion, query);
     return new Statement.Clause(
         List.of(new Formula.Atom(name, arguments, clause.span())),
         clause.body(),

@@ -15,7 +15,16 @@ import org.accrete.core.rows.IoDirective;
 final class IoDirectiveChecker {
   /** Checked here, since a writer would refuse the others only once the query had run. */
   private static final List<String> OUTPUT_OPTIONS =
-      List.of("IO", "filename", "format", "delimiter", "headers", "comment", "rfc4180", "compress");
+      List.of(
+          "IO",
+          "filename",
+          "format",
+          "delimiter",
+          "headers",
+          "comment",
+          "rfc4180",
+          "compress",
+          Orderings.OPTION);
 
   private IoDirectiveChecker() {}
 

@@ -37,6 +37,10 @@ record OperatorSignature(List<TypeVariable> operands, TypeVariable result) {
           fixed(Type.FLOAT, Type.FLOAT);
       case ATAN2, HYPOT -> fixed(Type.FLOAT, Type.FLOAT, Type.FLOAT);
       case RANGE_END -> uniform(3, Set.of(Type.FLOAT));
+      case IF -> {
+        TypeVariable value = new TypeVariable(TypeVariable.ANY);
+        yield new OperatorSignature(List.of(new TypeVariable(Type.NUMBER), value, value), value);
+      }
       case NEGATE -> uniform(1, TypeVariable.SIGNED);
       case MODULO,
           BIT_AND,
@@ -51,7 +55,7 @@ record OperatorSignature(List<TypeVariable> operands, TypeVariable result) {
           uniform(2, TypeVariable.INTEGRAL);
       case BIT_NOT, LOGICAL_NOT -> uniform(1, TypeVariable.INTEGRAL);
       case MIN, MAX -> uniform(2, TypeVariable.ANY);
-      case TO_NUMBER -> conversion(Type.NUMBER);
+      case TO_NUMBER, SORT_PREFIX -> conversion(Type.NUMBER);
       case TO_UNSIGNED -> conversion(Type.UNSIGNED);
       case TO_FLOAT -> conversion(Type.FLOAT);
       case TO_STRING -> conversion(Type.SYMBOL);

@@ -163,7 +163,7 @@ final class RuleTyping {
     TypeVariable resultType =
         switch (function) {
           case COUNT -> new TypeVariable(Type.NUMBER);
-          case MEAN -> new TypeVariable(Type.FLOAT);
+          case MEAN, STDDEV, QUANTILE -> new TypeVariable(Type.FLOAT);
           case SUM, MIN, MAX -> valueType;
         };
     terms.require(aggregate.result(), resultType, user);
@@ -175,6 +175,7 @@ final class RuleTyping {
             body.get(),
             aggregate.outer().stream().map(terms::resolved).toList(),
             inside.locals().stream().map(terms::resolved).toList(),
-            aggregate.repeated());
+            aggregate.repeated(),
+            aggregate.fraction());
   }
 }

@@ -111,7 +111,8 @@ final class UnneededInputs {
             List.of(),
             List.of(),
             false,
-            unreadable.contains(relation.name()) ? Optional.empty() : relation.assertion())
+            unreadable.contains(relation.name()) ? Optional.empty() : relation.assertion(),
+            relation.ordering())
         : relation;
   }
 

@@ -37,6 +37,7 @@ sealed interface UntypedLiteral
       BodyFlattener.FlatBody inside,
       List<Argument.Variable> outer,
       int repeated,
+      double fraction,
       SourceSpan span)
       implements UntypedLiteral {
     @Override

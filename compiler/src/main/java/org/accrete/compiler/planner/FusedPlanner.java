@@ -26,6 +26,7 @@ import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.compiler.planner.lowering.ErrorCheck;
 import org.accrete.compiler.planner.lowering.ProgramLowering;
 import org.accrete.compiler.planner.lowering.RuleLowering;
+import org.accrete.compiler.planner.order.SortPlanner;
 import org.accrete.compiler.planner.passes.CacheStoredChecks;
 import org.accrete.compiler.planner.stage.FusedJoinOrder;
 import org.accrete.compiler.planner.stage.FusedStores;
@@ -35,6 +36,7 @@ import org.accrete.compiler.planner.worklist.Simplifier;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
 import org.accrete.compiler.program.Term;
 import org.accrete.core.columns.RowBlock;
@@ -280,7 +282,8 @@ public final class FusedPlanner {
 
   private boolean mayBeStored(Definition definition) {
     return context.sealed().containsKey(definition.name())
-        || (finished.keySet().containsAll(definition.relationsRead())
+        || (!logical.answers().contains(definition.name())
+            && finished.keySet().containsAll(definition.relationsRead())
             && definition.relationsRead().stream().map(finished::get).anyMatch(this::isLarge)
             && definition.clauses().stream().allMatch(clause -> clause.projected().isPresent()));
   }
@@ -399,7 +402,10 @@ public final class FusedPlanner {
         stores.fetches(),
         given,
         checks.stream().map(stores::storeOf).toList(),
-        answers);
+        answers,
+        template.program().relations().stream()
+            .filter(SortPlanner::isSorted)
+            .collect(Collectors.toMap(Relation::name, each -> each.ordering().keys())));
   }
 
   private Map<Integer, NextAction.Run> indexBuilds(FusedStores stores) {

@@ -10,16 +10,19 @@ import org.accrete.compiler.planner.analysis.ExpensiveShapes;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.logical.StructuralIdentity;
 import org.accrete.compiler.planner.lowering.ErrorCheck;
 import org.accrete.compiler.planner.lowering.ProgramLowering;
+import org.accrete.compiler.planner.order.SortPlanner;
 import org.accrete.compiler.planner.passes.Optimizer;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
+import org.accrete.core.plan.Store.Merge;
 
 /**
  * A query's optimised program, with the rules that must be checked for errors before it is
@@ -30,6 +33,7 @@ final class LogicalPlan {
   private final ProgramLowering.Lowered lowered;
   private final Optimizer.Result optimized;
   private final PlanningContext context;
+  private final List<Relation> sorted;
 
   LogicalPlan(Program program, PlanningContext context) {
     this(program, context, List.of());
@@ -38,6 +42,7 @@ final class LogicalPlan {
   /** Without some passes, besides those that the program disables. */
   LogicalPlan(Program program, PlanningContext context, List<String> leftOut) {
     this.context = context;
+    sorted = program.relations().stream().filter(SortPlanner::isSorted).toList();
     // Assertions come first, so that one which fails does so early.
     List<String> answers =
         program.relations().stream()
@@ -55,6 +60,11 @@ final class LogicalPlan {
 
   List<String> answers() {
     return lowered.program().answers();
+  }
+
+  /** The names of the tables with which the query is complete. */
+  List<String> results() {
+    return Lists.concat(answers(), sorted.stream().map(SortPlanner::answerOf).toList());
   }
 
   ProgramStatistics statistics() {
@@ -114,7 +124,19 @@ final class LogicalPlan {
   Worklist worklist() {
     Worklist worklist = new Worklist(context);
     lowered.inputs().values().forEach(worklist::give);
-    StratumRegistrar.enter(program(), worklist);
+    LogicalProgram program = program();
+    StratumRegistrar.enter(program, worklist);
+    for (Relation relation : sorted) {
+      SortPlanner.enter(relation, worklist);
+      // Some columns of a finished relation can be sorted straight from there.
+      program
+          .find(relation.name())
+          .filter(each -> each.merge() == Merge.SET && each.method() instanceof Definition.Fixpoint)
+          .filter(
+              each -> each.clauses().stream().allMatch(clause -> clause.projected().isPresent()))
+          .filter(each -> lowered.inputs().keySet().containsAll(each.relationsRead()))
+          .ifPresent(each -> worklist.define(each.as(new Definition.Free())));
+    }
     return worklist;
   }
 

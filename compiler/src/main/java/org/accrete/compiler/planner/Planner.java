@@ -12,6 +12,7 @@ import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.lowering.ErrorCheck;
 import org.accrete.compiler.planner.lowering.RuleLowering;
+import org.accrete.compiler.planner.order.SortPlanner;
 import org.accrete.compiler.planner.passes.Optimizer;
 import org.accrete.compiler.planner.passes.Pass;
 import org.accrete.compiler.planner.stage.StageBuilder;
@@ -65,13 +66,13 @@ public final class Planner {
     if (violation.isPresent()) {
       return new NextAction.Fail(violation.get());
     }
-    if (!worklist.needAll(plan.answers())) {
+    if (!worklist.needAll(plan.results())) {
       return run(program, plan, worklist);
     }
     Map<String, Table> tables = new LinkedHashMap<>();
     program.relations().stream()
         .filter(each -> each.isRequired() && each.assertion().isEmpty())
-        .forEach(each -> tables.put(each.name(), context.table(each.name())));
+        .forEach(each -> tables.put(each.name(), context.table(SortPlanner.answerOf(each))));
     return new NextAction.Done(tables);
   }
 
@@ -83,7 +84,7 @@ public final class Planner {
       Program program, PlanningContext context, Map<String, Long> observedRows) {
     LogicalPlan plan = new LogicalPlan(program, context);
     Worklist worklist = plan.worklist();
-    worklist.needAll(plan.answers());
+    worklist.needAll(plan.results());
     return worklist.regret(observedRows).isGreat(context.thresholds());
   }
 
@@ -131,7 +132,7 @@ public final class Planner {
   private static NextAction run(Program program, LogicalPlan plan, Worklist worklist) {
     StageBuilder builder = worklist.stage();
     StagePlan stage = builder.plan();
-    worklist.needAll(plan.answers());
+    worklist.needAll(plan.results());
     Set<Integer> rules = stage.pipelines().stream().map(Pipeline::rule).collect(toSet());
     String warnings =
         plan.expensiveShapes().stream()

@@ -111,6 +111,7 @@ public record QueryTemplate(Program program, Map<String, Integer> givenRows) {
         relation.inputs(),
         relation.outputs(),
         relation.printSize(),
-        relation.assertion().map(_ -> new Assertion(NOWHERE, "")));
+        relation.assertion().map(_ -> new Assertion(NOWHERE, "")),
+        relation.ordering());
   }
 }

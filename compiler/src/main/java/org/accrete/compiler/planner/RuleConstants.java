@@ -99,7 +99,8 @@ public final class RuleConstants {
             body,
             Lists.concat(aggregate.outer(), since(first)),
             aggregate.locals(),
-            aggregate.repeated());
+            aggregate.repeated(),
+            aggregate.fraction());
       }
     };
   }

@@ -3,6 +3,8 @@ package org.accrete.compiler.planner;
 import org.accrete.compiler.planner.components.ComponentsOperator;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.LogicalProgram;
+import org.accrete.compiler.planner.order.QuantilePlanner;
+import org.accrete.compiler.planner.order.RunningTotalPlanner;
 import org.accrete.compiler.planner.worklist.ReductionPlanner;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.plan.Store.Merge;
@@ -31,6 +33,12 @@ final class StratumRegistrar {
       Definition rows = first.by(new Definition.Fixpoint());
       worklist.defineOnceInputsExist(
           first, () -> new ReductionPlanner(rows, columns, worklist).define(function, type));
+    } else if (first.method() instanceof Definition.Quantile quantile) {
+      worklist.defineOnceInputsExist(
+          first, () -> QuantilePlanner.define(first, quantile, worklist));
+    } else if (first.method() instanceof Definition.RunningTotal total) {
+      worklist.defineOnceInputsExist(
+          first, () -> RunningTotalPlanner.define(first, total, worklist));
     } else if (first.merge() == Merge.COUNT
         && !stratum.isRecursive()
         && !first.clauses().isEmpty()) {

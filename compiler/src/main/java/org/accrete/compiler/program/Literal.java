@@ -45,6 +45,7 @@ public sealed interface Literal {
    *     of a nested aggregate's repeated body
    * @param repeated so many of the literals that follow it repeat its body, to bind its witnesses.
    *     They hold or fail only once it has a result
+   * @param fraction from 0 to 1, for a {@code QUANTILE}
    */
   record Aggregate(
       Function function,
@@ -53,16 +54,19 @@ public sealed interface Literal {
       List<Literal> body,
       List<Variable> outer,
       List<Variable> locals,
-      int repeated)
+      int repeated,
+      double fraction)
       implements Literal {
 
-    /** {@code COUNT} is a number and {@code MEAN} a float; the others have the value's type. */
+    /** {@code COUNT} is a number, the next three have the value's type, and the rest are floats. */
     public enum Function {
       COUNT,
       SUM,
       MIN,
       MAX,
-      MEAN
+      MEAN,
+      STDDEV,
+      QUANTILE
     }
   }
 

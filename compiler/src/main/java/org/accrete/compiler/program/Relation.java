@@ -21,7 +21,19 @@ public record Relation(
     List<IoDirective> inputs,
     List<IoDirective> outputs,
     boolean printSize,
-    Optional<Assertion> assertion) {
+    Optional<Assertion> assertion,
+    Ordering ordering) {
+  /** With all its rows, in any order. */
+  public Relation(
+      String name,
+      List<Column> columns,
+      Mark mark,
+      List<IoDirective> inputs,
+      List<IoDirective> outputs,
+      boolean printSize,
+      Optional<Assertion> assertion) {
+    this(name, columns, mark, inputs, outputs, printSize, assertion, Ordering.NONE);
+  }
 
   /** A column, with the primitive type under whatever it was declared as. */
   public record Column(String name, Type type) {}

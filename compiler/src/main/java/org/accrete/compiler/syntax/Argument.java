@@ -30,7 +30,13 @@ public sealed interface Argument {
   /** From, to, and perhaps a step. */
   record Range(List<Argument> bounds, SourceSpan span) implements Argument {}
 
-  record Aggregate(Function function, Optional<Argument> value, Formula body, SourceSpan span)
+  /** A quantile with no fraction is the median. */
+  record Aggregate(
+      Function function,
+      Optional<Argument> fraction,
+      Optional<Argument> value,
+      Formula body,
+      SourceSpan span)
       implements Argument {}
 
   /** The arguments directly inside this one. An aggregate is a scope of its own, so it has none. */

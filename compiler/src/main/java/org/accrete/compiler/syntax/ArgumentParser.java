@@ -1,5 +1,6 @@
 package org.accrete.compiler.syntax;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -14,7 +15,11 @@ final class ArgumentParser {
   static final Set<String> AGGREGATES = Set.of("count", "sum", "min", "max", "mean");
   static final String LIST_FORM = "arguments go in round brackets, with commas between";
   private static final String AGGREGATE_FORM =
-      "write `count : { a(x, _) }`, or `sum y : { a(x, y) }` and likewise min, max and mean";
+      "write `count : { a(x, _) }`, or `sum y : { a(x, y) }` and likewise min, max, mean, median,"
+          + " quantile(0.16) and stddev";
+
+  private static final String IF_FORM =
+      "write `if(x > 0, a, b)`, with brackets round several tests: `if((x > 0, y > 0), a, b)`";
 
   private final TokenStream tokens;
   private final FormulaParser formulas;
@@ -93,6 +98,9 @@ final class ArgumentParser {
           case "count" -> tokens.at(":");
           case "min", "max" -> startsValue() && !tokens.atArgumentList();
           case "sum", "mean" -> startsValue();
+          // These are common names of variables, so `median - x` is a difference.
+          case "median", "stddev" -> startsValue() && !tokens.at("-") && !tokens.at(":");
+          case "quantile" -> tokens.at("(");
           default -> false;
         };
     if (aggregates) {
@@ -112,14 +120,25 @@ final class ArgumentParser {
     return switch (tokens.peek().kind()) {
       case PUNCTUATION ->
           tokens.at("(") || tokens.at("-") || tokens.at(":") || tokens.at("@") || tokens.at("$");
-      case WORD -> !OperatorSyntax.continuesExpression(tokens.peek());
+      case WORD -> !OperatorSyntax.continuesExpression(tokens.peek()) && !atOrderOrLimit();
       case DIRECTIVE, END -> false;
       case INTEGER, NUMBER, UNSIGNED, FLOAT, STRING -> true;
     };
   }
 
+  private boolean atOrderOrLimit() {
+    Token next = tokens.peek(1);
+    return (tokens.at("order") && next.is("by"))
+        || (tokens.at("limit") && (next.isNumeral() || next.is("$")));
+  }
+
   private Argument aggregate(Token word) {
-    Function function = Function.valueOf(word.text().toUpperCase(Locale.ROOT));
+    Function function =
+        word.is("median")
+            ? Function.QUANTILE
+            : Function.valueOf(word.text().toUpperCase(Locale.ROOT));
+    Optional<Argument> fraction =
+        word.is("quantile") ? Optional.of(callArguments(word, 1, 1).getFirst()) : Optional.empty();
     if (function != Function.COUNT && tokens.at(":")) {
       throw tokens.unexpected("the value to take the " + word.text() + " of", AGGREGATE_FORM);
     }
@@ -133,12 +152,13 @@ final class ArgumentParser {
     } else {
       body = formulas.atom();
     }
-    return new Argument.Aggregate(function, value, body, tokens.spanSince(word));
+    return new Argument.Aggregate(function, fraction, value, body, tokens.spanSince(word));
   }
 
   private Argument call(Token name) {
     return switch (name.text()) {
       case "as" -> cast(name);
+      case "if" -> conditional(name);
       case "range" -> new Argument.Range(callArguments(name, 2, 3), tokens.spanSince(name));
       case "count" -> throw tokens.unexpected("`:`", AGGREGATE_FORM);
       case "ord" -> throw UnsupportedFeature.ORD.at(name.span());
@@ -156,7 +176,7 @@ final class ArgumentParser {
           .error(
               "there is no function " + name.describe(),
               "relations, match and contains are conditions and have no value; the functions are"
-                  + " as, range, "
+                  + " as, if, range, "
                   + String.join(", ", OperatorSyntax.CALLS.keySet()));
     }
     List<Argument> operands =
@@ -180,6 +200,51 @@ final class ArgumentParser {
               "give it " + wanted);
     }
     return arguments;
+  }
+
+  private Argument conditional(Token name) {
+    tokens.expect("(", IF_FORM);
+    List<Argument> operands = new ArrayList<>(List.of(test(formulas.condition(), name)));
+    while (operands.size() < 3) {
+      tokens.expect(",", IF_FORM);
+      operands.add(argument());
+    }
+    tokens.expect(")", IF_FORM);
+    return apply(ScalarOperator.IF, name, operands, name);
+  }
+
+  /** The number 1 where the formula holds, and otherwise 0. */
+  private Argument test(Formula formula, Token name) {
+    return switch (formula) {
+      case Formula.Comparison each ->
+          apply(each.operator(), name, List.of(each.left(), each.right()), name);
+      case Formula.Not not ->
+          choice(test(not.operand(), name), truth(false, name), truth(true, name), name);
+      case Formula.And and ->
+          and.operands().stream()
+              .map(each -> test(each, name))
+              .reduce((left, right) -> choice(left, right, truth(false, name), name))
+              .orElseThrow();
+      case Formula.Or or ->
+          or.operands().stream()
+              .map(each -> test(each, name))
+              .reduce((left, right) -> choice(left, truth(true, name), right, name))
+              .orElseThrow();
+      case Formula.Truth(boolean holds, _) -> truth(holds, name);
+      case Formula.Atom atom ->
+          throw atom.span()
+              .error(
+                  "`if` cannot look in a relation",
+                  "write a rule for each case, or compare `count : { ... }` with 0");
+    };
+  }
+
+  private Argument choice(Argument test, Argument then, Argument otherwise, Token name) {
+    return apply(ScalarOperator.IF, name, List.of(test, then, otherwise), name);
+  }
+
+  private static Argument truth(boolean holds, Token place) {
+    return new Argument.Constant(Kind.INTEGER, holds ? "1" : "0", place.span());
   }
 
   private Argument cast(Token name) {

@@ -28,7 +28,12 @@ public abstract class ClauseRewriter {
   public final Statement rewrite(Statement statement) {
     return switch (statement) {
       case Statement.Clause clause -> clause(clause);
-      case Statement.Query query -> new Statement.Query(clause(query.clause()));
+      case Statement.Query query ->
+          new Statement.Query(
+              clause(query.clause()),
+              query.order(),
+              query.limit().map(this::argument),
+              query.per());
       case Statement.Assertion(Token message, Statement.Clause clause) ->
           new Statement.Assertion(message, clause(clause));
       default -> statement;
@@ -79,6 +84,7 @@ public abstract class ClauseRewriter {
           aggregate(
               new Argument.Aggregate(
                   each.function(),
+                  each.fraction().map(this::argument),
                   each.value().map(this::argument),
                   formula(each.body()),
                   each.span()));

@@ -8,6 +8,10 @@ import org.accrete.core.plan.ScalarOperator;
 
 /** Parses rules, facts and the conditions that they are made of. */
 final class FormulaParser {
+  private static final String ORDER_FORM =
+      "write `?- a(s, h, m) order by m desc, h limit 10 per s.`, and name a calculation with `=`"
+          + " first";
+
   private final TokenStream tokens;
   private final ArgumentParser arguments;
 
@@ -35,9 +39,38 @@ final class FormulaParser {
     return new Statement.Clause(heads, body, tokens.textSince(mark), tokens.spanSince(first));
   }
 
-  /** The body of a query or an assertion, which starts at the token {@code first}. */
+  /** The body of an assertion, which starts at the token {@code first}. */
   Statement.Clause headless(Token first, int mark) {
+    return ended(disjunction(), first, mark);
+  }
+
+  /** What follows {@code ?-}. */
+  Statement.Query query(Token first, int mark) {
     Formula body = disjunction();
+    int endOfBody = tokens.mark();
+    List<Statement.OrderKey> order = List.of();
+    if (tokens.accept("order")) {
+      tokens.expect("by", ORDER_FORM);
+      order = tokens.separated(",", this::orderKey);
+    }
+    Optional<Argument> limit =
+        tokens.accept("limit") ? Optional.of(arguments.argument()) : Optional.empty();
+    List<Token> per = tokens.accept("per") ? tokens.separated(",", this::variable) : List.of();
+    if (tokens.mark() > endOfBody && !tokens.at(".")) {
+      throw tokens.missing("`.`", ORDER_FORM);
+    }
+    return new Statement.Query(ended(body, first, mark), order, limit, per);
+  }
+
+  private Statement.OrderKey orderKey() {
+    return new Statement.OrderKey(variable(), !tokens.accept("asc") && tokens.accept("desc"));
+  }
+
+  private Token variable() {
+    return tokens.expect(Kind.WORD, "a variable", ORDER_FORM);
+  }
+
+  private Statement.Clause ended(Formula body, Token first, int mark) {
     tokens.expect(".", "put commas between conditions, and `.` after the last");
     return new Statement.Clause(
         List.of(), Optional.of(body), tokens.textSince(mark), tokens.spanSince(first));
@@ -80,7 +113,7 @@ final class FormulaParser {
     return new Formula.And(tokens.separated(",", () -> tokens.nested(this::condition)));
   }
 
-  private Formula condition() {
+  Formula condition() {
     Token first = tokens.peek();
     if (tokens.accept("!")) {
       return new Formula.Not(tokens.nested(this::condition));
@@ -100,7 +133,11 @@ final class FormulaParser {
         return predicate();
       }
     }
-    if (first.is(".") || first.is(",") || first.is("}") || first.kind() == Kind.END) {
+    if ((first.is("order") && tokens.peek(1).is("by"))
+        || first.is(".")
+        || first.is(",")
+        || first.is("}")
+        || first.kind() == Kind.END) {
       throw tokens.missing("a condition", "write an atom or a comparison, or remove the separator");
     }
     return comparison();

@@ -57,7 +57,7 @@ public final class Parser {
       int mark = tokens.mark();
       Token first = tokens.take();
       tokens.take();
-      statements.add(new Statement.Query(formulas.headless(first, mark)));
+      statements.add(formulas.query(first, mark));
     } else if (tokens.at(Kind.WORD)) {
       statements.add(formulas.clause());
     } else if (tokens.at(Kind.DIRECTIVE)) {

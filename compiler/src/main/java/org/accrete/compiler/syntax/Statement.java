@@ -37,13 +37,19 @@ public sealed interface Statement {
   record Clause(List<Formula.Atom> heads, Optional<Formula> body, String text, SourceSpan span)
       implements Statement {}
 
-  /** {@code ?- body.} The clause has no head: the answer has a column for each variable. */
-  record Query(Clause clause) implements Statement {
+  /**
+   * {@code ?- body order by m desc limit 3 per s.} The clause has no head: the answer has a column
+   * for each variable.
+   */
+  record Query(Clause clause, List<OrderKey> order, Optional<Argument> limit, List<Token> per)
+      implements Statement {
     /** The name of the output of a program's first query, or its second, and so on. */
     public static String relation(int ordinal) {
       return ordinal == 1 ? "answer" : "answer" + ordinal;
     }
   }
+
+  record OrderKey(Token column, boolean descending) {}
 
   /** {@code .error "message" :- body.} The clause has no head. */
   record Assertion(Token message, Clause clause) implements Statement {

@@ -20,7 +20,7 @@ final class TokenStream {
   private int depth;
 
   TokenStream(SourceText source) {
-    tokens = Lexer.tokens(source);
+    tokens = withSignsApart(Lexer.tokens(source));
     closingBracket = new int[tokens.size()];
     holdsComma = new boolean[tokens.size()];
     Arrays.fill(closingBracket, tokens.size());
@@ -35,6 +35,26 @@ final class TokenStream {
         holdsComma[open.element()] = true;
       }
     }
+  }
+
+  /** In {@code halo(descendant:-1)}, the {@code :-} ends a column's name and begins its value. */
+  private static List<Token> withSignsApart(List<Token> lexed) {
+    List<Token> apart = new ArrayList<>();
+    for (int index = 0; index < lexed.size(); index++) {
+      Token token = lexed.get(index);
+      if (token.is(":-")
+          && index > 1
+          && lexed.get(index - 1).kind() == Kind.WORD
+          && (lexed.get(index - 2).is("(") || lexed.get(index - 2).is(","))) {
+        for (int at = token.span().start(); at < token.span().end(); at++) {
+          SourceSpan span = new SourceSpan(token.span().source(), at, at + 1);
+          apart.add(new Token(Kind.PUNCTUATION, span.text(), span));
+        }
+      } else {
+        apart.add(token);
+      }
+    }
+    return apart;
   }
 
   Token peek() {

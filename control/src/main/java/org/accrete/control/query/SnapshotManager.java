@@ -297,7 +297,13 @@ final class SnapshotManager {
       }
       Long table = tables.get(schema.relation());
       Statistics statistics = table == null ? Statistics.EMPTY : state.table(table).statistics();
-      List<Part> parts = table == null ? List.of() : state.parts(table);
+      // A sorted answer's order runs through its partitions.
+      List<Part> parts =
+          table == null
+              ? List.of()
+              : state.parts(table).stream()
+                  .sorted(Comparator.comparingInt(Part::partition))
+                  .toList();
       relations.add(
           new QueryResult.Relation(schema, statistics.rows(), statistics.digest(), parts));
     }

@@ -12,6 +12,7 @@ import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
@@ -73,7 +74,7 @@ record StageSize(StateEstimate expected, long leastBytes) {
   private static boolean keepsAll(Source.Scan scan, Step.Emit emit, StagePlan plan) {
     Store store = plan.stores().get(emit.store());
     return (store.merge() == Store.Merge.SET || store.merge() == Store.Merge.COLLECT)
-        && store.seal().filter(seal -> seal.reduction().isEmpty()).isPresent()
+        && store.seal().filter(Seal::onlyMerges).isPresent()
         && scan.bindings().stream().allMatch(each -> emit.registers().contains(each.register()));
   }
 

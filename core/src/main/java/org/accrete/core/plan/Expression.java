@@ -58,6 +58,20 @@ public sealed interface Expression {
     }
   }
 
+  /**
+   * The label of the range in which some numbers lie, which are compared from left to right.
+   *
+   * @param splitters ascending; each is the least member of a range, and the first range has none
+   * @param labels one more than there are splitters
+   */
+  record RangeOf(List<Expression> operands, List<List<Long>> splitters, List<Long> labels)
+      implements Expression {
+    @Override
+    public Type type() {
+      return Type.NUMBER;
+    }
+  }
+
   /** Every register that the expression reads, perhaps with repeats. */
   default List<Integer> registers() {
     return switch (this) {
@@ -67,6 +81,7 @@ public sealed interface Expression {
       case OrElse orElse -> registersOf(List.of(orElse.operand(), orElse.fallback()));
       case ErrorCode errorCode -> errorCode.operand().registers();
       case Raise raise -> registersOf(List.of(raise.code(), raise.operand()));
+      case RangeOf range -> registersOf(range.operands());
       case Hash hash -> registersOf(hash.operands());
     };
   }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param given by relation, the store for the rows that come with the query
  * @param checks stores of which any row may fail the query, which this plan does not decide
  * @param answers by output or counted relation, its store
+ * @param orders of the outputs that are sorted
  */
 public record FusedPlan(
     StagePlan stage,
@@ -22,7 +23,8 @@ public record FusedPlan(
     List<Fetch> fetches,
     Map<String, Integer> given,
     List<Integer> checks,
-    Map<String, Integer> answers) {
+    Map<String, Integer> answers,
+    Map<String, List<SortKey>> orders) {
 
   /** Tells its title from a stage's. */
   public static final String TITLE_ENDING = " (a small query)";

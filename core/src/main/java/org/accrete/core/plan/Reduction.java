@@ -17,7 +17,9 @@ public record Reduction(Function function, Type type, int groupColumns, Phase ph
   public enum Function {
     COUNT,
     SUM,
-    MEAN
+    MEAN,
+    /** The sample's standard deviation. A group of one row has none, and is left out. */
+    STDDEV
   }
 
   /** A group is reduced whole in one partition, or in parts and then in total. */
@@ -47,7 +49,10 @@ public record Reduction(Function function, Type type, int groupColumns, Phase ph
     if (phase == Phase.PARTIAL) {
       types.addAll(Collections.nCopies(hasLimbs() ? 3 : 2, Type.NUMBER));
     } else {
-      types.addAll(List.of(function == Function.MEAN ? Type.FLOAT : type, Type.NUMBER));
+      types.addAll(
+          List.of(
+              function == Function.MEAN || function == Function.STDDEV ? Type.FLOAT : type,
+              Type.NUMBER));
     }
     return List.copyOf(types);
   }

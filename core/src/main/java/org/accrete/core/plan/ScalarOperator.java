@@ -61,6 +61,13 @@ public enum ScalarOperator {
    * in the range lie so far apart that adding the step could leave one unchanged.
    */
   RANGE_END,
+  /** A test and two values of one type. The value that is not chosen cannot fail. */
+  IF,
+  /**
+   * Any value to a number, such that a greater value never has a lesser number. Only symbols can
+   * tie, if their first eight bytes do.
+   */
+  SORT_PREFIX,
   /** One operand of any type, as for the other conversions. */
   TO_NUMBER,
   TO_UNSIGNED,

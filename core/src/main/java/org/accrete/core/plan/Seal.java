@@ -11,16 +11,37 @@ import java.util.Optional;
  * @param role how long the table lives
  * @param reduction if present, the table holds one of these for each group, and {@code key} is
  *     among the group's columns
+ * @param window never beside a reduction; {@code key} is then its group's columns
  */
 public record Seal(
     String name,
     List<Integer> key,
     Role role,
     Optional<Reduction> reduction,
+    Optional<Window> window,
     Derivation derivation) {
+  /** With no window. */
+  public Seal(
+      String name,
+      List<Integer> key,
+      Role role,
+      Optional<Reduction> reduction,
+      Derivation derivation) {
+    this(name, key, role, reduction, Optional.empty(), derivation);
+  }
+
   /** Seals the relation of this name. */
   public Seal(String name, List<Integer> key, Role role, Optional<Reduction> reduction) {
     this(name, key, role, reduction, new Derivation.ByRules(name, role instanceof Cached));
+  }
+
+  public Seal with(Window newWindow) {
+    return new Seal(name, key, role, reduction, Optional.of(newWindow), derivation);
+  }
+
+  /** Whether the table is just the store's rows, as merging its runs gives them. */
+  public boolean onlyMerges() {
+    return reduction.isEmpty() && window.isEmpty();
   }
 
   /** What the table is for. */

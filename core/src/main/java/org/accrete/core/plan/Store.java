@@ -64,7 +64,7 @@ public record Store(
   public boolean mayBeGathered() {
     return route instanceof Route.Hashed
         && !readTypes().contains(Type.SYMBOL)
-        && seal.filter(each -> each.reduction().isEmpty())
+        && seal.filter(Seal::onlyMerges)
             .filter(each -> each.role() instanceof Seal.Output output && output.isLast())
             .isPresent();
   }

@@ -74,8 +74,8 @@ public record Table(
   /** The table that a store becomes when it is sealed. */
   public static Table sealed(long id, Store store, Statistics statistics) {
     Seal seal = store.seal().orElseThrow();
-    return new Table(id, store.sealedTypes(), store.route(), seal.key(), statistics)
-        .madeBy(seal.derivation());
+    Table table = new Table(id, store.sealedTypes(), store.route(), seal.key(), statistics);
+    return (seal.window().isPresent() ? table.asLoaded() : table).madeBy(seal.derivation());
   }
 
   /**

@@ -21,6 +21,11 @@ public record IoDirective(String filename, Map<String, String> parameters) {
     return Optional.ofNullable(parameters.get("snapshots_of"));
   }
 
+  /** Whether an output's rows must be kept in the order in which its pages number them. */
+  public boolean hasOrder() {
+    return parameters.containsKey("order");
+  }
+
   /** Those of a relation's inputs that files are read for. A file may stand in for a data set. */
   public static List<IoDirective> ofFiles(List<IoDirective> inputs) {
     List<IoDirective> ofFiles = inputs.stream().filter(each -> !each.namesDataset()).toList();

@@ -3,11 +3,11 @@ package org.accrete.core.table;
 import java.util.function.IntPredicate;
 
 /** A binary search over numbers. */
-final class BinarySearch {
+public final class BinarySearch {
   private BinarySearch() {}
 
   /** The first number that passes a test which all later ones pass too, or else {@code end}. */
-  static int first(int start, int end, IntPredicate test) {
+  public static int first(int start, int end, IntPredicate test) {
     int low = start;
     for (int high = end; low < high; ) {
       int middle = (low + high) >>> 1;

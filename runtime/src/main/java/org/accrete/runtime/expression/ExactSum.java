@@ -12,6 +12,8 @@ import org.accrete.core.plan.Reduction;
  * limbs: three that count, and then the digits of one long integer, 32 bits apart. A float is an
  * integer number of 2^-1074. The digits have room for 2^30 additions, and are carried before that
  * is used up. The last holds whatever is left, with the sign.
+ *
+ * <p>For a standard deviation, the sum of the squares follows in higher digits of the same integer.
  */
 public final class ExactSum {
   /** The limb that counts rows. */
@@ -25,27 +27,40 @@ public final class ExactSum {
   private static final int FRACTION_BITS = 52;
   private static final int LEAST_EXPONENT = -1074;
 
+  private static final int SPARE_BITS = 2 * Long.SIZE;
   private static final int ADDITIONS_PER_CARRY = 1 << 29;
 
   private final Type type;
+  private final boolean hasSquares;
   private final long[] limbs;
   private final LimbSink ownLimbs = this::addLimb;
   private int additions;
 
   public ExactSum(Type type) {
+    this(type, Reduction.Function.SUM);
+  }
+
+  /** One that keeps all that the function needs. */
+  public ExactSum(Type type, Reduction.Function function) {
     this.type = type;
-    limbs = new long[FIRST_DIGIT + (type == Type.FLOAT ? 68 : 3)];
+    hasSquares = function == Reduction.Function.STDDEV;
+    limbs = new long[FIRST_DIGIT + (hasSquares ? 3 * squareDigit() : type == Type.FLOAT ? 68 : 3)];
+  }
+
+  private int squareDigit() {
+    return type == Type.FLOAT ? 68 : 4;
   }
 
   /** A value, or if {@code errorCode} is not 0, the reason why there is none. */
   public record Result(long value, int errorCode) {}
 
-  /** A mean needs at least one row. */
+  /** A mean needs at least one row, and a standard deviation two. */
   public Result result(Reduction.Function function) {
     if (function == Reduction.Function.COUNT) {
       return new Result(count(), 0);
-    } else if (function == Reduction.Function.MEAN || type == Type.FLOAT) {
-      double value = dividedBy(function == Reduction.Function.MEAN ? count() : 1);
+    } else if (function != Reduction.Function.SUM || type == Type.FLOAT) {
+      double value =
+          hasSquares ? deviation() : dividedBy(function == Reduction.Function.MEAN ? count() : 1);
       return Double.isNaN(value)
           ? new Result(0, EvaluationError.Kind.NOT_A_NUMBER.code())
           : new Result(Values.ofFloat(value), 0);
@@ -72,7 +87,7 @@ public final class ExactSum {
   }
 
   public void add(long value) {
-    split(type, value, ownLimbs);
+    split(value, ownLimbs);
   }
 
   /** Takes what is to be added to a limb. */
@@ -80,10 +95,11 @@ public final class ExactSum {
     void add(int limb, long amount);
   }
 
-  /**
-   * Gives what a value adds to a sum: at most three amounts, each of at most 33 bits and a sign.
-   */
-  public static void split(Type type, long value, LimbSink sink) {
+  /** Gives what a value adds to a sum: a few amounts, each of at most 33 bits and a sign. */
+  public void split(long value, LimbSink sink) {
+    if (hasSquares) {
+      splitSquare(value, sink);
+    }
     if (type == Type.FLOAT) {
       splitFloat(value, sink);
     } else {
@@ -93,6 +109,35 @@ public final class ExactSum {
           type == Type.UNSIGNED ? value >>> DIGIT_BITS : value >> DIGIT_BITS,
           sink);
     }
+  }
+
+  private void splitSquare(long value, LimbSink sink) {
+    long root = type == Type.NUMBER && value < 0 ? -value : value;
+    int shift = 0;
+    if (type == Type.FLOAT) {
+      root = significand(value);
+      shift = 2 * Math.max(0, exponent(value) - 1);
+    }
+    long low = root * root;
+    long high = Math.unsignedMultiplyHigh(root, root);
+    int limb = FIRST_DIGIT + squareDigit() + shift / DIGIT_BITS;
+    long carried = 0;
+    for (int digit = 0; digit < 4; digit++) {
+      long amount =
+          (((digit < 2 ? low : high) >>> (digit % 2 * DIGIT_BITS)) & DIGIT_MASK)
+              << (shift % DIGIT_BITS);
+      splitLimb(limb + digit, (amount & DIGIT_MASK) + carried, sink);
+      carried = amount >>> DIGIT_BITS;
+    }
+    splitLimb(limb + 4, carried, sink);
+  }
+
+  private static int exponent(long bits) {
+    return (int) (bits >>> FRACTION_BITS) & 0x7FF;
+  }
+
+  private static long significand(long bits) {
+    return (bits & ((1L << FRACTION_BITS) - 1)) | (exponent(bits) == 0 ? 0 : 1L << FRACTION_BITS);
   }
 
   private static void splitLimb(int limb, long amount, LimbSink sink) {
@@ -131,13 +176,12 @@ public final class ExactSum {
   }
 
   private static void splitFloat(long bits, LimbSink sink) {
-    int exponent = (int) (bits >>> FRACTION_BITS) & 0x7FF;
+    int exponent = exponent(bits);
     if (exponent == 0x7FF) {
       sink.add(bits < 0 ? NEGATIVE_INFINITIES : POSITIVE_INFINITIES, 1);
       return;
     }
-    long significand =
-        (bits & ((1L << FRACTION_BITS) - 1)) | (exponent == 0 ? 0 : 1L << FRACTION_BITS);
+    long significand = significand(bits);
     int shift = Math.max(0, exponent - 1);
     int limb = FIRST_DIGIT + shift / DIGIT_BITS;
     long sign = bits < 0 ? -1 : 1;
@@ -170,17 +214,43 @@ public final class ExactSum {
     if (total.signum() == 0) {
       return 0;
     }
-    int spareBits = 2 * Long.SIZE;
     BigInteger[] division =
-        total.abs().shiftLeft(spareBits).divideAndRemainder(BigInteger.valueOf(divisor));
-    BigInteger quotient = division[0];
-    int exponent = (type == Type.FLOAT ? LEAST_EXPONENT : 0) - spareBits;
-    int dropped = Math.max(quotient.bitLength() - (FRACTION_BITS + 1), LEAST_EXPONENT - exponent);
-    long significand = quotient.shiftRight(dropped).longValue();
-    boolean pastHalf = division[1].signum() != 0 || quotient.getLowestSetBit() < dropped - 1;
-    if (quotient.testBit(dropped - 1) && (pastHalf || significand % 2 == 1)) {
+        total.abs().shiftLeft(SPARE_BITS).divideAndRemainder(BigInteger.valueOf(divisor));
+    return total.signum() * rounded(division[0], -SPARE_BITS, division[1].signum() != 0);
+  }
+
+  /** The sample's standard deviation, rounded once. */
+  private double deviation() {
+    if (limbs[POSITIVE_INFINITIES] + limbs[NEGATIVE_INFINITIES] > 0) {
+      return Double.NaN;
+    }
+    int sumBits = squareDigit() * DIGIT_BITS;
+    BigInteger both = integer();
+    BigInteger squares = both.add(BigInteger.ONE.shiftLeft(sumBits - 1)).shiftRight(sumBits);
+    BigInteger sum = both.subtract(squares.shiftLeft(sumBits));
+    BigInteger rows = BigInteger.valueOf(count());
+    BigInteger spread = rows.multiply(squares).subtract(sum.pow(2));
+    if (spread.signum() == 0) {
+      return 0;
+    }
+    int scale = spread.getLowestSetBit() / 2 - SPARE_BITS;
+    BigInteger[] variance =
+        spread
+            .shiftRight(2 * scale)
+            .divideAndRemainder(rows.multiply(rows.subtract(BigInteger.ONE)));
+    BigInteger[] root = variance[0].sqrtAndRemainder();
+    return rounded(root[0], scale, variance[1].signum() != 0 || root[1].signum() != 0);
+  }
+
+  /** The float nearest to so many times 2^scale units, or to a little more if they were cut. */
+  private double rounded(BigInteger units, int scale, boolean wasCut) {
+    int exponent = (type == Type.FLOAT ? LEAST_EXPONENT : 0) + scale;
+    int dropped = Math.max(units.bitLength() - (FRACTION_BITS + 1), LEAST_EXPONENT - exponent);
+    long significand = units.shiftRight(dropped).longValue();
+    boolean pastHalf = wasCut || units.getLowestSetBit() < dropped - 1;
+    if (units.testBit(dropped - 1) && (pastHalf || significand % 2 == 1)) {
       significand++;
     }
-    return total.signum() * Math.scalb((double) significand, exponent + dropped);
+    return Math.scalb((double) significand, exponent + dropped);
   }
 }

@@ -52,6 +52,9 @@ final class ExpressionCompiler {
           substring(apply, free);
       case Expression.Apply apply when apply.operator() == ScalarOperator.RANGE_END ->
           rangeEnd(apply.operands(), free);
+      case Expression.Apply apply when apply.operator() == ScalarOperator.IF ->
+          conditional(apply.operands(), free);
+      case Expression.RangeOf range -> rangeOf(range, free);
       case Expression.Apply apply -> apply(apply, free);
       case Expression.OrElse orElse -> orElse(orElse, free);
       case Expression.ErrorCode errorCode -> errorCode(errorCode, free);
@@ -127,6 +130,38 @@ final class ExpressionCompiler {
                 ? errors.raise(row, EvaluationError.Kind.STEP_TOO_SMALL)
                 : ends[row];
       }
+      return out;
+    };
+  }
+
+  private CompiledExpression conditional(List<Expression> operands, int free) {
+    Operand test = operand(operands.get(0), free);
+    Operand then = operand(operands.get(1), free + 1);
+    Operand otherwise = operand(operands.get(2), free + 2);
+    RowErrors ofThen = new RowErrors(maxRows);
+    RowErrors ofOtherwise = new RowErrors(maxRows);
+    return (registers, rows, out, errors) -> {
+      ofThen.clear();
+      ofOtherwise.clear();
+      long[] holds = test.values(registers, rows, errors);
+      long[] thens = then.values(registers, rows, ofThen);
+      long[] otherwises = otherwise.values(registers, rows, ofOtherwise);
+      for (int row = 0; row < rows; row++) {
+        errors.inherit(row, holds[row] != 0 ? ofThen : ofOtherwise);
+        out[row] = holds[row] != 0 ? thens[row] : otherwises[row];
+      }
+      return out;
+    };
+  }
+
+  private CompiledExpression rangeOf(Expression.RangeOf range, int free) {
+    Operand[] operands = new Operand[range.operands().size()];
+    Arrays.setAll(operands, at -> operand(range.operands().get(at), free + at));
+    RangeSearch search = new RangeSearch(range);
+    long[][] keys = new long[operands.length][];
+    return (registers, rows, out, errors) -> {
+      Arrays.setAll(keys, at -> operands[at].values(registers, rows, errors));
+      search.label(keys, rows, out);
       return out;
     };
   }

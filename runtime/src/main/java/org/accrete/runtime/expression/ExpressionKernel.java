@@ -94,7 +94,8 @@ interface ExpressionKernel {
       case STRLEN -> total((symbol, _) -> symbols.length(symbol));
       case CONTAINS -> total(new SymbolKernels(symbols)::contains);
       case MATCH -> checked(new SymbolKernels(symbols)::match);
-      case SUBSTR, RANGE_END -> throw undefined(operator);
+      case SORT_PREFIX -> RangeSearch.sortPrefix(type, symbols);
+      case SUBSTR, RANGE_END, IF -> throw undefined(operator);
     };
   }
 

@@ -20,6 +20,7 @@ record TextCost(long passes, long states) {
       case Expression.OrElse orElse -> NONE.plus(List.of(orElse.operand(), orElse.fallback()));
       case Expression.ErrorCode code -> of(code.operand());
       case Expression.Raise raise -> NONE.plus(List.of(raise.code(), raise.operand()));
+      case Expression.RangeOf range -> NONE.plus(range.operands());
       case Expression.Hash hash -> NONE.plus(hash.operands());
       case Expression.Register _, Expression.Constant _, Expression.Text _ -> NONE;
     };
@@ -33,7 +34,7 @@ record TextCost(long passes, long states) {
   private static TextCost own(Expression.Apply apply) {
     Expression first = apply.operands().getFirst();
     return switch (apply.operator()) {
-      case EQUAL, NOT_EQUAL, STRLEN -> NONE;
+      case EQUAL, NOT_EQUAL, STRLEN, IF -> NONE;
       case MATCH -> new TextCost(1, SymbolKernels.statesOf(first));
       default -> first.type() == Type.SYMBOL ? new TextCost(1, 0) : NONE;
     };

@@ -13,16 +13,22 @@ import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.FusedPlan;
+import org.accrete.core.plan.SortKey;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Window;
+import org.accrete.core.table.RowCursor;
+import org.accrete.core.table.RunContext;
 import org.accrete.core.usage.ResourceUsage;
 import org.accrete.runtime.exchange.RowSender;
 import org.accrete.runtime.operator.FusedFragments;
 import org.accrete.runtime.operator.OperatorChain;
 import org.accrete.runtime.operator.PipelineCounters;
 import org.accrete.runtime.operator.PlanFragment;
+import org.accrete.runtime.output.WindowSorter;
 import org.accrete.runtime.port.FusedOutcome;
 import org.accrete.runtime.port.StageUsage;
 import org.accrete.runtime.state.PendingFacts;
@@ -57,6 +63,7 @@ final class FusedEvaluation implements RowSender, AutoCloseable {
   private final FusedFragments fragments;
   private final FusedPlan plan;
   private final FusedBudget budget;
+  private final Memory memory;
   private final SymbolDictionary symbols;
   private final ScratchBuffers scratch;
   private final FusedPartition partition;
@@ -77,6 +84,7 @@ final class FusedEvaluation implements RowSender, AutoCloseable {
     this.fragments = fragments;
     this.budget = budget;
     plan = fragments.plan();
+    memory = context.memory();
     symbols = new SymbolDictionary(budget::takeHeap);
     scratch =
         new ScratchBuffers(
@@ -137,7 +145,8 @@ final class FusedEvaluation implements RowSender, AutoCloseable {
     Map<String, FusedOutcome.Relation> answers = new LinkedHashMap<>();
     long bytes = 0;
     for (Map.Entry<String, Integer> answer : plan.answers().entrySet()) {
-      RowBlock rows = rowsOf(answer.getValue());
+      RowBlock rows =
+          rowsOf(answer.getValue(), plan.orders().getOrDefault(answer.getKey(), List.of()));
       requireSmallAnswer(bytes + rows.textBytes());
       byte[] block = rows.encode();
       bytes += block.length;
@@ -158,13 +167,18 @@ final class FusedEvaluation implements RowSender, AutoCloseable {
     }
   }
 
-  private RowBlock rowsOf(int store) {
+  private RowBlock rowsOf(int store, List<SortKey> order) {
     RowList facts = partition.store(store).facts();
     List<Type> types = plan.stage().stores().get(store).readTypes();
     budget.takeHeap((long) types.size() * facts.size() * Long.BYTES);
     long[][] columns = new long[types.size()][facts.size()];
-    for (int column = 0; column < columns.length && facts.size() > 0; column++) {
-      facts.read(column, 0, facts.size(), columns[column]);
+    if (order.isEmpty() || facts.size() == 0) {
+      RowCursor.of(facts).fill(columns, 0, facts.size());
+    } else {
+      try (WindowSorter sorter =
+          new WindowSorter(types, new Window.Sort(order), new RunContext(memory, symbols))) {
+        sorter.sorted(RowCursor.of(facts)).fill(columns, 0, facts.size());
+      }
     }
     return new RowBlock(types, columns, facts.size(), symbols);
   }

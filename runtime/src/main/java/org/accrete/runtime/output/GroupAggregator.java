@@ -34,7 +34,7 @@ final class GroupAggregator implements RowList.Sink {
     this.reduced = reduced;
     key = new long[reduction.groupColumns()];
     last = width - 1;
-    sum = new ExactSum(reduction.type());
+    sum = new ExactSum(reduction.type(), reduction.function());
   }
 
   @Override
@@ -54,7 +54,7 @@ final class GroupAggregator implements RowList.Sink {
   void finish() {
     if (begun && reduction.phase() == Reduction.Phase.PARTIAL) {
       putPartial();
-    } else if (begun) {
+    } else if (begun && (reduction.function() != Reduction.Function.STDDEV || sum.count() > 1)) {
       putResult();
     }
   }

@@ -8,6 +8,7 @@ import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Window;
 import org.accrete.core.table.HashRange;
 import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RowMerge;
@@ -32,7 +33,7 @@ public record PartBuilder(RunContext context) {
     boolean distinct = store.merge() != Store.Merge.COLLECT;
     if (distinct
         && seal.key().isEmpty()
-        && seal.reduction().isEmpty()
+        && seal.onlyMerges()
         && seal.role() instanceof Seal.Visible) {
       return write(RowCursor.of(facts), RunWriter.unordered(store.readTypes(), context, output));
     }
@@ -62,7 +63,22 @@ public record PartBuilder(RunContext context) {
       Store store, RowCursor rows, int partition, Consumer<MemorySegment> output) {
     Seal seal = store.seal().orElseThrow();
     RunWriter writer =
-        new RunWriter(new RunSchema(store.sealedTypes(), seal.key()), context, output);
+        seal.window().isPresent()
+            ? RunWriter.unordered(store.sealedTypes(), context, output)
+            : new RunWriter(new RunSchema(store.sealedTypes(), seal.key()), context, output);
+    if (seal.window().isPresent()) {
+      Window window = seal.window().get();
+      try (writer;
+          WindowSorter sorter = new WindowSorter(store.types(), window, context)) {
+        sorter
+            .reordered(rows)
+            .drainTo(
+                window instanceof Window.RunningTotal total
+                    ? new RunningTotals(total, writer)
+                    : writer);
+        return writer.finish();
+      }
+    }
     if (seal.reduction().isEmpty()) {
       return write(rows, writer);
     }

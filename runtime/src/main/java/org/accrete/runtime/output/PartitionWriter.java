@@ -142,7 +142,7 @@ public final class PartitionWriter implements RunFlusher {
    * Otherwise the buffer goes straight into the part, which then holds the arrangement's rows.
    */
   private CompletableFuture<WrittenTable> sealRuns(Store store, Arrangement rows) {
-    boolean reduces = store.seal().orElseThrow().reduction().isPresent();
+    boolean reduces = !store.seal().orElseThrow().onlyMerges();
     if (reduces || rows.isCheckpointed()) {
       return rows.flushAll()
           .thenCompose(runs -> publish(store, runs, Optional.empty(), reduces ? List.of() : runs))

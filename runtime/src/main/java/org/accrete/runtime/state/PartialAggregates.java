@@ -3,7 +3,6 @@ package org.accrete.runtime.state;
 import java.util.Arrays;
 import java.util.Optional;
 import org.accrete.core.columns.SelectionVectors;
-import org.accrete.core.columns.Type;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Reduction;
 import org.accrete.runtime.expression.ExactSum;
@@ -29,22 +28,22 @@ public final class PartialAggregates implements AutoCloseable {
 
   /** The totals of each group's {@link ExactSum}, by group and limb. */
   private final class Limbs implements ExactSum.LimbSink {
-    final Type type;
+    final ExactSum splitter;
     final GroupTotals totals;
     final long[][] additions = new long[groupColumns + 2][fresh.length];
     long[][] source = {};
     int sourceRow;
     int size;
 
-    Limbs(Type type, ScratchBuffers scratch) {
-      this.type = type;
+    Limbs(Reduction sum, ScratchBuffers scratch) {
+      splitter = new ExactSum(sum.type(), sum.function());
       totals = new GroupTotals(groupColumns + 1, scratch);
     }
 
     void addLastColumn(long[][] columns, int count) {
       source = columns;
       for (sourceRow = 0; sourceRow < count; sourceRow++) {
-        ExactSum.split(type, columns[columns.length - 1][sourceRow], this);
+        splitter.split(columns[columns.length - 1][sourceRow], this);
       }
       totals.add(additions, additions[groupColumns + 1], size);
       size = 0;
@@ -74,11 +73,7 @@ public final class PartialAggregates implements AutoCloseable {
     counts = new GroupTotals(groupColumns, scratch);
     ones = new long[scratch.vectorRows];
     Arrays.fill(ones, 1);
-    limbs =
-        reduction
-            .filter(Reduction::hasLimbs)
-            .map(sum -> new Limbs(sum.type(), scratch))
-            .orElse(null);
+    limbs = reduction.filter(Reduction::hasLimbs).map(sum -> new Limbs(sum, scratch)).orElse(null);
   }
 
   /** Adds at most a vector of rows, but none that has come since {@link #forgetRows}. */

@@ -122,6 +122,16 @@ final class ExpressionWriter {
     if (depth == 0) {
       return leaf(type);
     }
+    if (domain.dialect() == Dialect.ORDERED && random.chance(0.3)) {
+      Type tested = domain.type();
+      return "if(%s %s %s, %s, %s)"
+          .formatted(
+              expression(tested, depth - 1),
+              random.pick(COMPARISONS),
+              leaf(tested),
+              expression(type, depth - 1),
+              expression(type, depth - 1));
+    }
     if (domain.dialect() == Dialect.MATHEMATICAL && type != Type.SYMBOL && random.chance(0.5)) {
       return function(type, depth - 1);
     }

@@ -56,6 +56,10 @@ final class ProgramWriter {
             random, dialect, large ? random.between(1_000, 10_000) : random.between(3, 16));
     writer.addInputs(random.between(1, 3));
     writer.addStrata(large ? 1 : random.between(1, 3));
+    if (dialect == Dialect.ORDERED) {
+      writer.finished.forEach(
+          shape -> writer.lines.add(new QuestionWriter(random, shape).question()));
+    }
     return writer;
   }
 

@@ -9,6 +9,15 @@ import org.accrete.verification.programs.DeclaredRelation.Mark;
 
 /** Writes one random rule that is safe, stratified and monotone. */
 final class RuleWriter {
+  private static final List<String> STATISTICS =
+      List.of(
+          "median",
+          "stddev",
+          "stddev",
+          "quantile(0.16)",
+          "quantile(0.9)",
+          "quantile(0)",
+          "quantile(1)");
   private static final Pattern WILDCARD = Pattern.compile("\\b_\\b");
 
   private final SeededRandom random;
@@ -143,6 +152,13 @@ final class RuleWriter {
     for (int count = atoms; count > 0; count--) {
       body.add(atom(random.pick(finished)));
     }
+    boolean ranks = domain.dialect() == Dialect.ORDERED && random.chance(0.4);
+    if (ranks) {
+      Type type = domain.type();
+      body.add(
+          "%s %s %s"
+              .formatted(terms.leaf(type), random.oneOf("<", "<=", ">", ">="), terms.leaf(type)));
+    }
     if (random.chance(0.4)) {
       boolean nests = nesting > 0 && random.chance(0.2);
       body.add(nests ? aggregate(nesting - 1) : random.chance(0.3) ? "!" + lookUp() : terms.test());
@@ -153,6 +169,9 @@ final class RuleWriter {
             .filter(each -> !outer.contains(each) || !body.toString().contains(each.name()))
             .toList());
     String function = random.oneOf("count", "count", "sum", "sum", "min", "max", "mean");
+    if (domain.dialect() == Dialect.ORDERED && random.chance(0.8)) {
+      function = ranks ? "count" : random.pick(STATISTICS);
+    }
     if (function.equals("mean") && domain.dialect() == Dialect.PORTABLE) {
       function = "sum";
     }
@@ -166,7 +185,7 @@ final class RuleWriter {
     boolean plain = random.chance(domain.wild() && type != Type.FLOAT ? 0.3 : 0.8);
     String target = function.equals("count") ? "" : plain ? terms.leaf(type) : terms.bounded(type);
     scope.restore(outer);
-    String result = scope.declare(type, Mark.NONE);
+    String result = scope.declare(STATISTICS.contains(function) ? Type.FLOAT : type, Mark.NONE);
     return "%s = %s %s : { %s }".formatted(result, function, target, String.join(", ", body));
   }
 

@@ -16,7 +16,7 @@ final class Aggregates {
 
   private Aggregates() {}
 
-  static Optional<Value> of(Function function, Type type, List<Value> values) {
+  static Optional<Value> of(Function function, double fraction, Type type, List<Value> values) {
     return switch (function) {
       case COUNT -> Optional.of(Value.of(values.size()));
       case MIN -> values.stream().min(Comparator.naturalOrder());
@@ -28,7 +28,47 @@ final class Aggregates {
                   : Arithmetic.whole(type, exactSum(values).toBigIntegerExact()));
       case MEAN ->
           values.isEmpty() ? Optional.empty() : Optional.of(rounded(values, values.size()));
+      case STDDEV -> values.size() < 2 ? Optional.empty() : Optional.of(deviation(values));
+      case QUANTILE ->
+          values.isEmpty() ? Optional.empty() : Optional.of(quantile(values, fraction));
     };
+  }
+
+  private static Value deviation(List<Value> values) {
+    if (values.stream().anyMatch(value -> Double.isInfinite(asDouble(value)))) {
+      throw new UndefinedValue();
+    }
+    BigDecimal count = BigDecimal.valueOf(values.size());
+    BigDecimal sum = exactSum(values);
+    BigDecimal squares =
+        values.stream()
+            .map(value -> exactSum(List.of(value)).multiply(count).subtract(sum).pow(2))
+            .reduce(BigDecimal.ZERO, BigDecimal::add);
+    BigDecimal divisor = count.pow(2).multiply(count.subtract(BigDecimal.ONE));
+    return Arithmetic.real(
+        squares
+            .divide(divisor, new MathContext(2 * QUOTIENT.getPrecision()))
+            .sqrt(QUOTIENT)
+            .doubleValue());
+  }
+
+  private static Value quantile(List<Value> values, double fraction) {
+    double[] sorted = values.stream().mapToDouble(Aggregates::asDouble).sorted().toArray();
+    double place = (sorted.length - 1) * fraction;
+    double low = sorted[(int) Math.floor(place)];
+    double high = sorted[(int) Math.ceil(place)];
+    double share = place % 1;
+    if (low == high) {
+      return Arithmetic.real(low);
+    } else if (Double.isInfinite(high - low)) {
+      return Arithmetic.real(low * (1 - share) + high * share);
+    }
+    return Arithmetic.real(
+        share < 0.5 ? low + (high - low) * share : high - (high - low) * (1 - share));
+  }
+
+  private static double asDouble(Value value) {
+    return ((Value.Real) Conversions.convert(value, Type.FLOAT)).value();
   }
 
   private static Value rounded(List<Value> values, int divisor) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.accrete.compiler.program.Term;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.plan.ScalarOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Values for some variables, as an immutable chain. */
@@ -37,6 +38,8 @@ record Bindings(String name, @Nullable Value value, @Nullable Bindings rest) {
       case Term.Variable variable -> Objects.requireNonNull(find(variable), variable.name());
       case Term.Constant constant -> Value.decode(constant.type(), constant.bits(), NO_SYMBOLS);
       case Term.Text text -> Value.of(text.text());
+      case Term.Apply(var operator, var operands, _) when operator == ScalarOperator.IF ->
+          valueOf(operands.get(valueOf(operands.getFirst()).equals(Value.of(0)) ? 2 : 1));
       case Term.Apply apply ->
           Arithmetic.apply(apply.operator(), apply.type(), values(apply.operands()));
     };

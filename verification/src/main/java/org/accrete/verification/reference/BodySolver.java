@@ -138,7 +138,11 @@ final class BodySolver {
         found -> assignments.put(found.values(aggregate.locals()), found.valueOf(value)))) {
       throw new UndefinedValue();
     }
-    return Aggregates.of(aggregate.function(), value.type(), List.copyOf(assignments.values()));
+    return Aggregates.of(
+        aggregate.function(),
+        aggregate.fraction(),
+        value.type(),
+        List.copyOf(assignments.values()));
   }
 
   /** The body without the aggregates' repeated bodies, which are noted for later. */

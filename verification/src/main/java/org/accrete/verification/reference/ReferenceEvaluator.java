@@ -8,9 +8,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Literal;
+import org.accrete.compiler.program.Ordering;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
@@ -59,6 +61,10 @@ public final class ReferenceEvaluator {
         reads(stratum).forEach(needed::add);
       }
     }
+    Map<String, Ordering> limits =
+        program.relations().stream()
+            .filter(each -> each.ordering().isLimited())
+            .collect(Collectors.toMap(Relation::name, Relation::ordering));
     Set<String> spoiled = new HashSet<>();
     Set<Integer> blamed = new TreeSet<>();
     for (Stratum stratum : program.strata()) {
@@ -68,6 +74,15 @@ public final class ReferenceEvaluator {
         spoiled.addAll(stratum.relations());
         stratum.rules().forEach(rule -> blamed.add(rule.position().line()));
       }
+      stratum.relations().stream()
+          .filter(limits::containsKey)
+          .forEach(name -> {
+            DerivedRows first = new DerivedRows(Relation.Mark.NONE);
+            SortedRows.of(contents(name).rows(), Objects.requireNonNull(limits.get(name)))
+                .forEach(first::add);
+            first.publish();
+            relations.put(name, first);
+          });
     }
     assertions.stream()
         .filter(relation ->

@@ -117,13 +117,15 @@ final class QuerySession {
                                                   slice.extent().firstRow(),
                                                   slice.extent().rows()))))
                       .thenAccept(found::addAll)));
+      CompletableFuture<Void> earlier = completedFuture(null);
       for (Part part : relation.parts()) {
-        reads.add(
+        earlier =
             client
                 .call(
                     "a part of query " + result.query(),
                     service -> read(service, part, file -> file.read(0, file.rows())))
-                .thenAccept(found::addAll));
+                .thenAcceptBoth(earlier, (some, _) -> found.addAll(some));
+        reads.add(earlier);
       }
     }
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> rows);

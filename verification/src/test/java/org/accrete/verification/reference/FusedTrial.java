@@ -58,6 +58,17 @@ final class FusedTrial {
             && planned.indexBuilds().containsKey(store)) {
           own.interpret(planned.indexBuilds().get(store).stage());
         } else {
+          if (outcome instanceof FusedOutcome.Answered answered) {
+            program
+                .outputs()
+                .forEach(output ->
+                    InterpretedQuery.requireOrder(
+                        output,
+                        RowBlocks.rows(
+                            RowBlock.decode(
+                                answered.answers().get(output.name()).block(),
+                                new SymbolDictionary()))));
+          }
           return judge(expected, planned.plan(), outcome);
         }
       }

@@ -21,6 +21,7 @@ import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.EvaluationError;
@@ -145,12 +146,22 @@ final class InterpretedQuery {
         });
   }
 
+  static void requireOrder(Relation output, List<List<Value>> rows) {
+    assertEquals(SortedRows.of(rows, output.ordering()), rows, "the order of " + output.name());
+  }
+
   /** Runs the query to its end, losing so many derived tables along the way. */
   NextAction run(Program program, int losses) {
     int lost = 0;
     for (stages.clear(); stages.size() < MOST_STAGES; ) {
       NextAction next = Planner.next(program, context());
       if (!(next instanceof NextAction.Run(StagePlan stage, _, List<String> spent, _))) {
+        if (next instanceof NextAction.Done(Map<String, Table> answers)) {
+          program
+              .outputs()
+              .forEach(output ->
+                  requireOrder(output, tables.get(answers.get(output.name()).id()).rows()));
+        }
         return next;
       }
       stages.add(stage);

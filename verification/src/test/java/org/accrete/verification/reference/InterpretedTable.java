@@ -7,6 +7,7 @@ import static org.accrete.verification.reference.StageInterpreter.pick;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
+import org.accrete.core.plan.Window;
 import org.accrete.core.table.TableImage;
 
 /** A table as a {@link StageInterpreter} holds it: for each partition, the rows under each key. */
@@ -56,7 +58,11 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
   }
 
   static InterpretedTable seal(long id, Store store, Seal seal, List<List<List<Value>>> parts) {
-    if (seal.reduction().isEmpty()) {
+    if (seal.window().isPresent()) {
+      var sealed = parts.stream().map(part -> apply(seal.window().get(), part)).toList();
+      return of(id, store.readTypes(), new Route.Anywhere(), List.of(), sealed)
+          .madeBy(seal.derivation());
+    } else if (seal.reduction().isEmpty()) {
       return of(id, store.readTypes(), store.route(), seal.key(), parts).madeBy(seal.derivation());
     }
     Reduction reduction = seal.reduction().get();
@@ -69,6 +75,26 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
     }
     List<Type> types = reduction.reducedTypes(store.types());
     return of(id, types, store.route(), seal.key(), reduced).madeBy(seal.derivation());
+  }
+
+  private static List<List<Value>> apply(Window window, List<List<Value>> part) {
+    List<List<Value>> sorted = part.stream().sorted(SortedRows.by(window.order())).toList();
+    if (!(window instanceof Window.RunningTotal(int groupColumns, _, long limit))) {
+      return sorted;
+    }
+    SymbolDictionary none = new SymbolDictionary();
+    Map<List<Value>, Long> weights = new HashMap<>();
+    List<List<Value>> kept = new ArrayList<>();
+    for (List<Value> row : sorted) {
+      long weight = row.getLast().encode(none);
+      long after =
+          row.get(groupColumns - 1).encode(none)
+              + weights.merge(row.subList(0, groupColumns), weight, Long::sum);
+      if (after >= Math.min(1, weight) && after - weight < limit) {
+        kept.add(extended(row.subList(0, row.size() - 1), Value.of(after - weight)));
+      }
+    }
+    return kept;
   }
 
   InterpretedTable madeBy(Derivation derivation) {
@@ -95,8 +121,9 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
     List<Value> values = bits.stream().map(each -> Value.decode(type, each, symbols)).toList();
     try {
       Function function = Function.valueOf(reduction.function().name());
-      return List.of(
-          extended(key, Aggregates.of(function, type, values).orElseThrow(), Value.of(0)));
+      return Aggregates.of(function, 0, type, values).stream()
+          .map(result -> extended(key, result, Value.of(0)))
+          .toList();
     } catch (UndefinedValue _) {
       Value zero =
           Value.decode(

@@ -1,6 +1,7 @@
 package org.accrete.verification.reference;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Route;
+import org.accrete.core.plan.ScalarOperator;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
@@ -261,6 +263,7 @@ final class StageInterpreter {
     }
     return Aggregates.of(
             Literal.Aggregate.Function.valueOf(step.function().name()),
+            0,
             pipeline.registers().get(step.value()),
             rows.stream().map(row -> row.get(step.value())).toList())
         .map(result -> with(outer, step.register(), result))
@@ -405,6 +408,27 @@ final class StageInterpreter {
       case Expression.Register(int index, _) -> row.get(index);
       case Expression.Constant(long bits, Type type) -> Value.decode(type, bits, symbols);
       case Expression.Text(String text) -> Value.of(text);
+      case Expression.Apply(var operator, var operands, _) when operator == ScalarOperator.IF ->
+          evaluate(operands.get(evaluate(operands.getFirst(), row).equals(ZERO) ? 2 : 1), row);
+      case Expression.Apply(var operator, var operands, _)
+          when operator == ScalarOperator.SORT_PREFIX -> {
+        long bits = evaluate(operands.getFirst(), row).encode(symbols);
+        Type type = operands.getFirst().type();
+        yield Value.of(
+            type == Type.SYMBOL
+                ? Arrays.copyOf(symbols.bytes(bits), 1)[0] & 0xFF
+                : type.sortable(bits));
+      }
+      case Expression.RangeOf(var operands, var splitters, var labels) -> {
+        Long[] key =
+            evaluate(operands, row).stream().map(each -> each.encode(symbols)).toArray(Long[]::new);
+        yield Value.of(
+            labels.get(
+                (int)
+                    splitters.stream()
+                        .filter(each -> Arrays.compare(each.toArray(Long[]::new), key) <= 0)
+                        .count()));
+      }
       case Expression.Apply(var operator, var operands, Type type) ->
           Arithmetic.apply(operator, type, evaluate(operands, row));
       case Expression.Hash(var operands) ->

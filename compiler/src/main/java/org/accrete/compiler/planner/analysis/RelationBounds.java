@@ -184,7 +184,12 @@ final class RelationBounds {
       columns.subList(groups, columns.size()).clear();
       columns.add(counts ? COUNTS : Interval.of(definition.sealedTypes().get(groups)));
       columns.add(counts ? Interval.between(0, 0) : COUNTS);
-    } else if (definition.merge() == Merge.COUNT) {
+    } else if (definition.method() instanceof Definition.Quantile(int groups, _)) {
+      boolean isFinite = columns.getLast().isFinite();
+      columns.subList(groups, columns.size()).clear();
+      columns.addAll(List.of(Interval.of(Type.FLOAT), isFinite ? Interval.between(0, 0) : COUNTS));
+    } else if (definition.merge() == Merge.COUNT
+        || definition.method() instanceof Definition.RunningTotal) {
       columns.set(columns.size() - 1, COUNTS);
     }
     return columns;

@@ -98,6 +98,8 @@ public final class CanonicalForm {
       case Expression.OrElse(var operand, var fallback) -> "or" + texts(List.of(operand, fallback));
       case Expression.ErrorCode(var operand) -> "error" + texts(List.of(operand));
       case Expression.Raise(var code, var operand) -> "raise" + texts(List.of(code, operand));
+      case Expression.RangeOf(var operands, var splitters, var labels) ->
+          "range" + texts(operands) + splitters + labels;
       case Expression.Hash(var operands) -> "hash" + texts(operands);
     };
   }

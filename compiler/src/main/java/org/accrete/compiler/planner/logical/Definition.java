@@ -9,7 +9,9 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.SortKey;
 import org.accrete.core.plan.Store.Merge;
+import org.accrete.core.plan.Window;
 
 /**
  * A relation and the clauses that derive it: one of the program's, or one that the planner made up.
@@ -32,6 +34,17 @@ public record Definition(
    * @param type of the values that are summed
    */
   public record GroupBy(int columns, Reduction.Function function, Type type) implements Method {}
+
+  /** As {@link GroupBy}, for a quantile of the last column. */
+  public record Quantile(int columns, double fraction) implements Method {}
+
+  /**
+   * The clauses derive a set whose last column is a weight, 0 or 1. In its place the relation has
+   * the total weight of the earlier rows of the group, which is given by the leading columns.
+   *
+   * @param limit only rows whose total is less are kept. If there is one, every weight is 1
+   */
+  public record RunningTotal(int columns, List<SortKey> order, long limit) implements Method {}
 
   /**
    * As {@link Fixpoint}, for the groups that a recursion asks of an aggregate. The aggregate reads
@@ -73,6 +86,9 @@ public record Definition(
   /** The table is keyed by its leading columns, and may hold a reduction of each key's rows. */
   public record Keyed(Seal.Role role, int keyColumns, Route route, Optional<Reduction> reduction)
       implements Form {}
+
+  /** The rows are routed by the window's group, and the table holds what that makes of them. */
+  public record Windowed(Window.RunningTotal window) implements Form {}
 
   /** A free relation of at least one clause. */
   public static Definition of(Merge merge, List<Clause> clauses) {
@@ -160,12 +176,22 @@ public record Definition(
 
   /** The leading columns, for each value of which the relation has one row. */
   public List<Integer> groupColumns() {
-    return method instanceof GroupBy groupBy ? Lists.upTo(groupBy.columns()) : keyColumns();
+    return switch (method) {
+      case GroupBy groupBy -> Lists.upTo(groupBy.columns());
+      case Quantile quantile -> Lists.upTo(quantile.columns());
+      default -> keyColumns();
+    };
+  }
+
+  /** Whether it has a row of group, result and error code for every group that is derived. */
+  public boolean aggregatesEveryGroup() {
+    return method instanceof Quantile
+        || (method instanceof GroupBy groupBy && groupBy.function() != Reduction.Function.STDDEV);
   }
 
   public Seal.Role role() {
     return switch (form) {
-      case Free _ -> new Seal.Temporary();
+      case Free _, Windowed _ -> new Seal.Temporary();
       case Stored stored -> stored.role();
       case Keyed keyed -> keyed.role();
     };
@@ -180,6 +206,9 @@ public record Definition(
   public List<Type> sealedTypes() {
     if (method instanceof GroupBy(int columns, var function, Type type)) {
       return new Reduction(function, type, columns, Reduction.Phase.WHOLE).reducedTypes(types);
+    }
+    if (method instanceof Quantile quantile) {
+      return Lists.concat(types.subList(0, quantile.columns()), List.of(Type.FLOAT, Type.NUMBER));
     }
     if (form instanceof Keyed keyed && keyed.reduction().isPresent()) {
       return keyed.reduction().get().reducedTypes(types);

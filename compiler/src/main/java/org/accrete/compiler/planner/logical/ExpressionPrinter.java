@@ -44,6 +44,7 @@ public record ExpressionPrinter(Function<Register, String> names) {
           call("or_else", List.of(operand, fallback));
       case Expression.ErrorCode(var operand) -> call("error_of", List.of(operand));
       case Expression.Raise(var code, var operand) -> call("unless_error", List.of(code, operand));
+      case Expression.RangeOf range -> call("range_of", range.operands());
       case Expression.Hash(var operands) -> call("hash", operands);
     };
   }

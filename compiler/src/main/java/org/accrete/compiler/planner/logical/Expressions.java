@@ -36,6 +36,7 @@ public final class Expressions {
       case Register _, Expression.Constant _, Expression.Text _, Expression.ErrorCode _ -> false;
       case Expression.Raise _ -> true;
       case Expression.OrElse orElse -> canFail(orElse.fallback());
+      case Expression.RangeOf range -> range.operands().stream().anyMatch(Expressions::canFail);
       case Expression.Hash hash -> hash.operands().stream().anyMatch(Expressions::canFail);
       case Expression.Apply apply ->
           !isTotal(apply.operator()) || apply.operands().stream().anyMatch(Expressions::canFail);
@@ -46,7 +47,7 @@ public final class Expressions {
   public static boolean isTotal(ScalarOperator operator) {
     return switch (operator) {
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, MIN, MAX -> true;
-      case BIT_AND, BIT_OR, BIT_XOR, BIT_NOT, STRLEN, CONTAINS -> true;
+      case BIT_AND, BIT_OR, BIT_XOR, BIT_NOT, STRLEN, CONTAINS, IF, SORT_PREFIX -> true;
       case LOGICAL_AND, LOGICAL_OR, LOGICAL_XOR, LOGICAL_NOT -> true;
       default -> false;
     };
@@ -80,6 +81,8 @@ public final class Expressions {
       case Expression.ErrorCode(var operand) -> new Expression.ErrorCode(within.apply(operand));
       case Expression.Raise(var code, var operand) ->
           new Expression.Raise(within.apply(code), within.apply(operand));
+      case Expression.RangeOf(var operands, var splitters, var labels) ->
+          new Expression.RangeOf(operands.stream().map(within).toList(), splitters, labels);
       case Expression.Hash(var operands) ->
           new Expression.Hash(operands.stream().map(within).toList());
     };

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToIntFunction;
+import org.accrete.compiler.program.Ordering;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Seal;
@@ -56,6 +57,15 @@ public record ProgramPrinter(ToIntFunction<String> arities) {
       case Definition.GroupBy(int columns, var function, _) ->
           notes.add(
               "%s of these rows, grouped by the first %d".formatted(lowerCase(function), columns));
+      case Definition.Quantile(int columns, double fraction) ->
+          notes.add(
+              "quantile %s of these rows, grouped by the first %d".formatted(fraction, columns));
+      case Definition.RunningTotal(int columns, _, long limit) ->
+          notes.add(
+              "%s rows numbered in order, grouped by the first %d"
+                  .formatted(
+                      limit == Ordering.UNLIMITED ? "these" : "the first " + limit + " of these",
+                      columns));
       case Definition.PreviousRound _ -> notes.add("read as of the previous round");
       case Definition.Components operator ->
           notes.add(

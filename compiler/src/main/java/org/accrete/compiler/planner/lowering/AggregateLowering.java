@@ -75,7 +75,7 @@ final class AggregateLowering {
       if (maySplit && bindsItsGroup(aggregate)) {
         return casesOf(aggregate, branch, resultsForAll(aggregate), List.of());
       }
-      if (fitsOnePartition(aggregate)) {
+      if (!aggregate.needsRelation() && fitsOnePartition(aggregate)) {
         return List.of(new Case(branch.and(subquery(aggregate)), List.of()));
       }
       Clause asking = lowering.clause(Atom.of(name("groups", aggregate), group), branch.goals());
@@ -98,6 +98,11 @@ final class AggregateLowering {
     }
     Atom groups = Atom.of(name("groups", aggregate), group);
     scope.define(Definition.of(Merge.SET, List.of(lowering.clause(groups, settled))));
+    Optional<RankByCount> rank = RankByCount.of(aggregate, settled, scope);
+    if (rank.isPresent()) {
+      Results ranks = new Results(rank.get().define(groups, lowering, scope), Optional.empty());
+      return casesOf(aggregate, branch, ranks, null);
+    }
     Results results = results(aggregate, List.of(new Goal.Match(groups)));
     if (aggregate.outcome().isPresent()) {
       return List.of(new Case(branch.and(outcomes(aggregate, groups, results)), List.of()));
@@ -305,6 +310,11 @@ final class AggregateLowering {
         branches.stream().map(each -> lowering.clause(head, each.goals())).toList();
     if (merged) {
       return scope.define(Definition.of(Merge.valueOf(function), clauses));
+    }
+    if (aggregate.function() == Literal.Aggregate.Function.QUANTILE) {
+      return scope.define(
+          Definition.of(Merge.SET, clauses)
+              .by(new Definition.Quantile(aggregate.group().size(), aggregate.fraction())));
     }
     Type type = aggregate.value().map(Register::type).orElse(Type.NUMBER);
     return scope.define(

@@ -28,7 +28,8 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
       List<Register> group,
       List<Register> locals,
       Body witnesses,
-      Optional<Outcome> outcome) {
+      Optional<Outcome> outcome,
+      double fraction) {
 
     /** The variables that tell its groups and their solutions apart. */
     List<Register> namedVariables() {
@@ -38,7 +39,15 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
     /** The same, holding for every group, with what became of the group in further variables. */
     Aggregate total(Register newResult, Outcome newOutcome) {
       return new Aggregate(
-          function, newResult, value, body, group, locals, EMPTY, Optional.of(newOutcome));
+          function,
+          newResult,
+          value,
+          body,
+          group,
+          locals,
+          EMPTY,
+          Optional.of(newOutcome),
+          fraction);
     }
 
     Aggregate rename(UnaryOperator<Register> renaming) {
@@ -50,13 +59,21 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
           group.stream().map(renaming).toList(),
           locals.stream().map(renaming).toList(),
           witnesses.rename(renaming),
-          outcome.map(each -> each.rename(renaming)));
+          outcome.map(each -> each.rename(renaming)),
+          fraction);
     }
 
     /** Whether its result can overflow, or be NaN. */
     boolean addsUp() {
       return function == Literal.Aggregate.Function.SUM
-          || function == Literal.Aggregate.Function.MEAN;
+          || function == Literal.Aggregate.Function.MEAN
+          || needsRelation();
+    }
+
+    /** Whether no {@link Goal.Subquery} can compute it. */
+    boolean needsRelation() {
+      return function == Literal.Aggregate.Function.STDDEV
+          || function == Literal.Aggregate.Function.QUANTILE;
     }
 
     /** Whether it holds, as zero, for a group with no rows. */

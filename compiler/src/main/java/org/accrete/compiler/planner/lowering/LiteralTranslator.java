@@ -102,7 +102,8 @@ public final class LiteralTranslator {
         variablesFor(aggregate.outer()),
         variablesFor(aggregate.locals()),
         witnesses.body(),
-        Optional.empty());
+        Optional.empty(),
+        aggregate.fraction());
   }
 
   private Atom atom(Literal.Atom atom) {

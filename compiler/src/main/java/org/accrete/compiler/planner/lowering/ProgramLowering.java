@@ -12,21 +12,28 @@ import java.util.Objects;
 import java.util.Set;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Expressions;
+import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.program.Fact;
+import org.accrete.compiler.program.Ordering;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
 import org.accrete.compiler.program.Stratum;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.SortKey;
 import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.query.Cancellation;
 
@@ -105,10 +112,41 @@ public final class ProgramLowering {
             new RuleLowering(LiteralTranslator.of(rule), scope, RuleLowering.Mode.DERIVE)
                 .clauses());
       }
+      if (relation.ordering().isLimited() && !clauses.isEmpty()) {
+        clauses = List.of(limited(relation, clauses, scope));
+      }
       scope.define(
           new Definition(name, relation.types(), merge(relation), form(relation), clauses));
     }
     return scope.definitions();
+  }
+
+  /** A clause that derives the first few of each group's rows, which it has numbered. */
+  private static Clause limited(Relation relation, List<Clause> clauses, LoweringScope scope) {
+    Ordering ordering = relation.ordering();
+    List<SortKey> keys =
+        ordering.keys().stream().filter(key -> !ordering.per().contains(key.column())).toList();
+    List<Integer> columns =
+        Lists.concat(ordering.per(), keys.stream().map(SortKey::column).toList());
+    String first = scope.name("first rows of", relation.name());
+    List<Clause> weighted = new ArrayList<>();
+    for (Clause clause : clauses) {
+      Register weight = clause.variables().fresh(Type.NUMBER);
+      weighted.add(
+          clause.with(
+              Atom.of(first, Lists.plus(clause.head().at(columns), weight)),
+              Lists.plus(clause.body(), new Goal.Define(weight, Expressions.number(1)))));
+    }
+    List<SortKey> order =
+        keys.stream()
+            .map(key -> new SortKey(columns.indexOf(key.column()), key.descending()))
+            .toList();
+    scope.define(
+        Definition.of(Merge.SET, weighted)
+            .by(new Definition.RunningTotal(ordering.per().size(), order, ordering.limit())));
+
+    Clause copy = Clause.copying(relation.name(), first, relation.types());
+    return copy.with(copy.head(), List.of(new Goal.Match(Atom.of(first, copy.head().at(columns)))));
   }
 
   /**
@@ -128,7 +166,10 @@ public final class ProgramLowering {
           RelationSource.OfBlock.whole(Fact.block(relation, facts, new SymbolDictionary())));
     }
     boolean isInput =
-        stratum.rules().isEmpty() && !relation.mark().improves() && !relation.isRequired();
+        stratum.rules().isEmpty()
+            && !relation.mark().improves()
+            && !relation.isRequired()
+            && !relation.ordering().isLimited();
     RelationStats given =
         new RelationStats(
             isInput ? relation.name() : givenName(relation.name()),

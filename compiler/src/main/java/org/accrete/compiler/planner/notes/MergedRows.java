@@ -27,11 +27,13 @@ public final class MergedRows {
       " An answer is a set, so matches that agree in the columns shown give one row. Before you"
           + " count or average its rows, also show a column that tells them apart, such as an id.";
 
+  private final Program program;
   private final GivenRows given;
   private final FunctionalDependencies dependencies;
   private final Map<Integer, Long> scanned;
 
   private MergedRows(Program program, GivenRows given, Map<Integer, Long> scanned) {
+    this.program = program;
     this.given = given;
     this.dependencies = new FunctionalDependencies(program, given);
     this.scanned = scanned;
@@ -112,6 +114,7 @@ public final class MergedRows {
                     || literal instanceof Literal.Aggregate)
             .toList();
     if (generators.size() != 1
+        || program.relation(question.head().relation()).ordering().isLimited()
         || !(generators.getFirst() instanceof Literal.Atom(String relation, List<Term> arguments))
         || !dependencies.isGivenSet(relation)
         || !dependencies.isOnlyRule(question)) {

@@ -39,7 +39,7 @@ final class DropRestatedGroups implements Pass {
             .map(each -> each.rewriteClauses(clause -> rewrite(clause, aggregates, statistics)))
             .forEach(changed::add);
       } else if (!stratum.isRecursive()
-          && first.method() instanceof Definition.GroupBy
+          && first.aggregatesEveryGroup()
           && first.clauses().size() == 1
           && !statistics.mayFail(first)) {
         aggregates.put(first.name(), first);

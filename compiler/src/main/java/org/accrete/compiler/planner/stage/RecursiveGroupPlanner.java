@@ -200,6 +200,10 @@ public final class RecursiveGroupPlanner {
         reduction = reduction.map(whole -> whole.in(Reduction.Phase.TOTAL));
       }
       seal = new Seal(name, Lists.upTo(keyed.keyColumns()), keyed.role(), reduction);
+    } else if (relation.form() instanceof Definition.Windowed(var window)) {
+      key = Lists.upTo(window.groupColumns());
+      route = new Route.Hashed(key);
+      seal = new Seal(name, key, relation.role(), Optional.empty()).with(window);
     }
     boolean fires =
         firings.stream().anyMatch(trigger -> trigger.clause().relationsRead().contains(name));
@@ -217,7 +221,7 @@ public final class RecursiveGroupPlanner {
         derived
             < Math.min(possible * AccessPathEnumerator.MANY_REPEATS, accessPaths.growingRows() * 2);
     boolean collects =
-        relation.merge() == Merge.SET && !fires && (fewRepeats || seal.reduction().isPresent());
+        relation.merge() == Merge.SET && !fires && (fewRepeats || !seal.onlyMerges());
     Optional<SlicedCount> count = placement.count(relation);
     Merge merge = count.isPresent() ? Merge.TOTAL : relation.merge();
     return stage.add(

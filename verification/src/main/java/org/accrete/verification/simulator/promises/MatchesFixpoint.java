@@ -11,6 +11,7 @@ import org.accrete.core.query.QueryState;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.reference.Outcome;
 import org.accrete.verification.reference.RowBlocks;
+import org.accrete.verification.reference.SortedRows;
 import org.accrete.verification.reference.Value;
 
 /** Promises 1 and 2: whatever is called complete is exactly the single-machine fixpoint. */
@@ -63,6 +64,9 @@ final class MatchesFixpoint extends QueryPromise {
           found.size() == expected.size() && expected.equals(new HashSet<>(found)),
           () ->
               "query %d, %s: %s".formatted(query, output.name(), RowDiff.between(expected, found)));
+      require(
+          found.equals(SortedRows.of(found, output.ordering())),
+          () -> "query %d, %s: out of order".formatted(query, output.name()));
     }
   }
 

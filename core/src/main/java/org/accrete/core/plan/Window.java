@@ -1,0 +1,32 @@
+package org.accrete.core.plan;
+
+import java.util.List;
+
+/**
+ * What a {@link Seal} makes of a partition's distinct rows once they are in order. The columns keep
+ * their types, but the table has no key. Rows that tie are ordered in some way that is the same on
+ * every node.
+ */
+public sealed interface Window {
+  /** How many leading columns say which group a row is in. Each group is ordered by itself. */
+  int groupColumns();
+
+  List<SortKey> order();
+
+  /** Keeps the rows as they are, in this order. */
+  record Sort(List<SortKey> order) implements Window {
+    @Override
+    public int groupColumns() {
+      return 0;
+    }
+  }
+
+  /**
+   * Replaces a row's last column, its weight, by the total weight of the rows before it. The total
+   * starts from the group's last column, so a large group can be cut into several.
+   *
+   * @param limit a row is kept only if its total is less, and is either at least 0 or is raised
+   *     above 0 by the row's own weight
+   */
+  record RunningTotal(int groupColumns, List<SortKey> order, long limit) implements Window {}
+}

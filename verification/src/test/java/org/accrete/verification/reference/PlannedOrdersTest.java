@@ -1,0 +1,75 @@
+package org.accrete.verification.reference;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.verification.programs.Dialect;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.ExampleSize;
+import org.accrete.verification.programs.SeededRandom;
+import org.junit.jupiter.api.Test;
+
+/** Orders, limits, ranks and quantiles are planned to mean what the reference says. */
+class PlannedOrdersTest {
+  @Test
+  void onRandomPrograms() {
+    int first = Integer.getInteger("plans.first", 0);
+    IntStream.range(first, first + Integer.getInteger("plans.count", 300))
+        .parallel()
+        .forEach(seed -> PlansAgreeTest.check(draw(seed), seed));
+  }
+
+  @Test
+  void randomProgramsReachEveryPlan() {
+    Set<String> stores = new TreeSet<>();
+    for (int seed = 0; seed < 20; seed++) {
+      Example example = draw(seed);
+      InterpretedQuery query = eager();
+      example
+          .inputs()
+          .forEach(
+              (name, rows) -> query.load(name, example.program().relation(name).types(), rows));
+      query.run(example.program(), 0);
+      query.stages.forEach(stage -> stage.stores().forEach(store -> stores.add(store.name())));
+    }
+    for (String expected :
+        List.of(
+            "offsets of first rows",
+            "offsets of quantile",
+            "offsets of values and bounds",
+            "stddev in",
+            "order of answer")) {
+      assertTrue(
+          stores.stream().anyMatch(name -> name.startsWith(expected)),
+          expected + " is not in " + stores);
+    }
+  }
+
+  @Test
+  void aRankJoinsNoPairs() {
+    Example example =
+        Example.of(
+            """
+            .decl halo(id: number, mass: number) halo(h, h * 7919 % 1009) :- h = range(0, 300).
+            ?- halo(h, m), rank = count : { halo(_, other), other > m }, rank < 10.
+            """,
+            Map.of(), ExampleSize.LARGE);
+    InterpretedQuery query = new InterpretedQuery(3, PlannerThresholds.DEFAULT, new Random(1));
+    PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+    assertTrue(query.joined <= 900, query.joined + " joins");
+  }
+
+  private static InterpretedQuery eager() {
+    return new InterpretedQuery(3, new PlannerThresholds(0, 3, 0, 0, 0, 0), new Random(1));
+  }
+
+  private static Example draw(int seed) {
+    return Example.draw(new SeededRandom(seed), Dialect.ORDERED, ExampleSize.SMALL);
+  }
+}
