@@ -32,30 +32,63 @@ public final class PartialAggregates implements AutoCloseable {
     final GroupTotals totals;
     final long[][] additions = new long[groupColumns + 2][fresh.length];
     long[][] source = {};
+    final long[] amounts;
+    final boolean[] isTouched;
+    final int[] touched;
+    int touchedCount;
     int sourceRow;
     int size;
 
     Limbs(Reduction sum, ScratchBuffers scratch) {
       splitter = new ExactSum(sum.type(), sum.function());
+      amounts = new long[splitter.limbs()];
+      isTouched = new boolean[amounts.length];
+      touched = new int[amounts.length];
       totals = new GroupTotals(groupColumns + 1, scratch);
     }
 
     void addLastColumn(long[][] columns, int count) {
       source = columns;
+      long[] values = columns[columns.length - 1];
       for (sourceRow = 0; sourceRow < count; sourceRow++) {
-        splitter.split(columns[columns.length - 1][sourceRow], this);
+        splitter.split(values[sourceRow], this);
+        if (sourceRow + 1 == count || endsGroup()) {
+          while (touchedCount > 0) {
+            append(touched[--touchedCount]);
+          }
+        }
       }
       totals.add(additions, additions[groupColumns + 1], size);
       size = 0;
     }
 
+    /** Adjacent rows of one group are added up before its totals are looked for. */
     @Override
     public void add(int limb, long amount) {
+      if (!isTouched[limb]) {
+        isTouched[limb] = true;
+        touched[touchedCount++] = limb;
+      }
+      amounts[limb] += amount;
+    }
+
+    private boolean endsGroup() {
+      for (int column = 0; column < groupColumns; column++) {
+        if (source[column][sourceRow] != source[column][sourceRow + 1]) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private void append(int limb) {
       for (int column = 0; column < groupColumns; column++) {
         additions[column][size] = source[column][sourceRow];
       }
       additions[groupColumns][size] = limb;
-      additions[groupColumns + 1][size] = amount;
+      additions[groupColumns + 1][size] = amounts[limb];
+      amounts[limb] = 0;
+      isTouched[limb] = false;
       if (++size == fresh.length) {
         totals.add(additions, additions[groupColumns + 1], size);
         size = 0;

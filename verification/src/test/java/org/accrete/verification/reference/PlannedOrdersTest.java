@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -63,6 +64,32 @@ class PlannedOrdersTest {
     InterpretedQuery query = new InterpretedQuery(3, PlannerThresholds.DEFAULT, new Random(1));
     PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
     assertTrue(query.joined <= 900, query.joined + " joins");
+  }
+
+  @Test
+  void aSmallLimitIsCutOffByTheSampleUnlessManyRowsTie() {
+    for (String order : List.of("m desc", "h", "k, h desc")) {
+      Example example =
+          Example.of(
+              """
+              .decl halo(id: number, kind: number, mass: number) .output halo
+              halo(h, h % 2, h * 7919 % 1009) :- h = range(0, 2000).
+              ?- halo(h, k, m) order by ORDER limit 5.
+              """
+                  .replace("ORDER", order),
+              Map.of(),
+              ExampleSize.LARGE);
+      InterpretedQuery query = eager();
+      PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+      assertEquals(
+          order.startsWith("k"),
+          query.stages.stream()
+              .anyMatch(stage ->
+                  stage.title().contains("histogram")
+                      && stage.inputs().stream()
+                          .anyMatch(table -> table.statistics().rows() == 2000)),
+          order);
+    }
   }
 
   private static InterpretedQuery eager() {

@@ -11,7 +11,7 @@ import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.Schema;
 
 /**
- * Some of a relation's rows, in no particular order.
+ * Some of a relation's rows, which are its first if it is sorted.
  *
  * @param totalRows how many the relation has, counting each time a row that was loaded again
  */

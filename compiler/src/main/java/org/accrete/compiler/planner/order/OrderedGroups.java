@@ -57,19 +57,26 @@ final class OrderedGroups {
 
   /** Empty while it must wait for a stage. All that the clauses read must be finished. */
   static Optional<OrderedGroups> of(
-      List<Clause> clauses, Definition.RunningTotal total, Helpers helpers) {
+      List<Clause> clauses,
+      Definition.RunningTotal total,
+      boolean startsFromZero,
+      Helpers helpers) {
     // The rows are read up to three times, so a join is done once beforehand.
-    List<Clause> filters = clauses;
-    if (!clauses.stream().allMatch(Clause::isFilter)) {
-      String rows = helpers.set("rows", clauses);
-      if (helpers.worklist().need(rows).isEmpty()) {
-        return Optional.empty();
-      }
-      filters = List.of(Clause.copying("", rows, clauses.getFirst().head().types()));
-    }
+    List<Clause> filters =
+        clauses.stream().allMatch(Clause::isFilter)
+            ? clauses
+            : stored(clauses, helpers).orElse(List.of());
     Splitters splitters = new Splitters(total.columns(), total.order());
-    if (!splitters.sample(filters, helpers)) {
+    if (filters.isEmpty() || !splitters.sample(filters, helpers)) {
       return Optional.empty();
+    }
+    List<Clause> cut = cutOff(filters, splitters, total.limit());
+    if (startsFromZero && !cut.isEmpty()) {
+      long read = helpers.worklist().largest(cut.getFirst().relationsRead());
+      return read / Splitters.SAMPLED_PER_KEPT
+              <= helpers.worklist().context().thresholds().largeRows()
+          ? Optional.of(new OrderedGroups(helpers, cut, total, Optional.empty()))
+          : stored(cut, helpers).flatMap(fewer -> of(fewer, total, true, helpers));
     }
     int partitions = helpers.worklist().context().partitions();
     double mostWhole =
@@ -80,6 +87,27 @@ final class OrderedGroups {
             filters,
             total,
             Optional.of(splitters).filter(each -> each.largestGroup() > mostWhole)));
+  }
+
+  private static Optional<List<Clause>> stored(List<Clause> clauses, Helpers helpers) {
+    String rows = helpers.set("rows", clauses);
+    return helpers
+        .worklist()
+        .need(rows)
+        .map(_ -> List.of(Clause.copying("", rows, clauses.getFirst().head().types())));
+  }
+
+  /** Empty unless the sample gives a cutoff. That must hide no row's error. */
+  private static List<Clause> cutOff(List<Clause> filters, Splitters splitters, long limit) {
+    return filters.stream().anyMatch(Clause::canFail)
+        ? List.of()
+        : filters.stream()
+            .flatMap(each ->
+                splitters
+                    .cutoff(each.head().variables(), limit)
+                    .map(test -> each.with(each.head(), Lists.plus(each.body(), test)))
+                    .stream())
+            .toList();
   }
 
   private static int ranges(Helpers helpers) {

@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.order;
 
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.RelationStats;
@@ -23,12 +25,14 @@ import org.accrete.core.table.Statistics;
 
 /**
  * Cuts rows into ranges of about equal size, by a sample. Rows are ordered by their group's hash
- * and then by their sort keys, so a small group lies in one range and a large one in many. Only the
- * balance depends on the sample, and never an answer.
+ * and then by their sort keys, so a small group lies in one range and a large one in many.
  */
 final class Splitters {
   /** Further keys seldom decide a row's range. */
   private static final int MOST_KEYS = 3;
+
+  /** A cutoff lets at most one in so many rows through. */
+  static final int SAMPLED_PER_KEPT = 128;
 
   private final int groupColumns;
   private final List<SortKey> order;
@@ -61,7 +65,9 @@ final class Splitters {
         sampled.filter(stats -> stats.rows() * stride > few).stream()
             .flatMap(stats -> stats.rowSources().stream())
             .flatMap(source -> source.sample(Statistics.SAMPLE_ROWS).stream())
-            .map(row -> Arrays.copyOf(row, row.length - 1))
+            .map(LongBuffer::wrap)
+            .distinct()
+            .map(row -> Arrays.copyOf(row.array(), row.capacity() - 1))
             .sorted(Arrays::compare)
             .toList();
     return sampled.isPresent();
@@ -90,6 +96,22 @@ final class Splitters {
         .mapToDouble(count -> (double) count / sample.size())
         .max()
         .orElse(0);
+  }
+
+  /**
+   * A test that the first so many rows of all pass, and few others do. The sample is of real rows,
+   * so none that comes after so many sampled ones can be wanted.
+   */
+  Optional<Goal> cutoff(List<Register> row, long limit) {
+    if (groupColumns > 0 || limit >= sample.size() / SAMPLED_PER_KEPT) {
+      return Optional.empty();
+    }
+    long last = sample.get((int) Math.max(0, limit - 1))[0];
+    return sample.get(sample.size() / SAMPLED_PER_KEPT)[0] == last
+        ? Optional.empty()
+        : Optional.of(
+            new Goal.Test(
+                Expressions.numeric(ScalarOperator.LESS_OR_EQUAL, prefixes(row).getFirst(), last)));
   }
 
   /** The label of a row's range, among at most so many. Labels are asked for by range and count. */

@@ -17,6 +17,7 @@ import org.accrete.verification.simulator.world.Timeline;
 final class OrderDrills {
   private static final List<String> QUESTIONS =
       List.of(
+          "?- halo(h, _, m, _) order by h desc limit 2.",
           "?- halo(h, s, m, name) order by m desc. ?- halo(h, s, m, name) order by name desc, s.",
           "?- halo(h, s, m, _) order by m desc limit 40 per s. ?- halo(h, _, _, name) order by name"
               + " limit 7.",
