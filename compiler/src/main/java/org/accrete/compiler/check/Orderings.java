@@ -16,7 +16,7 @@ import org.accrete.compiler.syntax.SourceSpan;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
 import org.accrete.core.columns.Type;
-import org.accrete.core.plan.SortKey;
+import org.accrete.core.rows.SortKey;
 
 /** Checks a question's {@code order by}, {@code limit} and {@code per}, and an output's order. */
 final class Orderings {

@@ -1,7 +1,7 @@
 package org.accrete.compiler.program;
 
 import java.util.List;
-import org.accrete.core.plan.SortKey;
+import org.accrete.core.rows.SortKey;
 
 /**
  * How an output is sorted, and how many of a question's rows are kept.

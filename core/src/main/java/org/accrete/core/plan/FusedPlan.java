@@ -3,6 +3,7 @@ package org.accrete.core.plan;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.accrete.core.rows.SortKey;
 
 /**
  * All strata of a small query, for one node to evaluate in memory. Every relation is a store, and

@@ -1,6 +1,7 @@
 package org.accrete.core.plan;
 
 import java.util.List;
+import org.accrete.core.rows.SortKey;
 
 /**
  * What a {@link Seal} makes of a partition's distinct rows once they are in order. The columns keep

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.accrete.compiler.program.Ordering;
-import org.accrete.core.plan.SortKey;
+import org.accrete.core.rows.SortKey;
 
 /** What an order and a limit mean. */
 public final class SortedRows {

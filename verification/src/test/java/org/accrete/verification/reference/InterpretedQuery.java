@@ -156,7 +156,7 @@ final class InterpretedQuery {
     for (stages.clear(); stages.size() < MOST_STAGES; ) {
       NextAction next = Planner.next(program, context());
       if (!(next instanceof NextAction.Run(StagePlan stage, _, List<String> spent, _))) {
-        if (next instanceof NextAction.Done(Map<String, Table> answers)) {
+        if (next instanceof NextAction.Done(Map<String, Table> answers, _)) {
           program
               .outputs()
               .forEach(output ->

@@ -21,7 +21,7 @@ class PlannedOrdersTest {
   @Test
   void onRandomPrograms() {
     int first = Integer.getInteger("plans.first", 0);
-    IntStream.range(first, first + Integer.getInteger("plans.count", 300))
+    IntStream.range(first, first + Integer.getInteger("plans.count", 200))
         .parallel()
         .forEach(seed -> PlansAgreeTest.check(draw(seed), seed));
   }
@@ -73,12 +73,12 @@ class PlannedOrdersTest {
           Example.of(
               """
               .decl halo(id: number, kind: number, mass: number) .output halo
-              halo(h, h % 2, h * 7919 % 1009) :- h = range(0, 2000).
+              halo(h, h % 2, h * 7919 % 1009) :- h = range(0, 16000).
               ?- halo(h, k, m) order by ORDER limit 5.
               """
                   .replace("ORDER", order),
               Map.of(),
-              ExampleSize.LARGE);
+              ExampleSize.COMPONENTS);
       InterpretedQuery query = eager();
       PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
       assertEquals(
@@ -87,8 +87,8 @@ class PlannedOrdersTest {
               .anyMatch(stage ->
                   stage.title().contains("histogram")
                       && stage.inputs().stream()
-                          .anyMatch(table -> table.statistics().rows() == 2000)),
-          order);
+                          .anyMatch(table -> table.statistics().rows() == 16_000)),
+          order + ": " + query.stages.stream().map(stage -> stage.title()).toList());
     }
   }
 

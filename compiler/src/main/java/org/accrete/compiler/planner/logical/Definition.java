@@ -9,9 +9,9 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
-import org.accrete.core.plan.SortKey;
 import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.plan.Window;
+import org.accrete.core.rows.SortKey;
 
 /**
  * A relation and the clauses that derive it: one of the program's, or one that the planner made up.

@@ -33,9 +33,9 @@ import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Seal;
-import org.accrete.core.plan.SortKey;
 import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.query.Cancellation;
+import org.accrete.core.rows.SortKey;
 
 /**
  * Turns a checked program into a logical one, with only the relations that its answers depend on.

@@ -19,8 +19,8 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.ScalarOperator;
-import org.accrete.core.plan.SortKey;
 import org.accrete.core.plan.Store.Merge;
+import org.accrete.core.rows.SortKey;
 
 /**
  * A count of the solutions whose value lies beyond a bound, as in {@code count : { halo(s, _, m), m

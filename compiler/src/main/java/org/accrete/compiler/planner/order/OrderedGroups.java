@@ -16,8 +16,8 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Reduction;
-import org.accrete.core.plan.SortKey;
 import org.accrete.core.plan.Window;
+import org.accrete.core.rows.SortKey;
 import org.accrete.core.table.Statistics;
 
 /**

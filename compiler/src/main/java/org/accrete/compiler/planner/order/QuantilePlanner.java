@@ -25,8 +25,8 @@ import org.accrete.core.columns.Values;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.ScalarOperator;
-import org.accrete.core.plan.SortKey;
 import org.accrete.core.plan.Store.Merge;
+import org.accrete.core.rows.SortKey;
 
 /**
  * Derives a relation by {@link Definition.Quantile}. Each group's rows are numbered so that the two

@@ -20,7 +20,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.ScalarOperator;
-import org.accrete.core.plan.SortKey;
+import org.accrete.core.rows.SortKey;
 import org.accrete.core.table.Statistics;
 
 /**
@@ -30,6 +30,9 @@ import org.accrete.core.table.Statistics;
 final class Splitters {
   /** Further keys seldom decide a row's range. */
   private static final int MOST_KEYS = 3;
+
+  /** The planner sees only a sixteenth of a small table. */
+  private static final int DRAWN_ROWS = 16 * Statistics.SAMPLE_ROWS;
 
   /** A cutoff lets at most one in so many rows through. */
   static final int SAMPLED_PER_KEPT = 128;
@@ -57,7 +60,7 @@ final class Splitters {
     if (rows <= few || order.isEmpty()) {
       return true;
     }
-    long stride = Math.max(1, Long.highestOneBit(rows / Statistics.SAMPLE_ROWS / 4));
+    long stride = Math.max(1, Long.highestOneBit(rows / DRAWN_ROWS));
     Optional<RelationStats> sampled =
         worklist.need(
             helpers.set("sample", filters.stream().map(each -> sampling(each, stride)).toList()));

@@ -1,4 +1,4 @@
-package org.accrete.core.plan;
+package org.accrete.core.rows;
 
 import java.util.List;
 
