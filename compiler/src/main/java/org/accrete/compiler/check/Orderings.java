@@ -9,13 +9,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.accrete.compiler.program.Ordering;
 import org.accrete.compiler.program.Term;
 import org.accrete.compiler.syntax.Argument;
 import org.accrete.compiler.syntax.SourceSpan;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
 import org.accrete.core.columns.Type;
+import org.accrete.core.rows.Ordering;
 import org.accrete.core.rows.SortKey;
 
 /** Checks a question's {@code order by}, {@code limit} and {@code per}, and an output's order. */

@@ -109,7 +109,11 @@ public final class FusedPlanner {
     this.template = template;
     context = real.with(template.standIns(), real.thresholds().withRecursionRows(RECURSION_ROWS));
     wholeRows = budgetRows / BUDGET_PER_WHOLE_RELATION;
-    logical = new LogicalPlan(template.program(), context, List.of("match-components"));
+    logical =
+        new LogicalPlan(
+            SortPlanner.withoutFinalLimits(template.program()),
+            context,
+            List.of("match-components"));
     worklist = logical.worklist();
   }
 
@@ -405,7 +409,7 @@ public final class FusedPlanner {
         answers,
         template.program().relations().stream()
             .filter(SortPlanner::isSorted)
-            .collect(Collectors.toMap(Relation::name, each -> each.ordering().keys())));
+            .collect(Collectors.toMap(Relation::name, Relation::ordering)));
   }
 
   private Map<Integer, NextAction.Run> indexBuilds(FusedStores stores) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.IoDirective;
+import org.accrete.core.rows.Ordering;
 
 /**
  * A declared relation. Its rows may come from input, facts and rules all at once, and are merged

@@ -3,7 +3,7 @@ package org.accrete.core.plan;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.accrete.core.rows.SortKey;
+import org.accrete.core.rows.Ordering;
 
 /**
  * All strata of a small query, for one node to evaluate in memory. Every relation is a store, and
@@ -16,7 +16,7 @@ import org.accrete.core.rows.SortKey;
  * @param given by relation, the store for the rows that come with the query
  * @param checks stores of which any row may fail the query, which this plan does not decide
  * @param answers by output or counted relation, its store
- * @param orders of the outputs that are sorted
+ * @param orders of the outputs that are sorted, and perhaps limited, once they are derived
  */
 public record FusedPlan(
     StagePlan stage,
@@ -25,7 +25,7 @@ public record FusedPlan(
     Map<String, Integer> given,
     List<Integer> checks,
     Map<String, Integer> answers,
-    Map<String, List<SortKey>> orders) {
+    Map<String, Ordering> orders) {
 
   /** Tells its title from a stage's. */
   public static final String TITLE_ENDING = " (a small query)";

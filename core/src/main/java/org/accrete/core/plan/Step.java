@@ -74,7 +74,9 @@ public sealed interface Step {
       SUM,
       MIN,
       MAX,
-      MEAN
+      MEAN,
+      /** It needs two rows. */
+      STDDEV
     }
   }
 

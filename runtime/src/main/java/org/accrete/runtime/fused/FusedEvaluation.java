@@ -3,6 +3,7 @@ package org.accrete.runtime.fused;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ import org.accrete.core.plan.FusedPlan;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Window;
-import org.accrete.core.rows.SortKey;
+import org.accrete.core.rows.Ordering;
 import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RunContext;
 import org.accrete.core.usage.ResourceUsage;
@@ -146,7 +147,7 @@ final class FusedEvaluation implements RowSender, AutoCloseable {
     long bytes = 0;
     for (Map.Entry<String, Integer> answer : plan.answers().entrySet()) {
       RowBlock rows =
-          rowsOf(answer.getValue(), plan.orders().getOrDefault(answer.getKey(), List.of()));
+          rowsOf(answer.getValue(), plan.orders().getOrDefault(answer.getKey(), Ordering.NONE));
       requireSmallAnswer(bytes + rows.textBytes());
       byte[] block = rows.encode();
       bytes += block.length;
@@ -167,20 +168,42 @@ final class FusedEvaluation implements RowSender, AutoCloseable {
     }
   }
 
-  private RowBlock rowsOf(int store, List<SortKey> order) {
+  private RowBlock rowsOf(int store, Ordering order) {
     RowList facts = partition.store(store).facts();
     List<Type> types = plan.stage().stores().get(store).readTypes();
     budget.takeHeap((long) types.size() * facts.size() * Long.BYTES);
     long[][] columns = new long[types.size()][facts.size()];
-    if (order.isEmpty() || facts.size() == 0) {
+    if (!order.isSorted() || facts.size() == 0) {
       RowCursor.of(facts).fill(columns, 0, facts.size());
     } else {
       try (WindowSorter sorter =
-          new WindowSorter(types, new Window.Sort(order), new RunContext(memory, symbols))) {
+          new WindowSorter(types, new Window.Sort(order.keys()), new RunContext(memory, symbols))) {
         sorter.sorted(RowCursor.of(facts)).fill(columns, 0, facts.size());
       }
     }
-    return new RowBlock(types, columns, facts.size(), symbols);
+    return new RowBlock(
+        types,
+        columns,
+        order.isLimited() ? keepFirst(columns, facts.size(), order) : facts.size(),
+        symbols);
+  }
+
+  /** Moves the first rows of each group to the front, and says how many there are. */
+  private static int keepFirst(long[][] columns, int rows, Ordering order) {
+    Map<List<Long>, Long> seen = new HashMap<>();
+    int kept = 0;
+    for (int at = 0; at < rows; at++) {
+      int row = at;
+      if (seen.merge(
+              order.per().stream().map(column -> columns[column][row]).toList(), 1L, Long::sum)
+          <= order.limit()) {
+        for (long[] column : columns) {
+          column[kept] = column[row];
+        }
+        kept++;
+      }
+    }
+    return kept;
   }
 
   @Override

@@ -79,7 +79,12 @@ final class AggregateOperator implements VectorOperator {
     carriedTo = output.select(carried);
     stack =
         new OperatorStack(inner.operators(), inner.vectors().subList(1, inner.vectors().size()));
-    sum = new ExactSum(type == Type.SYMBOL ? Type.NUMBER : type);
+    sum =
+        new ExactSum(
+            type == Type.SYMBOL ? Type.NUMBER : type,
+            step.function() == Step.Aggregate.Function.STDDEV
+                ? Reduction.Function.STDDEV
+                : Reduction.Function.SUM);
     kept = new int[input.capacity];
   }
 
@@ -178,7 +183,7 @@ final class AggregateOperator implements VectorOperator {
   private void fold(long value) {
     switch (step.function()) {
       case COUNT -> {}
-      case SUM, MEAN -> sum.add(value);
+      case SUM, MEAN, STDDEV -> sum.add(value);
       case MIN -> best = sum.count() == 0 || compare(value, best) < 0 ? value : best;
       case MAX -> best = sum.count() == 0 || compare(value, best) > 0 ? value : best;
     }
@@ -198,6 +203,7 @@ final class AggregateOperator implements VectorOperator {
             case COUNT -> sum.result(Reduction.Function.COUNT);
             case SUM -> sum.result(Reduction.Function.SUM);
             case MEAN -> sum.count() == 0 ? null : sum.result(Reduction.Function.MEAN);
+            case STDDEV -> sum.count() < 2 ? null : sum.result(Reduction.Function.STDDEV);
             case MIN, MAX -> sum.count() == 0 ? null : new ExactSum.Result(best, 0);
           };
       if (result != null && result.errorCode() != 0) {

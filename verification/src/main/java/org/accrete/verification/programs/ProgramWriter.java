@@ -57,8 +57,9 @@ final class ProgramWriter {
     writer.addInputs(random.between(1, 3));
     writer.addStrata(large ? 1 : random.between(1, 3));
     if (dialect == Dialect.ORDERED) {
-      writer.finished.forEach(
-          shape -> writer.lines.add(new QuestionWriter(random, shape).question()));
+      writer.finished.stream()
+          .filter(_ -> random.chance(0.5))
+          .forEach(shape -> writer.lines.add(new QuestionWriter(random, shape).question()));
     }
     return writer;
   }

@@ -12,11 +12,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Literal;
-import org.accrete.compiler.program.Ordering;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
 import org.accrete.compiler.program.Stratum;
+import org.accrete.core.rows.Ordering;
 
 /**
  * Evaluates a program stratum by stratum, applying every rule to everything until nothing changes.

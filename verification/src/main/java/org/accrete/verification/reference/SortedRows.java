@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.accrete.compiler.program.Ordering;
+import org.accrete.core.rows.Ordering;
 import org.accrete.core.rows.SortKey;
 
 /** What an order and a limit mean. */

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -66,7 +67,8 @@ final class FusedTrial {
                         output,
                         RowBlocks.rows(
                             RowBlock.decode(
-                                answered.answers().get(output.name()).block(),
+                                Objects.requireNonNull(answered.answers().get(output.name()))
+                                    .block(),
                                 new SymbolDictionary()))));
           }
           return judge(expected, planned.plan(), outcome);

@@ -160,7 +160,11 @@ final class InterpretedQuery {
           program
               .outputs()
               .forEach(output ->
-                  requireOrder(output, tables.get(answers.get(output.name()).id()).rows()));
+                  requireOrder(
+                      output,
+                      Objects.requireNonNull(
+                              tables.get(Objects.requireNonNull(answers.get(output.name())).id()))
+                          .rows()));
         }
         return next;
       }

@@ -130,6 +130,7 @@ public sealed interface Goal {
       case Subquery subquery ->
           subquery.function() == Step.Aggregate.Function.SUM
               || subquery.function() == Step.Aggregate.Function.MEAN
+              || subquery.function() == Step.Aggregate.Function.STDDEV
               || subquery.body().stream().anyMatch(Goal::canFail);
       case Match _, Absent _, Range _ -> false;
     };

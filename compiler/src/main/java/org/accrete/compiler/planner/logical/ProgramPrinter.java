@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToIntFunction;
-import org.accrete.compiler.program.Ordering;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store.Merge;
+import org.accrete.core.rows.Ordering;
 
 /**
  * Writes definitions as rules, for {@code explain} and for the passes' tests.

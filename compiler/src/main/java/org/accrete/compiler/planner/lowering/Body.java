@@ -67,13 +67,13 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
     boolean addsUp() {
       return function == Literal.Aggregate.Function.SUM
           || function == Literal.Aggregate.Function.MEAN
+          || function == Literal.Aggregate.Function.STDDEV
           || needsRelation();
     }
 
     /** Whether no {@link Goal.Subquery} can compute it. */
     boolean needsRelation() {
-      return function == Literal.Aggregate.Function.STDDEV
-          || function == Literal.Aggregate.Function.QUANTILE;
+      return function == Literal.Aggregate.Function.QUANTILE;
     }
 
     /** Whether it holds, as zero, for a group with no rows. */

@@ -23,7 +23,6 @@ import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.program.Fact;
-import org.accrete.compiler.program.Ordering;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
@@ -35,6 +34,7 @@ import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.query.Cancellation;
+import org.accrete.core.rows.Ordering;
 import org.accrete.core.rows.SortKey;
 
 /**

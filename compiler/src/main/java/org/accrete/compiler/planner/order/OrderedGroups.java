@@ -11,12 +11,12 @@ import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.Variables;
 import org.accrete.compiler.planner.statistics.RelationStats;
-import org.accrete.compiler.program.Ordering;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Window;
+import org.accrete.core.rows.Ordering;
 import org.accrete.core.rows.SortKey;
 import org.accrete.core.table.Statistics;
 

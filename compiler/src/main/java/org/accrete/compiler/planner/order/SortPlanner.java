@@ -2,12 +2,16 @@ package org.accrete.compiler.planner.order;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.compiler.program.Literal;
+import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.Type;
@@ -36,6 +40,37 @@ public final class SortPlanner {
 
   public static boolean isSorted(Relation relation) {
     return relation.isOutput() && relation.ordering().isSorted();
+  }
+
+  /** For one node, which can cut short a sorted output that no rule reads. */
+  public static Program withoutFinalLimits(Program program) {
+    Set<String> read =
+        program.rules().stream()
+            .flatMap(rule -> rule.body().stream())
+            .flatMap(Literal::relations)
+            .collect(Collectors.toSet());
+    List<Relation> relations =
+        program.relations().stream()
+            .map(each ->
+                isSorted(each) && !read.contains(each.name())
+                    ? new Relation(
+                        each.name(),
+                        each.columns(),
+                        each.mark(),
+                        each.inputs(),
+                        each.outputs(),
+                        each.printSize(),
+                        each.assertion())
+                    : each)
+            .toList();
+    return new Program(
+        relations,
+        program.rules(),
+        program.facts(),
+        program.strata(),
+        program.parameters(),
+        program.disabledPasses(),
+        program.warnings());
   }
 
   /** Tells the worklist how to derive the answer of a sorted relation. */

@@ -1,7 +1,6 @@
-package org.accrete.compiler.program;
+package org.accrete.core.rows;
 
 import java.util.List;
-import org.accrete.core.rows.SortKey;
 
 /**
  * How an output is sorted, and how many of a question's rows are kept.
