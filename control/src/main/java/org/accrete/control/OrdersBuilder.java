@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.accrete.control.placement.Takeovers;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Epoch;
@@ -24,12 +26,14 @@ import org.accrete.core.storage.Replicas;
 import org.accrete.core.table.Part;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.StageOrder;
+import org.accrete.runtime.port.TakeoverCost;
 import org.accrete.storage.manifest.Manifest;
 
 /** Turns the shared state into what the engine and storage are told. */
 final class OrdersBuilder {
   private final ClusterView view;
   private final List<Replicas> placement;
+  private final TakeoverCost takeover;
   private final Map<NodeId, String> hosts = new LinkedHashMap<>();
   private final Map<NodeId, String> domains = new LinkedHashMap<>();
 
@@ -48,6 +52,7 @@ final class OrdersBuilder {
                     each.successor(),
                     each.allHolders().stream().anyMatch(draining::contains)))
             .toList();
+    takeover = Takeovers.costOf(view.placement(), view.live());
     view.live().forEach(member -> hosts.put(member.id(), member.host()));
     view.live().forEach(member -> domains.put(member.id(), member.failureDomain()));
   }
@@ -68,7 +73,18 @@ final class OrdersBuilder {
           .ifPresent(rebuild -> stages.add(order(state, rebuild, stage.id(), stage.lostParts())));
     }
     Epoch epoch = view.epoch();
-    return new ClusterOrders(epoch.number(), epoch.leader(), view.liveIds(), placement, stages);
+    long rebuildMillis =
+        UncopiedStage.inUse(state).stream()
+            .filter(UncopiedStage::isSealed)
+            .mapToLong(UncopiedStage::costMillis)
+            .sum();
+    return new ClusterOrders(
+        epoch.number(),
+        epoch.leader(),
+        view.liveIds(),
+        placement,
+        stages,
+        takeover.withRebuildsOf(TimeUnit.MILLISECONDS.toNanos(rebuildMillis)));
   }
 
   Manifest manifest(Catalogue state, long version) {

@@ -12,6 +12,7 @@ import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
+import org.accrete.runtime.port.TakeoverCost;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {
@@ -45,6 +46,15 @@ class PlacementTest {
         }
       }
     }
+  }
+
+  @Test
+  void aLostHostIsSharedAmongTheWorkersOfOtherHosts() {
+    List<Member> eightHosts = Members.of(8, 1, 2);
+    assertEquals(new TakeoverCost(16, 1.0 / 7, 0), Takeovers.costOf(fresh(eightHosts), eightHosts));
+
+    List<Member> twoHosts = Members.of(8, 4, 2);
+    assertEquals(TakeoverCost.UNSHARED, Takeovers.costOf(fresh(twoHosts), twoHosts));
   }
 
   @Test

@@ -22,7 +22,16 @@ public record ClusterOrders(
     NodeId leader,
     List<NodeId> members,
     List<Replicas> placement,
-    List<StageOrder> stages) {
+    List<StageOrder> stages,
+    TakeoverCost takeover) {
+  public ClusterOrders(
+      long epoch,
+      NodeId leader,
+      List<NodeId> members,
+      List<Replicas> placement,
+      List<StageOrder> stages) {
+    this(epoch, leader, members, placement, stages, TakeoverCost.UNSHARED);
+  }
 
   public Set<NodeId> owners() {
     return placement.stream().map(Replicas::owner).collect(Collectors.toSet());

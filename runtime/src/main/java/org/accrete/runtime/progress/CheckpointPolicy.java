@@ -5,29 +5,44 @@ import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageOrder;
+import org.accrete.runtime.port.TakeoverCost;
 
 /**
  * Decides when a stage that is marked {@link StagePlan.Recovery#RECOMPUTE} needs checkpoints after
  * all. Only time depends on this, never an answer. Once checkpoints have begun, they go on.
  *
- * <p>No stage goes without them once it has run for a third of the 60 seconds that a crash may
- * cost. A lost host, or one large group, can leave a single backup with all the work to do again. A
- * stage of one pass, such as an index build, sends its rows again only to the lost partitions, so
- * it bears a few faults while it is young. So does a deep recursion, whose survivors sweep their
- * facts once. Any other stage bears none.
+ * <p>They begin shortly before the loss of a host would cost 50 of the 60 seconds that it may. That
+ * cost has three parts.
  *
- * <p>A deep recursion may also wait longer, since its cost is known better. At worst one backup
- * does all of the lost node's work again, and the sweep takes as long as the rules have so far.
- * Merging, ordering and waiting for hops are not repeated.
+ * <ul>
+ *   <li>Tables without copies are made again.
+ *   <li>The survivors repeat their work. In a stage of one pass, such as an index build, and in a
+ *       deep recursion, which they sweep once, they repeat only the time that the rules took.
+ *   <li>The backups do the lost work. They share only as much of it as the average worker has been
+ *       busy, since the rest may have gone on one large group.
+ * </ul>
+ *
+ * <p>One pass and a deep recursion bear a few faults without checkpoints. Any other stage bears
+ * none.
  */
 final class CheckpointPolicy {
-  /** In generations, as is the next. The state of a younger pass cannot be judged yet. */
+  /**
+   * What the waves have shown of a stage.
+   *
+   * @param pending the facts, and the rows of input, that have yet to fire
+   * @param busyNanos of all workers together
+   * @param shareInRules the fraction of that time that went on rules
+   */
+  record Progress(long stateBytes, long pending, long busyNanos, double shareInRules) {}
+
+  /** In generations, as are the next two. The state of a younger pass cannot be judged yet. */
   private static final int YOUNG_PASS = 80;
 
-  private static final int YOUNG_STAGE = 200;
+  /** The rest is for noticing the loss, and to spare. */
+  private static final int MOST_LOST = 500;
 
-  /** What recovery by a sweep may cost at worst. The rest is for noticing the loss. */
-  private static final int LONGEST_SWEEP = 450;
+  /** For about so long the stage goes on before its first checkpoints are whole. */
+  private static final int FIRST_CHECKPOINT = 50;
 
   /** Recomputing begins at the start each time, so a run of faults needs checkpoints. */
   private static final int MOST_RECOMPUTATIONS = 2;
@@ -40,6 +55,8 @@ final class CheckpointPolicy {
   private final boolean sweeps;
   private final int nodes;
   private final long startNanos;
+  private TakeoverCost takeover;
+  private long mostPending;
   private boolean checkpoints;
 
   /** For one epoch of a stage that began at {@code startNanos}. */
@@ -48,26 +65,53 @@ final class CheckpointPolicy {
     isOnePass = new FragmentedPlan(plan).isOnePass();
     sweeps = plan.depth() == StagePlan.Depth.DEEP && !isOnePass;
     nodes = orders.members().size();
+    takeover = orders.takeover();
     this.startNanos = startNanos;
   }
 
   /** The stage began under another leader, and may have used up its time without checkpoints. */
   void assumeUnknownAge() {
-    checkpoints |= sweeps;
+    checkpoints = true;
+  }
+
+  void update(TakeoverCost latest) {
+    takeover = latest;
   }
 
   boolean checkpoints() {
     return checkpoints;
   }
 
-  /** {@code shareInRules} is the fraction of the workers' busy time that went on rules. */
-  void observe(StageOrder order, long stateBytes, double shareInRules, long nowNanos) {
-    double age = (double) (nowNanos - startNanos) / limits.generationNanos();
+  void observe(StageOrder order, Progress progress, long nowNanos) {
+    double age = generations(nowNanos - startNanos);
     int recoveries = order.rewinds().size() - 1;
-    double chunksPerNode = (double) stateBytes / nodes / limits.checkpointChunkBytes();
+    double chunksPerNode = (double) progress.stateBytes() / nodes / limits.checkpointChunkBytes();
+    mostPending = Math.max(mostPending, progress.pending());
+
+    double exposed = age + Math.min(FIRST_CHECKPOINT, timeLeft(progress, age));
     checkpoints |=
-        age > (sweeps ? LONGEST_SWEEP / (1 + shareInRules) : YOUNG_STAGE)
+        generations(takeover.rebuildNanos()) + exposed * lostPerAge(progress, age) > MOST_LOST
             || recoveries > (isOnePass || sweeps ? MOST_RECOMPUTATIONS : 0)
             || (isOnePass && age > YOUNG_PASS && chunksPerNode < CHEAP_CHUNKS * age);
+  }
+
+  /** What a loss would cost for each unit of the stage's age: at most two. */
+  private double lostPerAge(Progress progress, double age) {
+    double busy =
+        Math.min(1, generations(progress.busyNanos()) / takeover.workers() / Math.max(1, age));
+    double ofBackups = busy * takeover.share() + (1 - busy);
+    return ofBackups + (isOnePass || sweeps ? progress.shareInRules() : 1);
+  }
+
+  /** Only one pass knows its work beforehand. */
+  private double timeLeft(Progress progress, double age) {
+    long done = mostPending - progress.pending();
+    return isOnePass && done > 0
+        ? age * (double) progress.pending() / (double) done
+        : Double.POSITIVE_INFINITY;
+  }
+
+  private double generations(long nanos) {
+    return (double) nanos / limits.generationNanos();
   }
 }

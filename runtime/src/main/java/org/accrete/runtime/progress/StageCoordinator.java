@@ -18,6 +18,7 @@ import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageProgress.Phase;
+import org.accrete.runtime.port.TakeoverCost;
 import org.accrete.runtime.progress.WaveMessage.Gather;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.termination.TerminationDetector;
@@ -94,7 +95,7 @@ final class StageCoordinator {
     generations = new GenerationClock(0, generationNanos, nowNanos);
     window = new DeltaSteppingWindow(partitions, nowNanos);
     usageNanos = nowNanos;
-    update(order, nowNanos);
+    update(order, orders.takeover(), nowNanos);
     publish.accept(metrics.record(epoch, phase, WaveReport.NONE, 0));
     if (!metrics.hasWatchedSince(order.rewinds().getFirst().epoch())) {
       checkpointPolicy.assumeUnknownAge();
@@ -105,7 +106,8 @@ final class StageCoordinator {
     return epoch;
   }
 
-  void update(StageOrder latest, long nowNanos) {
+  void update(StageOrder latest, TakeoverCost takeover, long nowNanos) {
+    checkpointPolicy.update(takeover);
     order = latest;
     if (phase == Phase.RECOVERING && order.rewinds().getLast().epoch() == epoch) {
       phase = Phase.RUNNING;
@@ -173,7 +175,13 @@ final class StageCoordinator {
     } else if (complete) {
       settleSnapshot(wave, report, nowNanos);
       checkpointPolicy.observe(
-          order, report.workload().memoryBytes(), metrics.shareInRules(), nowNanos);
+          order,
+          new CheckpointPolicy.Progress(
+              report.workload().memoryBytes(),
+              report.workload().pending(),
+              metrics.busyNanos(),
+              metrics.shareInRules()),
+          nowNanos);
       switch (phase) {
         case RECOVERING -> chooseRewind(report, nowNanos);
         case RUNNING -> watchForFixpoint(wave, report, nowNanos);

@@ -93,6 +93,10 @@ final class StageMetrics {
     return firstEpoch <= epoch;
   }
 
+  long busyNanos() {
+    return total.busyNanos();
+  }
+
   /** The fraction of the workers' busy time that went on rules; 1 while that is unknown. */
   double shareInRules() {
     long nanos = total.pipelines().stream().mapToLong(PipelineStats::nanos).sum();

@@ -155,7 +155,7 @@ public final class WaveAgent implements Agent {
     long nowNanos = clock.getAsLong();
     StageCoordinator coordinator = coordinators.get(stage.id());
     if (coordinator != null && coordinator.epoch() == current.epoch()) {
-      coordinator.update(stage, nowNanos);
+      coordinator.update(stage, current.takeover(), nowNanos);
       return;
     }
     StageMetrics metrics =

@@ -20,34 +20,60 @@ import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageOrder;
+import org.accrete.runtime.port.TakeoverCost;
+import org.accrete.runtime.progress.CheckpointPolicy.Progress;
 import org.junit.jupiter.api.Test;
 
 /** A stage on eight nodes. */
 class CheckpointPolicyTest {
   private static final long SECOND = 1_000_000_000L;
   private static final long MUCH_STATE = 8L << 30;
+  private static final StagePlan PASS = new StagePlan("index", List.of(), List.of(), List.of());
+  private static final int WORKERS = 16;
+  private static final TakeoverCost SHARED = new TakeoverCost(WORKERS, 0.25, 0);
+  private static final long INPUT_ROWS = 1000;
 
   private static boolean checkpoints(int seconds, long bytes, int recoveries) {
-    return checkpoints(
-        new StagePlan("index", List.of(), List.of(), List.of()), seconds, bytes, recoveries, 1);
+    return checkpoints(PASS, seconds, bytes, recoveries, 1);
   }
 
   private static boolean checkpoints(
       StagePlan plan, int seconds, long bytes, int recoveries, double shareInRules) {
+    return checkpoints(
+        plan,
+        seconds,
+        recoveries,
+        TakeoverCost.UNSHARED,
+        new Progress(bytes, INPUT_ROWS, SECOND * WORKERS * seconds, shareInRules));
+  }
+
+  /** For a pass whose rules take three quarters of the busy time. */
+  private static boolean checkpoints(
+      int seconds, TakeoverCost takeover, int busyWorkers, long pending) {
+    return checkpoints(
+        PASS,
+        seconds,
+        0,
+        takeover,
+        new Progress(MUCH_STATE, pending, SECOND * busyWorkers * seconds, 0.75));
+  }
+
+  private static boolean checkpoints(
+      StagePlan plan, int seconds, int recoveries, TakeoverCost takeover, Progress progress) {
     List<NodeId> nodes = IntStream.range(0, 8).mapToObj(node -> new NodeId("n:" + node)).toList();
     Replicas anywhere = new Replicas(nodes.getFirst(), List.of());
     ClusterOrders orders =
-        new ClusterOrders(1, nodes.getFirst(), nodes, Collections.nCopies(48, anywhere), List.of());
+        new ClusterOrders(
+            1, nodes.getFirst(), nodes, Collections.nCopies(48, anywhere), List.of(), takeover);
 
     List<Rewind> rewinds = Collections.nCopies(1 + recoveries, Rewind.start(1));
 
     CheckpointPolicy policy = new CheckpointPolicy(orders, plan, RuntimeLimits.standard(), 0);
-    policy.observe(
+    StageOrder order =
         new StageOrder(
-            1, "", plan, Map.of(), 1, rewinds, 0, Optional.empty(), false, false, List.of()),
-        bytes,
-        shareInRules,
-        seconds * SECOND);
+            1, "", plan, Map.of(), 1, rewinds, 0, Optional.empty(), false, false, List.of());
+    policy.observe(order, new Progress(0, INPUT_ROWS, 0, 1), 0);
+    policy.observe(order, progress, seconds * SECOND);
     return policy.checkpoints();
   }
 
@@ -57,8 +83,31 @@ class CheckpointPolicyTest {
   }
 
   @Test
-  void anOlderPassIsSavedHoweverManyBackupsMightShareIt() {
+  void anOlderPassIsSavedIfOneBackupWouldTakeItOver() {
     assertTrue(checkpoints(21, MUCH_STATE, 0));
+  }
+
+  @Test
+  void anOlderPassWithOneLargeGroupIsSavedHoweverManyBackupsMightShareIt() {
+    assertTrue(
+        checkpoints(PASS, 21, 0, SHARED, new Progress(MUCH_STATE, INPUT_ROWS, 21 * SECOND, 1)));
+  }
+
+  @Test
+  void anEvenPassWaitsLongerIfManyBackupsWouldShareIt() {
+    assertFalse(checkpoints(44, SHARED, WORKERS, INPUT_ROWS / 2));
+    assertTrue(checkpoints(46, SHARED, WORKERS, INPUT_ROWS / 2));
+  }
+
+  @Test
+  void aPassThatIsNearlyDoneWaitsOnlyUpToTheLimit() {
+    assertFalse(checkpoints(49, SHARED, WORKERS, 1));
+    assertTrue(checkpoints(51, SHARED, WORKERS, 0));
+  }
+
+  @Test
+  void tablesWithoutCopiesCountTowardsTheLoss() {
+    assertTrue(checkpoints(26, SHARED.withRebuildsOf(20 * SECOND), WORKERS, INPUT_ROWS / 2));
   }
 
   @Test
