@@ -21,6 +21,7 @@ import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.PartStorage;
+import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.RunLimits;
 import org.accrete.storage.download.PartLease;
@@ -169,6 +170,13 @@ public final class Storage implements PartStorage {
     CompletableFuture<Optional<MemorySegment>> outcome = new CompletableFuture<>();
     io.post(() -> agent.openLocal(part, outcome));
     return outcome;
+  }
+
+  @Override
+  public void discard(Part run) {
+    if (TemporaryRuns.contains(run)) {
+      io.post(() -> local.remove(run));
+    }
   }
 
   private CompletableFuture<DurablePart> upload(UploadRequest request) {

@@ -37,6 +37,9 @@ public interface PartStorage {
    */
   CompletableFuture<DurablePart> copyTo(List<NodeId> nodes, Part part, MemorySegment bytes);
 
+  /** Deletes this node's copy of a temporary run. Whoever has it open can go on reading it. */
+  void discard(Part run);
+
   /** As {@link #open}, but gives nothing if this node has no good copy, and fetches none. */
   CompletableFuture<Optional<MemorySegment>> openLocal(Part part);
 

@@ -81,8 +81,20 @@ public final class PartPublisher implements AutoCloseable {
         .thenCompose(this::localCopyOf);
   }
 
+  /** This node's copy of a part, which takes the place of the runs that it was merged from. */
+  CompletableFuture<StoredRun> replace(List<StoredRun> runs, Upload merged) {
+    List<Part> obsolete = runs.stream().map(StoredRun::part).toList();
+    return localCopyOf(merged)
+        .thenApply(copy -> {
+          if (!closed) {
+            obsolete.forEach(parts::discard);
+          }
+          return copy;
+        });
+  }
+
   /** This node may have its copy even if another has refused one. */
-  CompletableFuture<StoredRun> localCopyOf(Upload upload) {
+  private CompletableFuture<StoredRun> localCopyOf(Upload upload) {
     return upload
         .table()
         .handle((_, failure) -> failure == null ? new CorruptBlock(upload.part(), 0) : failure)

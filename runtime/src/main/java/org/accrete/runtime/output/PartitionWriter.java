@@ -139,14 +139,20 @@ public final class PartitionWriter implements RunFlusher {
 
   /**
    * Merges the rows into the partition's part. If the backups have the runs, they merge their own.
-   * Otherwise the buffer goes straight into the part, which then holds the arrangement's rows.
+   * Otherwise the buffer goes straight into the part. Either way the part then holds the
+   * arrangement's rows, and this node's runs are deleted.
    */
   private CompletableFuture<WrittenTable> sealRuns(Store store, Arrangement rows) {
-    boolean reduces = !store.seal().orElseThrow().onlyMerges();
-    if (reduces || rows.isCheckpointed()) {
+    if (!store.seal().orElseThrow().onlyMerges()) {
       return rows.flushAll()
-          .thenCompose(runs -> publish(store, runs, Optional.empty(), reduces ? List.of() : runs))
+          .thenCompose(runs -> publish(store, runs, Optional.empty(), List.of()))
           .thenCompose(PartPublisher.Upload::table);
+    } else if (rows.isCheckpointed()) {
+      CompletableFuture<List<StoredRun>> all = rows.flushAll();
+      CompletableFuture<PartPublisher.Upload> upload =
+          all.thenCompose(runs -> publish(store, runs, Optional.empty(), runs));
+      rows.replaceRunsBy(upload.thenCompose(merged -> publisher.replace(all.join(), merged)));
+      return upload.thenCompose(PartPublisher.Upload::table);
     }
     CompletableFuture<WrittenTable> table = new CompletableFuture<>();
     rows.compact((buffer, earlier) -> {
@@ -159,7 +165,7 @@ public final class PartitionWriter implements RunFlusher {
               .thenCompose(PartPublisher.Upload::table)
               .thenApply(table::complete)
               .exceptionally(table::completeExceptionally);
-      return upload.thenCompose(publisher::localCopyOf);
+      return upload.thenCompose(merged -> publisher.replace(earlier.join(), merged));
     });
     return table;
   }

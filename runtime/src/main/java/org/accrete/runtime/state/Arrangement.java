@@ -31,6 +31,9 @@ public final class Arrangement implements StoreState, RowList {
     CompletableFuture<StoredRun> compact(RunSorter buffer, CompletableFuture<List<StoredRun>> runs);
   }
 
+  /** A run that will hold the rows of so many of the first runs. */
+  private record Replacement(CompletableFuture<StoredRun> run, int replacedRuns) {}
+
   private final Store store;
   private final ScratchBuffers scratch;
   private final RunFlusher flusher;
@@ -47,6 +50,7 @@ public final class Arrangement implements StoreState, RowList {
   private long writtenBytes;
   private int savedRuns;
   private boolean checkpointed;
+  private @Nullable Replacement replacement;
 
   Arrangement(Store store, ScratchBuffers scratch, RunFlusher flusher) {
     this.store = store;
@@ -83,6 +87,7 @@ public final class Arrangement implements StoreState, RowList {
    * then gone.
    */
   public boolean makeRoom() {
+    adoptReplacement();
     for (; writtenRuns < runs.size() && runs.get(writtenRuns).isDone(); writtenRuns++) {
       writtenBytes += resultOf(runs.get(writtenRuns)).part().bytes();
     }
@@ -125,6 +130,25 @@ public final class Arrangement implements StoreState, RowList {
     runs.add(merged);
     writtenRuns = 0;
     writtenBytes = 0;
+  }
+
+  /**
+   * Once that run is written, it takes the place of all the present ones. If it fails, they stay.
+   */
+  public void replaceRunsBy(CompletableFuture<StoredRun> merged) {
+    replacement = new Replacement(merged, runs.size());
+  }
+
+  /** A deleted file keeps its room on the disk for as long as it is open. */
+  private void adoptReplacement() {
+    if (replacement != null && replacement.run().state() == Future.State.SUCCESS) {
+      runs.subList(0, replacement.replacedRuns()).clear();
+      runs.addFirst(replacement.run());
+      savedRuns = Math.max(0, savedRuns - replacement.replacedRuns() + 1);
+      writtenRuns = 0;
+      writtenBytes = 0;
+      replacement = null;
+    }
   }
 
   private CompletableFuture<List<StoredRun>> allRuns() {

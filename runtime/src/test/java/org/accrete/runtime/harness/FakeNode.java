@@ -197,5 +197,10 @@ final class FakeNode implements Scheduler, Network, PartStorage {
   }
 
   @Override
+  public void discard(Part run) {
+    disk.runs.remove(run);
+  }
+
+  @Override
   public void diskRefused(String reason) {}
 }

@@ -99,6 +99,9 @@ class SmallResultCollectorTest {
     }
 
     @Override
+    public void discard(Part run) {}
+
+    @Override
     public PartDraft newDraft() {
       return this;
     }

@@ -27,6 +27,7 @@ import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
+import org.accrete.core.table.HashRange;
 import org.accrete.core.table.RowMerge;
 import org.accrete.core.table.RunContext;
 import org.accrete.core.table.RunLimits;
@@ -90,6 +91,27 @@ final class ArrangementTest implements RunFlusher {
     }
     store.close();
     assertEquals(0, memory.bytes());
+  }
+
+  @Test
+  void aMergedRunTakesThePlaceOfItsRunsAndOfNoLaterOne() {
+    mergeSome(BUFFER_ROWS);
+    save(Integer.MAX_VALUE);
+    mergeSome(2 * BUFFER_ROWS);
+
+    RunSorter all = newBuffer(STORE);
+    store.flushAll().join().forEach(run -> run.open(symbols).cursor(HashRange.ALL).drainTo(all));
+    CompletableFuture<StoredRun> part = new CompletableFuture<>();
+    store.replaceRunsBy(part);
+    mergeSome(BUFFER_ROWS);
+    part.complete(flush(STORE, all, 0).join());
+    store.makeRoom();
+    assertEquals(2, store.flushAll().join().size());
+
+    save(Integer.MAX_VALUE);
+    store = new Arrangement(STORE, scratch, this);
+    stream.forEach(section -> section.accept(store));
+    assertEquals(merged, rows());
   }
 
   @Test

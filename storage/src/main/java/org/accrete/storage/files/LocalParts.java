@@ -224,7 +224,7 @@ public final class LocalParts {
   }
 
   /** Deletes a file, unless it is in use. If that fails, the next listing finds it again. */
-  void remove(Part part) {
+  public void remove(Part part) {
     if (copies.containsKey(part) && !isChecking(part) && !claimed.contains(part)) {
       forget(part);
       deleting.add(part);

@@ -166,6 +166,9 @@ final class LoneFusedNode implements Scheduler, PartStorage, AutoCloseable {
   }
 
   @Override
+  public void discard(Part run) {}
+
+  @Override
   public void diskRefused(String reason) {
     throw new AssertionError(reason);
   }
