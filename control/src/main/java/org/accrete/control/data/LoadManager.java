@@ -1,6 +1,8 @@
 package org.accrete.control.data;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.api.Caller;
@@ -22,6 +24,7 @@ import org.accrete.control.state.RequestReceipt;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.query.FairShare;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.usage.ResourceUsage;
 
 /**
@@ -35,6 +38,9 @@ public final class LoadManager {
   private static final long TIMEOUT_MILLIS = 20_000;
   private static final long POLL_MILLIS = 1000;
 
+  /** By then the nodes have deleted the files of a clustering that failed. */
+  private static final long DELETION_MILLIS = 4_000;
+
   private final WorkingState workingState;
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
@@ -45,6 +51,7 @@ public final class LoadManager {
   private final LoadUsage usage;
   private final LoadRegistry registry;
   private final LoadBlocks blocks;
+  private final Map<Long, Long> fellBackAtMillis = new HashMap<>();
 
   public LoadManager(
       WorkingState workingState,
@@ -211,7 +218,7 @@ public final class LoadManager {
 
       List<Long> tables = clustering.finalTables(load);
       if (!tables.stream().allMatch(replicaTracker::isSafe)) {
-        return Optional.empty();
+        return failIfBlocksHaveNoRoom(load);
       }
       datasets.add(load, tables);
       UnrecordedSaves.outdate(workingState, datasets.named(request.dataset()), request);
@@ -225,6 +232,17 @@ public final class LoadManager {
             .orElse(DatasetEntry.empty(request.dataset(), load.caller().analyst(), 0));
     LoadStatus cost = usage.status(registry.find(load.id()));
     return Optional.of(new LeaderReply.Datasets(List.of(datasets.status(dataset).afterLoad(cost))));
+  }
+
+  /** A load whose clustering has failed has waited for room once, and does not wait again. */
+  private Optional<LeaderReply> failIfBlocksHaveNoRoom(LoadEntry load) {
+    if (load.replacesBlocks()) {
+      return Optional.empty();
+    }
+    long now = workingState.millis();
+    return now - fellBackAtMillis.computeIfAbsent(load.id(), _ -> now) < DELETION_MILLIS
+        ? Optional.empty()
+        : replicaTracker.diskFault(DiskUsage::isFull).map(fault -> fail(load, fault));
   }
 
   /** Nothing has been promised yet, so a load that lost both copies of a block is given up. */
@@ -261,6 +279,7 @@ public final class LoadManager {
     clustering.end(load);
     blocks.forget(load);
     usage.forget(load);
+    fellBackAtMillis.remove(load.id());
     registry.remove(load);
   }
 

@@ -146,7 +146,13 @@ public final class ReplicaTracker {
 
   /** Why some node cannot store the copies that it should have, if that is so. */
   public Optional<String> diskFault() {
+    return diskFault(_ -> true);
+  }
+
+  /** The same, for only some disks. */
+  public Optional<String> diskFault(Predicate<DiskUsage> counts) {
     return reports.values().stream()
+        .filter(report -> counts.test(report.disk()))
         .filter(report -> isCurrent(report) && !report.lacking().isEmpty())
         .flatMap(report ->
             report

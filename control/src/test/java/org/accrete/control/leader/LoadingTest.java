@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.accrete.control.api.DatasetStatus;
@@ -28,6 +29,7 @@ import org.accrete.control.state.RunningStage;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 import org.junit.jupiter.api.Test;
@@ -139,6 +141,39 @@ class LoadingTest {
     cluster.clusters = true;
     cluster.pass(1_000);
     assertEquals(List.of("to"), datasets().getFirst().relations().getFirst().layout().key());
+  }
+
+  @Test
+  void aLoadThatCanBeNeitherClusteredNorCopiedFailsWithoutWaitingAgain() {
+    var reply = commitAfterClusteringFails();
+    cluster.pass(4_500);
+
+    assertEquals(Refusal.Kind.FAILED, ((LeaderReply.Refused) reply.get().orElseThrow()).kind());
+    assertEquals(0, cluster.state().count(LoadEntry.class));
+  }
+
+  @Test
+  void aLoadKeepsItsBlocksIfItsFailedClusteringLeavesRoomForThem() {
+    var reply = commitAfterClusteringFails();
+    cluster.pass(3_000);
+    cluster.disk = new DiskUsage(1 << 29, 1 << 29, cluster.disk.refusal());
+    cluster.pass(3_000);
+    cluster.lacking.clear();
+    cluster.pass(50);
+
+    assertInstanceOf(LeaderReply.Datasets.class, reply.get().orElseThrow());
+  }
+
+  private Supplier<Optional<LeaderReply>> commitAfterClusteringFails() {
+    long load = cluster.beginLoad("sky", false);
+    cluster.putBlock(load, 0, 100);
+    cluster.clusters = false;
+    cluster.lacking.add(load);
+    cluster.disk = new DiskUsage(1 << 30, 0, Optional.of("the disk is full"));
+
+    var reply = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 1));
+    cluster.send(new LeaderRequest.Cancel(ADA, cluster.state().get(LoadEntry.class, load).query()));
+    return reply;
   }
 
   @Test

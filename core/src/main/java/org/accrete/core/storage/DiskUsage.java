@@ -31,6 +31,11 @@ public record DiskUsage(long usedBytes, long freeBytes, Optional<String> refusal
     return refusal.isEmpty() && freeBytes > capacityBytes() / RESERVE_DIVISOR;
   }
 
+  /** Whether it has refused a write, and little has been freed since. */
+  public boolean isFull() {
+    return refusal.isPresent() && freeBytes <= capacityBytes() / RESERVE_DIVISOR;
+  }
+
   /** Whether it has well under the usual capacity of those disks. */
   public boolean isSmallAmong(List<DiskUsage> disks) {
     return capacityBytes() < SMALL * median(disks, DiskUsage::capacityBytes);
