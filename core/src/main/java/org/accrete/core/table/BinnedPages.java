@@ -2,7 +2,6 @@ package org.accrete.core.table;
 
 import java.util.Arrays;
 import org.accrete.core.columns.SelectionVectors;
-import org.accrete.core.memory.NativeArray;
 import org.accrete.core.query.Cancellation;
 
 /**
@@ -117,11 +116,10 @@ final class BinnedPages {
     int dropped = starts[page][firstBin];
     int left = starts[page][bins()] - dropped;
     for (int column = 0; column < pages.width; column++) {
-      NativeArray values = pages.column(page, column);
+      NarrowArray values = pages.column(page, column);
       values.read(dropped, left, room.hashes, 0);
       values.close();
-      values.reserve(left);
-      values.write(0, room.hashes, 0, left);
+      values.append(room.hashes, 0, left, left);
     }
     for (int bin = 0; bin <= bins(); bin++) {
       starts[page][bin] = (char) Math.max(0, starts[page][bin] - dropped);
@@ -165,7 +163,7 @@ final class BinnedPages {
       for (int column = 0; column < pages.width; column++) {
         pages.column(page, column).read(0, rows, room.columns[0], 0);
         SelectionVectors.gather(room.columns[0], rowOfPlace, rows, keys);
-        pages.column(page, column).write(0, keys, 0, rows);
+        pages.column(page, column).rearrange(keys);
       }
     }
   }

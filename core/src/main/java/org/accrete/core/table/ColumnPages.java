@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.accrete.core.memory.Memory;
-import org.accrete.core.memory.NativeArray;
 
 /**
  * Rows off the heap in pages, each column of a page by itself. Only the first page starts small.
@@ -19,8 +17,9 @@ final class ColumnPages implements AutoCloseable {
   final boolean isScratch;
 
   private final Memory memory;
-  private final List<NativeArray[]> pages = new ArrayList<>();
+  private final List<NarrowArray[]> pages = new ArrayList<>();
   private long rows;
+  private long bytes;
 
   ColumnPages(int width, int pageRows, Memory memory) {
     this(width, pageRows, memory, false);
@@ -41,6 +40,11 @@ final class ColumnPages implements AutoCloseable {
     return rows;
   }
 
+  /** What the rows took when they were appended. */
+  long bytes() {
+    return bytes;
+  }
+
   int pages() {
     return pages.size();
   }
@@ -49,7 +53,7 @@ final class ColumnPages implements AutoCloseable {
     return (int) Math.min(pageRows, rows - (long) page * pageRows);
   }
 
-  NativeArray column(int page, int column) {
+  NarrowArray column(int page, int column) {
     return pages.get(page)[column];
   }
 
@@ -67,24 +71,31 @@ final class ColumnPages implements AutoCloseable {
       int page = (int) (rows / pageRows);
       int at = (int) (rows % pageRows);
       if (page == pages.size()) {
-        pages.add(
-            Stream.generate(() -> new NativeArray(memory))
-                .limit(width)
-                .toArray(NativeArray[]::new));
+        NarrowArray[] arrays = new NarrowArray[width];
+        Arrays.setAll(
+            arrays,
+            column ->
+                new NarrowArray(
+                    memory,
+                    page == 0 ? NarrowArray.LEAST_WIDTH : column(page - 1, column).width()));
+        pages.add(arrays);
       }
       some = Math.min(count - done, pageRows - at);
       int room = page > 0 ? pageRows : Math.min(pageRows, 1 << KeyColumns.bitsFor(at + some));
       for (int column = 0; column < width; column++) {
-        column(page, column).reserve(room);
-        column(page, column).write(at, columns[column], done, some);
+        NarrowArray values = column(page, column);
+        bytes -= (long) at * values.width();
+        values.append(columns[column], done, some, room);
+        bytes += (long) (at + some) * values.width();
       }
     }
   }
 
   @Override
   public void close() {
-    pages.stream().flatMap(Arrays::stream).forEach(NativeArray::close);
+    pages.stream().flatMap(Arrays::stream).forEach(NarrowArray::close);
     pages.clear();
     rows = 0;
+    bytes = 0;
   }
 }

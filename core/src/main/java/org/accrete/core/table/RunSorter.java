@@ -53,6 +53,11 @@ public final class RunSorter implements RowList, RowList.Sink, AutoCloseable {
     return pages.rows() * schema.width() * Long.BYTES;
   }
 
+  /** Of the {@link #bytes}, those that it holds. Narrow values take fewer. */
+  public long heldBytes() {
+    return pages.bytes();
+  }
+
   /** The rows in order. The cursor ends its life when rows are added, or sorted again. */
   public RowCursor sorted(RowMerge merge) {
     endCursor();
