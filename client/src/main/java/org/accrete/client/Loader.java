@@ -6,14 +6,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
@@ -141,11 +144,22 @@ public final class Loader {
             .sum();
 
     String load = begin(source.relations(), true);
+    int atOnce = ParallelJobs.remoteTasks(workers);
+    // A task goes where the last one has just ended, so that no node waits for a slower one.
+    Queue<Integer> freeTurns =
+        new ConcurrentLinkedQueue<>(IntStream.range(0, atOnce).boxed().toList());
     return finish(
         load,
         source.tasks().size(),
-        ParallelJobs.remoteTasks(workers),
-        job -> store(ApiRequest.post(load + "/tasks", source.tasks().get(job)), job));
+        atOnce,
+        job -> {
+          int turn = freeTurns.remove();
+          try {
+            store(ApiRequest.post(load + "/tasks", source.tasks().get(job)), turn);
+          } finally {
+            freeTurns.add(turn);
+          }
+        });
   }
 
   /** Returns the load's path. */

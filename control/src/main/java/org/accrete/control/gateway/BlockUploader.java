@@ -1,6 +1,7 @@
 package org.accrete.control.gateway;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.accrete.control.api.Refusal;
@@ -10,8 +11,11 @@ import org.accrete.control.state.LoadedBlock;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.PartStorage;
-import org.accrete.core.table.TableImage;
+import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunWriter;
+import org.accrete.core.table.WrittenRun;
 import org.accrete.core.usage.UsageMeter;
 
 /** Turns a client's block into a durable part of a load. The rows never pass through the leader. */
@@ -58,8 +62,8 @@ public final class BlockUploader {
     }
     long startNanos = scheduler.nanos();
     CompletableFuture<LeaderRequest> stored =
-        CompletableFuture.supplyAsync(() -> TableImage.unordered(rows, memory), scheduler::compute)
-            .thenCompose(image -> publish(request, placement, image))
+        CompletableFuture.completedFuture(rows)
+            .thenComposeAsync(block -> publish(request, placement, block), scheduler::compute)
             .whenComplete((_, _) -> {
               blocks.decrementAndGet();
               meter.worked(request.load(), scheduler.nanos() - startNanos);
@@ -69,16 +73,22 @@ public final class BlockUploader {
   }
 
   private CompletableFuture<LeaderRequest> publish(
-      LeaderRequest.PlaceBlock request, LeaderReply.BlockPlacement placement, TableImage image) {
-    LoadedBlock block =
-        new LoadedBlock(
-            image.part(placement.table(), placement.partition(), request.block()),
-            image.statistics().upTo(placement.highestTicket()));
-    return parts
-        .publish(block.part(), image.bytes())
-        .whenComplete((_, _) -> image.close())
-        .thenApply(durable ->
-            new LeaderRequest.RecordBlock(
-                request.load(), block, durable.holders(), placement.holdersVersion()));
+      LeaderRequest.PlaceBlock request, LeaderReply.BlockPlacement placement, RowBlock rows) {
+    try (PartDraft draft = parts.newDraft();
+        RunWriter writer =
+            RunWriter.unordered(
+                rows.types(), new RunContext(memory, rows.symbols()), draft::append)) {
+      writer.add(rows.columns(), rows.rows());
+      WrittenRun run = writer.finish();
+      LoadedBlock block =
+          new LoadedBlock(
+              run.part(placement.table(), placement.partition(), request.block()),
+              run.statistics().upTo(placement.highestTicket()));
+      return draft
+          .publish(block.part(), List.of())
+          .thenApply(durable ->
+              new LeaderRequest.RecordBlock(
+                  request.load(), block, durable.holders(), placement.holdersVersion()));
+    }
   }
 }
