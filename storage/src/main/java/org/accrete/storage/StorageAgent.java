@@ -191,7 +191,7 @@ final class StorageAgent implements Agent {
           downloads.of(part).forEach(each -> each.absentAt(from));
       case StorageMessage.Damaged(Part part) ->
           downloads.of(part).forEach(each -> each.damagedAt(from));
-      case StorageMessage.Want(Part part, int chunk) -> chunkServer.wanted(from, part, chunk);
+      case StorageMessage.Want want -> chunkServer.wanted(from, want);
       case StorageMessage.Chunk(Part part, int chunk) ->
           downloads.of(part).forEach(each -> each.accept(from, chunk, frame.payload()));
       case StorageMessage.Suspect(Part part) -> {

@@ -40,6 +40,10 @@ public final class Download {
   }
 
   private static final int WINDOW_CHUNKS = 16;
+
+  /** A request is a packet and a step on both nodes, so a busy download asks for several chunks. */
+  private static final int CHUNKS_PER_REQUEST = 4;
+
   private static final long SOURCE_TIMEOUT_NANOS = SECOND;
   private static final long WINDOW_TIMEOUT_NANOS = 4 * SECOND;
 
@@ -126,7 +130,7 @@ public final class Download {
       }
       for (int chunk = received; chunk < requested; chunk++) {
         if (!unwritten.containsKey(chunk)) {
-          io.send(node, new StorageMessage.Want(part, chunk));
+          io.send(node, new StorageMessage.Want(part, chunk, chunk + 1));
         }
       }
     }
@@ -218,11 +222,14 @@ public final class Download {
   }
 
   private int request(NodeId from, int allowance) {
-    int count = Math.min(io.chunking().count(part) - requested, WINDOW_CHUNKS - window());
-    count = Math.max(0, Math.min(count, allowance));
-    for (int i = 0; i < count; i++) {
-      io.send(from, new StorageMessage.Want(part, requested++));
+    int left = io.chunking().count(part) - requested;
+    int count = Math.min(Math.min(left, WINDOW_CHUNKS - window()), allowance);
+    if (count <= 0
+        || (count < Math.min(left, CHUNKS_PER_REQUEST) && window() >= CHUNKS_PER_REQUEST)) {
+      return 0;
     }
+    io.send(from, new StorageMessage.Want(part, requested, requested + count));
+    requested += count;
     return count;
   }
 

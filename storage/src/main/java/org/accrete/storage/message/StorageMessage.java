@@ -17,7 +17,7 @@ public sealed interface StorageMessage {
   /** The offered part cannot be kept here. */
   record Refused(Part part, String reason) implements StorageMessage {}
 
-  /** This part is durable, and you are one of its cold replicas. Fetch it when you can. */
+  /** I have stored this part, and you are one of its cold replicas. Fetch it when you can. */
   record Announce(Part part) implements StorageMessage {}
 
   /** Can you supply this part? */
@@ -30,7 +30,8 @@ public sealed interface StorageMessage {
   /** All that I have of the part is a file that failed its check. */
   record Damaged(Part part) implements StorageMessage {}
 
-  record Want(Part part, int chunk) implements StorageMessage {}
+  /** Send me the chunks from {@code first} up to, but not including, {@code end}. */
+  record Want(Part part, int first, int end) implements StorageMessage {}
 
   /** The frame's payload is the chunk. */
   record Chunk(Part part, int chunk) implements StorageMessage {}

@@ -58,11 +58,15 @@ public final class ChunkServer {
     }
   }
 
-  public void wanted(NodeId from, Part part, int chunk) {
-    ChunkRequest request = new ChunkRequest(from, part, chunk);
-    boolean valid = chunk >= 0 && chunk < io.chunking().count(part);
-    if (valid && waiting.size() < MAX_WAITING && !reading.contains(request)) {
-      waiting.add(request);
+  public void wanted(NodeId from, StorageMessage.Want want) {
+    int end = Math.min(want.end(), io.chunking().count(want.part()));
+    for (int chunk = Math.max(0, want.first());
+        chunk < end && waiting.size() < MAX_WAITING;
+        chunk++) {
+      ChunkRequest request = new ChunkRequest(from, want.part(), chunk);
+      if (!reading.contains(request)) {
+        waiting.add(request);
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import static org.accrete.storage.message.StorageIo.SECOND;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class PartUpload {
   private final Set<NodeId> holders = new LinkedHashSet<>();
   private final Map<NodeId, Refusal> refusals = new LinkedHashMap<>();
   private final Map<NodeId, Long> offeredNanos = new HashMap<>();
+  private final Set<NodeId> announced = new HashSet<>();
   private Optional<String> file;
   private int readers;
   private boolean ending;
@@ -138,6 +140,9 @@ public final class PartUpload {
     boolean durable = holders.containsAll(replicas) && areEnough(replicas);
     ending = durable || failure.isPresent();
     if (!ending) {
+      if (holders.contains(io.self())) {
+        announce();
+      }
       for (NodeId replica : replicas) {
         if (!holders.contains(replica)) {
           if (!replica.equals(io.self())) {
@@ -148,14 +153,25 @@ public final class PartUpload {
         }
       }
     } else if (readers == 0) {
-      if (failure.isEmpty() && request.targets().isEmpty()) {
-        view.coldReplicas(part).forEach(cold -> io.send(cold, new StorageMessage.Announce(part)));
+      if (failure.isEmpty()) {
+        announce();
       }
       DurablePart stored = new DurablePart(part, replicas);
       failure.ifPresentOrElse(outcome::completeExceptionally, () -> outcome.complete(stored));
       return true;
     }
     return false;
+  }
+
+  /** Cold replicas fetch their copies while the backup does. */
+  private void announce() {
+    if (request.targets().isEmpty()) {
+      for (NodeId cold : view.coldReplicas(part)) {
+        if (announced.add(cold)) {
+          io.send(cold, new StorageMessage.Announce(part));
+        }
+      }
+    }
   }
 
   private List<NodeId> targets() {
