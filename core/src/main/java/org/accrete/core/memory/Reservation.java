@@ -86,6 +86,17 @@ public final class Reservation implements AutoCloseable {
     return freeBytes() < 0 && bytes > shareBytes();
   }
 
+  /**
+   * As {@link #isOverShare}, for a holder that flushes in place and so needs no room to do that.
+   * Such holders may have three times the guaranteed bytes. They then flush one at a time, unless
+   * they fill faster than their memory is freed.
+   */
+  public boolean isFarOverShare() {
+    long guaranteed = root.shareBytes();
+    return (root.bytes > 3 * guaranteed || freeBytes() < -guaranteed - guaranteed / 2)
+        && isOverShare();
+  }
+
   /** Whether it now holds so many bytes. Shrinking always succeeds. */
   public boolean tryResize(long wanted) {
     synchronized (limits) {

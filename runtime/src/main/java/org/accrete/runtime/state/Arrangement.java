@@ -91,8 +91,8 @@ public final class Arrangement implements StoreState, RowList {
     for (; writtenRuns < runs.size() && runs.get(writtenRuns).isDone(); writtenRuns++) {
       writtenBytes += resultOf(runs.get(writtenRuns)).part().bytes();
     }
-    room.resize(buffer == null ? 0 : buffer.bytes());
-    if (buffer == null || (room.bytes() < flusher.mostBufferBytes() && !room.isOverShare())) {
+    room.resize(buffer == null ? 0 : buffer.heldBytes());
+    if (buffer == null || (buffer.bytes() < flusher.mostBufferBytes() && !room.isFarOverShare())) {
       return true;
     } else if (writtenRuns == runs.size()) {
       flush();
