@@ -6,7 +6,8 @@ package org.accrete.core.memory;
  * thread.
  *
  * <p>Such holders may grow until half of the memory is in use, by them or by others. A quarter is
- * guaranteed to them in any case. The rest is for what they are flushing, so those that {@linkplain Reservation#isFarOverShare flush in place} may grow further.
+ * guaranteed to them in any case. The rest is for what they are flushing, so those that {@linkplain
+ * Reservation#isFarOverShare flush in place} may grow further.
  */
 public final class MemoryPool implements Memory {
   private static final int AMPLE_DIVISOR = 2;

@@ -9,8 +9,14 @@ final class KeyRepeater {
   private static final int PIECE = RowList.BLOCK_ROWS;
   private static final ThreadLocal<long[]> SCRATCH = ThreadLocal.withInitial(() -> new long[PIECE]);
 
-  private final Run run;
-  private final Series starts;
+  /** Reads consecutive groups' values to {@code out[at..]}. */
+  interface ByGroup {
+    void read(int from, int count, long[] out, int at);
+  }
+
+  private final int rows;
+  private final int groups;
+  private final ByGroup starts;
 
   /** The last read's first row and the row after its last, with their groups. */
   private int firstRow;
@@ -19,8 +25,10 @@ final class KeyRepeater {
   private int nextRow;
   private int nextGroup;
 
-  KeyRepeater(Run run, Series starts) {
-    this.run = run;
+  /** The group after the last {@code starts} at {@code rows}. */
+  KeyRepeater(int rows, int groups, ByGroup starts) {
+    this.rows = rows;
+    this.groups = groups;
     this.starts = starts;
   }
 
@@ -28,35 +36,41 @@ final class KeyRepeater {
     if (row == nextRow || row == firstRow) {
       return row == nextRow ? nextGroup : firstGroup;
     }
-    return BinarySearch.first(0, run.groups(), group -> starts.get(group + 1L) > row);
+    long[] end = new long[1];
+    return BinarySearch.first(
+        0,
+        groups,
+        group -> {
+          starts.read(group + 1, 1, end, 0);
+          return end[0] > row;
+        });
   }
 
-  void read(int column, int fromRow, int count, long[] out, int at) {
-    Objects.checkFromIndexSize(fromRow, count, run.rows());
+  void read(ByGroup keys, int fromRow, int count, long[] out, int at) {
+    Objects.checkFromIndexSize(fromRow, count, rows);
     firstGroup = groupOf(fromRow);
     firstRow = fromRow;
     int group = firstGroup;
     for (int done = 0; done < count; done += PIECE) {
-      group =
-          readPiece(column, group, fromRow + done, Math.min(PIECE, count - done), out, at + done);
+      group = readPiece(keys, group, fromRow + done, Math.min(PIECE, count - done), out, at + done);
     }
     nextRow = fromRow + count;
     nextGroup = group;
   }
 
   /** Marks the rows that begin groups, and sums the marks. Returns the next row's group. */
-  private int readPiece(int column, int group, int fromRow, int count, long[] out, int at) {
+  private int readPiece(ByGroup keys, int group, int fromRow, int count, long[] out, int at) {
     long[] scratch = SCRATCH.get();
     int endRow = fromRow + count;
-    int likely = (int) ((long) count * run.groups() / run.rows()) + Byte.SIZE;
+    int likely = (int) ((long) count * groups / rows) + Byte.SIZE;
     for (int known = 0, some; known == 0 || scratch[known - 1] < endRow; known += some) {
-      some = Math.min(likely + known, Math.min(count, run.groups() - group) - known);
-      starts.read(group + 1L + known, some, scratch, known);
+      some = Math.min(likely + known, Math.min(count, groups - group) - known);
+      starts.read(group + 1 + known, some, scratch, known);
     }
     Arrays.fill(out, at, at + count, 0);
     int last = markStarts(scratch, endRow, out, at - fromRow);
     int following = group + last + (scratch[last] == endRow ? 1 : 0);
-    run.readStored(column, group, last + 1, scratch, 0);
+    keys.read(group, last + 1, scratch, 0);
     repeat(scratch, out, at, count);
     return following;
   }

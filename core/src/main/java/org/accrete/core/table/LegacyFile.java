@@ -2,7 +2,6 @@ package org.accrete.core.table;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
-import java.util.Arrays;
 import java.util.List;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
@@ -22,6 +21,7 @@ final class LegacyFile implements TableFile {
   private final @Nullable RunLengthColumn[] runs;
   private final VerifiedField starts;
   private final FileSymbolReader listed;
+  private final KeyRepeater repeater;
 
   /** A group's first row is stored less its number times this, which is in units of 2^-32. */
   private final long rowsPerGroup;
@@ -46,6 +46,7 @@ final class LegacyFile implements TableFile {
     starts = new VerifiedField(header.starts(), file, verifier);
     listed = new FileSymbolReader(file, verifier, header.symbolStarts(), symbols);
     rowsPerGroup = ((long) header.rows() << Integer.SIZE) / Math.max(1, header.groups());
+    repeater = new KeyRepeater(header.rows(), header.groups(), this::readStarts);
   }
 
   @Override
@@ -57,7 +58,7 @@ final class LegacyFile implements TableFile {
       } else if (header.groups() == header.rows() || !header.key().contains(column)) {
         columns[column].read(fromRow, count, out, outStart);
       } else {
-        repeatKeys(column, fromRow, count, out, outStart);
+        repeater.read(columns[column]::read, fromRow, count, out, outStart);
       }
       if (types().get(column) == Type.SYMBOL) {
         listed.translate(out, outStart, count);
@@ -67,28 +68,11 @@ final class LegacyFile implements TableFile {
     }
   }
 
-  /** A key is stored once for its whole group. */
-  private void repeatKeys(int column, int fromRow, int count, long[] out, int outStart) {
-    int first = groupOf(fromRow);
-    int touched = count == 0 ? 0 : groupOf(fromRow + count - 1) + 1 - first;
-    long[] keys = new long[touched];
-    long[] ends = new long[touched];
-    columns[column].read(first, touched, keys, 0);
-    starts.read(first + 1, touched, ends, 0);
-    for (int i = 0, done = 0; i < touched; i++) {
-      int end = Math.min(count, rowOf(first + 1 + i, ends[i]) - fromRow);
-      Arrays.fill(out, outStart + done, outStart + end, keys[i]);
-      done = end;
+  private void readStarts(int from, int count, long[] out, int at) {
+    starts.read(from, count, out, at);
+    for (int i = 0; i < count; i++) {
+      out[at + i] = (int) out[at + i] + (((from + i) * rowsPerGroup) >>> Integer.SIZE);
     }
-  }
-
-  private int groupOf(int row) {
-    return BinarySearch.first(1, header.groups(), group -> rowOf(group, starts.get(group)) > row)
-        - 1;
-  }
-
-  private int rowOf(int group, long storedStart) {
-    return (int) ((group * rowsPerGroup) >>> Integer.SIZE) + (int) storedStart;
   }
 
   @Override

@@ -40,7 +40,7 @@ final class Run implements TableFile {
     listed =
         new SymbolListReader(
             extra(RunHeader.Extra.SYMBOL_STARTS), extra(RunHeader.Extra.TEXT), symbols);
-    repeater = new KeyRepeater(this, extra(RunHeader.Extra.STARTS));
+    repeater = new KeyRepeater(rows(), groups(), extra(RunHeader.Extra.STARTS)::read);
     isKey = new boolean[schema().width()];
     schema().key().forEach(column -> isKey[column] = true);
     keyed = !schema().key().isEmpty();
@@ -148,7 +148,12 @@ final class Run implements TableFile {
   @Override
   public void read(int column, int fromRow, int count, long[] out, int outStart) {
     if (isKey[column] && rowsPerGroup == 0) {
-      repeater.read(column, fromRow, count, out, outStart);
+      repeater.read(
+          (from, some, keys, at) -> readStored(column, from, some, keys, at),
+          fromRow,
+          count,
+          out,
+          outStart);
     } else {
       readStored(column, fromRow, count, out, outStart);
     }

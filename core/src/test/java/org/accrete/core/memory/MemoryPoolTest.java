@@ -72,25 +72,26 @@ class MemoryPoolTest {
   }
 
   @Test
-void holdersThatFlushInPlaceTakeThreeQuartersAndFlushOneAtATime() {
-  MemoryPool stage = stageOf("ann");
-  Reservation first = stage.reserve();
-  Reservation second = stage.reserve();
-  stage.allocate(CAPACITY * 3 / 4);
-  first.resize(CAPACITY / 4);
-  second.resize(CAPACITY / 2);
-  assertFalse(first.isFarOverShare());
+  void holdersThatFlushInPlaceTakeThreeQuartersAndFlushOneAtATime() {
+    MemoryPool stage = stageOf("ann");
+    Reservation first = stage.reserve();
+    Reservation second = stage.reserve();
+    stage.allocate(CAPACITY * 3 / 4);
+    first.resize(CAPACITY / 4);
+    second.resize(CAPACITY / 2);
+    assertFalse(first.isFarOverShare());
 
-  first.add(1);
-  assertTrue(first.isFarOverShare());
-  first.close();
-  assertFalse(second.isFarOverShare());
+    first.add(1);
+    assertTrue(first.isFarOverShare());
+    first.close();
+    assertFalse(second.isFarOverShare());
 
-  stageOf("bob").allocate(CAPACITY / 8 + 8);
-  assertTrue(second.isFarOverShare());
-}
+    stageOf("bob").allocate(CAPACITY / 8 + 8);
+    assertTrue(second.isFarOverShare());
+  }
 
-@Test void aLatecomerGetsItsShareAndTheOtherMustFlush() {
+  @Test
+  void aLatecomerGetsItsShareAndTheOtherMustFlush() {
     Reservation first = stageOf("ann").reserve();
     Reservation second = stageOf("bob").reserve();
     first.resize(CAPACITY / 2);
