@@ -36,11 +36,6 @@ public final class NativeArray implements AutoCloseable {
     return block.getInt((long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES);
   }
 
-  /** The int at {@code index} in the low half, and the next in the high half. */
-  public long getTwoInts(int index) {
-    return block.getLong((long) Objects.checkIndex(index, 2 * longs - 1) * Integer.BYTES);
-  }
-
   public void setInt(int index, int value) {
     block.putInt((long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES, value);
   }

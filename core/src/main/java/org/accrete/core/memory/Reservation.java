@@ -113,6 +113,18 @@ public final class Reservation implements AutoCloseable {
     }
   }
 
+  /**
+   * The same for a holder that cannot flush half way. It may take all of its parent's share, and
+   * leave its siblings to flush.
+   */
+  public boolean tryAddBeforeSiblings(long more) {
+    synchronized (limits) {
+      boolean granted = parent != null && bytes + more <= parent.shareBytes();
+      add(granted ? more : 0);
+      return granted || tryAdd(more);
+    }
+  }
+
   /** For bytes that are in use already, and so cannot be refused. */
   public void resize(long held) {
     if (held != bytes) {

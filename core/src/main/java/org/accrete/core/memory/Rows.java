@@ -92,6 +92,33 @@ public final class Rows implements RowList, AutoCloseable {
     }
   }
 
+  /**
+   * Makes {@code differences[i]} non-zero unless row {@code rows[i]} begins with key {@code i}, of
+   * so many columns.
+   */
+  public void addDifferences(
+      int[] rows, long[][] keys, int keyWidth, int count, long[] differences) {
+    // Finding a row costs more than comparing it, so a pass takes three columns, or one thrice.
+    for (int first = 0; first < keyWidth; first += 3) {
+      int second = Math.min(first + 1, keyWidth - 1);
+      int third = Math.min(first + 2, keyWidth - 1);
+      long[] firsts = keys[first];
+      long[] seconds = keys[second];
+      long[] thirds = keys[third];
+      long firstOffset = offset(first);
+      long secondOffset = offset(second);
+      long thirdOffset = offset(third);
+      for (int i = 0; i < count; i++) {
+        MemoryBlock page = page(rows[i]);
+        long at = start(rows[i]);
+        differences[i] |=
+            (page.getLong(at + firstOffset) ^ firsts[i])
+                | (page.getLong(at + secondOffset) ^ seconds[i])
+                | (page.getLong(at + thirdOffset) ^ thirds[i]);
+      }
+    }
+  }
+
   /** Writes {@code values[chosen[i]]} into one column of row {@code firstRow + i}. */
   public void write(int column, int firstRow, long[] values, int[] chosen, int count) {
     long offset = offset(column);

@@ -23,6 +23,7 @@ final class BatchSorter {
   private final long[] spare;
   private final int[] counts;
   private final ShortTies shortTies;
+  private final GroupMerger groups;
   private final ValueRange range = new ValueRange();
   private int size;
   private int next;
@@ -34,6 +35,7 @@ final class BatchSorter {
     entries = new long[capacity];
     spare = new long[capacity];
     counts = new int[1 << KeyColumns.bitsFor(capacity)];
+    groups = new GroupMerger(order, rows, counts);
     shortTies = new ShortTies(order, rows, entries, spare, counts);
   }
 
@@ -53,7 +55,9 @@ final class BatchSorter {
   void merge(int[] ends) {
     accept(ends.length == 0 ? 0 : ends[ends.length - 1]);
     inPlace = ends.length < 2;
-    if (!inPlace && !StretchMerger.merge(order, rows, ends, entries)) {
+    if (!inPlace
+        && !StretchMerger.merge(order, rows, ends, entries)
+        && !groups.merge(ends, entries, spare)) {
       sort(size, 0);
     }
   }

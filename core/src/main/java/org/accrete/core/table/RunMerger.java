@@ -103,6 +103,8 @@ public final class RunMerger implements RowCursor {
       }
     }
     inputs.removeIf(input -> input.size == 0);
+    // If the cursors' values lie in separate ranges, this orders each key's rows.
+    inputs.sort((left, right) -> order.compare(1, left.ahead, 0, right.ahead, 0));
     int[] counts = new int[inputs.size()];
     for (int i = 0; i < counts.length; i++) {
       counts[i] = frontier == null ? inputs.get(i).size : rowsUpTo(inputs.get(i), frontier);

@@ -6,8 +6,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
 import org.junit.jupiter.api.Test;
 
 class RunMergerTest {
@@ -37,6 +40,37 @@ class RunMergerTest {
           any.read(merged.open(any.symbols).cursor(HashRange.ALL)),
           "seed " + seed);
       assertEquals(-1, merged.bytes().mismatch(sorted.bytes()), "seed " + seed);
+    }
+  }
+
+  /** Each run has a few snapshots of most keys. They may be apart, touch or overlap. */
+  @Test
+  void runsOfAppendedSnapshotsMergeInOrder() {
+    RunSchema schema = new RunSchema(List.of(Type.NUMBER, Type.NUMBER), List.of(0));
+    for (int seed = 0; seed < 60; seed++) {
+      RandomRows any = new RandomRows(seed);
+      List<TableFile> runs = new ArrayList<>();
+      try (RunSorter all = new RunSorter(schema, any.context)) {
+        for (int run = 0; run < 5; run++) {
+          long first = run * (7L - seed % 3);
+          long[] cells =
+              LongStream.range(0, 7 * 500).filter(_ -> any.random.nextInt(5) > 0).toArray();
+          long[][] columns = {
+            LongStream.of(cells).map(cell -> cell / 7).toArray(),
+            LongStream.of(cells).map(cell -> first + cell % 7).toArray()
+          };
+          RowBlock block = new RowBlock(schema.types(), columns, cells.length, any.symbols);
+          RowCursor.of(block).drainTo(all);
+          runs.add(
+              TableImage.sorted(RowCursor.of(block), schema, RowMerge.SET, any.context)
+                  .open(any.symbols));
+        }
+        Collections.shuffle(runs, any.random);
+        assertEquals(
+            any.read(all.sorted(RowMerge.SET)),
+            any.read(RunMerger.merge(runs, RowMerge.SET, any.context)),
+            "seed " + seed);
+      }
     }
   }
 

@@ -330,7 +330,8 @@ public final class OperatorChain {
   private VectorOperator aggregation(
       Step.Aggregate step, RowVector vector, RowVector output, NavigableSet<Integer> carried) {
     List<NavigableSet<Integer>> live =
-        RegisterLiveness.liveAfterEach(step.steps(), List.of(step.row(), step.value()));
+        RegisterLiveness.liveAfterEach(
+            step.steps(), withKeyNumber(List.of(step.row(), step.value())));
     List<RowVector> vectors = new ArrayList<>(List.of(vector.sibling()));
     List<VectorOperator> inner = new ArrayList<>();
     for (Step each : step.steps()) {
@@ -346,9 +347,17 @@ public final class OperatorChain {
         vector,
         output,
         carried,
-        new AggregateOperator.Inner(RegisterLiveness.reads(step), vectors, inner, counting),
+        new AggregateOperator.Inner(
+            withKeyNumber(RegisterLiveness.reads(step)), vectors, inner, counting),
         fragment.pipeline(),
         symbols);
+  }
+
+  /** See {@link Accumulation}. */
+  private List<Integer> withKeyNumber(List<Integer> registers) {
+    return window == null
+        ? registers
+        : Accumulation.plus(registers, fragment.pipeline().registers().size() - 1);
   }
 
   private static List<Binding> live(List<Binding> bindings, NavigableSet<Integer> registers) {

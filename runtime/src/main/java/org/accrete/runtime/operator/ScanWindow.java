@@ -27,7 +27,7 @@ public final class ScanWindow {
   private final List<Integer> read;
   private final int vectorRows;
 
-  /** By the table's numbering, and in the order in which they are read. */
+  /** By the table's numbering, and then the number of each row's key among those that are here. */
   private final long[][] columns;
 
   private final long[][] buffers;
@@ -51,11 +51,12 @@ public final class ScanWindow {
     this.vectorRows = vectorRows;
     read = Stream.concat(table.key().stream(), wanted.stream()).distinct().toList();
     int capacity = MOST_VECTORS * vectorRows;
-    columns = new long[table.types().size()][];
+    columns = new long[table.types().size() + 1][];
     Arrays.setAll(columns, column -> new long[read.contains(column) ? capacity : 0]);
     buffers = read.stream().map(column -> columns[column]).toArray(long[][]::new);
     keys = Arrays.copyOf(buffers, table.key().size());
     changes = new long[capacity];
+    columns[table.types().size()] = changes;
     starts = new int[capacity + 1];
     lookups = new Lookup[columns.length];
   }
@@ -89,6 +90,9 @@ public final class ScanWindow {
     endsGroup = cursor == null || groups > 1;
     groups -= cursor != null && groups > 1 ? 1 : 0;
     rows = starts[groups];
+    for (int group = 0; group < groups; group++) {
+      Arrays.fill(changes, starts[group], starts[group + 1], group);
+    }
     return rows;
   }
 
@@ -110,6 +114,11 @@ public final class ScanWindow {
     return cursor == null || groups > 1;
   }
 
+  /** How many keys its rows have. */
+  public int keys() {
+    return groups;
+  }
+
   /** Whether no later row has the key of one that is here. */
   public boolean endsGroup() {
     return endsGroup;
@@ -122,21 +131,6 @@ public final class ScanWindow {
   /** Whether it has all rows of its keys in that table, with these columns. */
   boolean has(long other, List<Integer> some) {
     return other == table && beginsGroup && endsGroup && read.containsAll(some);
-  }
-
-  /** The group that has a row's key, which must be here. It is sought from {@code likely} on. */
-  int groupOf(long[][] sought, int row, int likely) {
-    for (int tried = 0, group = likely; tried < groups; tried++, group++) {
-      group = group < groups ? group : 0;
-      long difference = 0;
-      for (int column = 0; column < keys.length; column++) {
-        difference |= keys[column][starts[group]] ^ sought[column][row];
-      }
-      if (difference == 0) {
-        return group;
-      }
-    }
-    throw new IllegalStateException("a row's key is not among those that were scanned");
   }
 
   /** Empty unless the column's values are close together, as the numbers of snapshots are. */
@@ -158,6 +152,7 @@ public final class ScanWindow {
     /** For each row, the next one of its group that has the same value. */
     private final int[] following = new int[changes.length];
 
+    private final long[] sought = new long[vectorRows];
     private int[] slots = new int[0];
     private long builtFor = -1;
     private long least;
@@ -211,12 +206,14 @@ public final class ScanWindow {
       repeats = displaced != NONE;
     }
 
-    /** For each value, some row of the group that has it, or {@link #NONE}. */
-    void find(int group, long[] wanted, int from, int to, int[] found) {
-      int first = group * (span + 1);
-      for (int i = from; i < to; i++) {
-        long offset = wanted[i] - least;
-        found[i] = slots[first + (Long.compareUnsigned(offset, span) < 0 ? (int) offset : span)];
+    /** For each value, some row of its group that has it, or {@link #NONE}. */
+    void find(long[] keyNumbers, long[] wanted, int count, int[] found) {
+      for (int i = 0; i < count; i++) {
+        long offset = Math.min((wanted[i] - least) ^ Long.MIN_VALUE, span ^ Long.MIN_VALUE);
+        sought[i] = keyNumbers[i] * (span + 1) + offset;
+      }
+      for (int i = 0; i < count; i++) {
+        found[i] = slots[(int) sought[i]];
       }
     }
 

@@ -1,6 +1,5 @@
 package org.accrete.runtime.operator;
 
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,7 +23,7 @@ final class WindowJoin implements VectorOperator {
   private final RowVector input;
   private final RowVector output;
   private final List<Integer> columns;
-  private final long[][] keys;
+  private final long[] keyNumbers;
   private final long[][] carriedFrom;
   private final long[][] carriedTo;
 
@@ -55,7 +54,7 @@ final class WindowJoin implements VectorOperator {
         Stream.concat(Stream.of(step.equal()), step.bindings().stream())
             .map(Binding::column)
             .toList();
-    keys = input.select(step.key());
+    keyNumbers = input.register(input.registers.length - 1);
     carriedFrom = input.select(carried);
     carriedTo = output.select(carried);
     matches = new int[input.capacity];
@@ -74,21 +73,7 @@ final class WindowJoin implements VectorOperator {
       ordinary.open(partition);
       return;
     }
-    long[] wanted = input.register(step.equal().register());
-    for (int start = 0, group = -1, end; start < input.rows; start = end) {
-      end = endOfKey(start);
-      group = window.groupOf(keys, start, group + 1);
-      lookup.find(group, wanted, start, end, matches);
-    }
-  }
-
-  private int endOfKey(int start) {
-    int end = input.rows;
-    for (long[] key : keys) {
-      int change = Arrays.mismatch(key, start, end - 1, key, start + 1, end);
-      end = change < 0 ? end : start + 1 + change;
-    }
-    return end;
+    lookup.find(keyNumbers, input.register(step.equal().register()), input.rows, matches);
   }
 
   @Override

@@ -90,6 +90,7 @@ public final class SliceAggregator implements AutoCloseable {
     long earlierPositions;
 
     long earlierBytes;
+    long reservedBytes;
     int windowRows;
 
     /** How many of the window's vectors have been started, counting each for every chain. */
@@ -106,26 +107,27 @@ public final class SliceAggregator implements AutoCloseable {
     }
   }
 
-  /** For a cluster of so many partitions. */
+  /** For a cluster of so many partitions. All of a worker's aggregators share the {@code room}. */
   public SliceAggregator(
       Accumulation accumulation,
       int partitions,
       Chains factory,
       ScratchBuffers scratch,
       SliceLimits limits,
+      Reservation room,
       LongSupplier clock) {
     this.accumulation = accumulation;
     this.partitions = partitions;
 
     this.scratch = scratch;
     this.limits = limits;
-    room = scratch.memory.reserve();
+    this.room = room;
     this.clock = clock;
     outgoing = new long[accumulation.store().types().size()][scratch.vectorRows()];
     window = new ScanWindow(accumulation.table(), accumulation.columnsRead(), scratch.vectorRows());
     filter =
         new PartitionFilter(
-            accumulation.store(), partitions, accumulation.width(), scratch.vectorRows());
+            accumulation.store(), partitions, accumulation.width() + 1, scratch.vectorRows());
     RowSender sink =
         new RowSender() {
           @Override
@@ -241,7 +243,7 @@ public final class SliceAggregator implements AutoCloseable {
       return 0;
     }
     if (window.endsGroup()) {
-      current.aggregates.forgetRows();
+      current.aggregates.forgetRows(window.keys());
       current.groupWork = 0;
     }
     current.started = 0;
@@ -304,9 +306,13 @@ public final class SliceAggregator implements AutoCloseable {
     double bytesPerPosition =
         (double) (bytes - current.earlierBytes) / (current.positions - current.earlierPositions);
     double factor = 1 + (double) morePositions / current.positions;
-    return current.positions + morePositions <= limits.rows()
-        && (double) (clock.getAsLong() - current.startNanos) * factor <= limits.nanos()
-        && room.tryResize(bytes + (long) (bytesPerPosition * morePositions));
+    long more = bytes + (long) (bytesPerPosition * morePositions) - current.reservedBytes;
+    boolean granted =
+        current.positions + morePositions <= limits.rows()
+            && (double) (clock.getAsLong() - current.startNanos) * factor <= limits.nanos()
+            && room.tryAddBeforeSiblings(more);
+    current.reservedBytes += granted ? more : 0;
+    return granted;
   }
 
   private int send(Progress current, Outbox outbox) {
@@ -342,7 +348,7 @@ public final class SliceAggregator implements AutoCloseable {
   public void close() {
     if (slice != null) {
       slice.aggregates.close();
-      room.close();
+      room.add(-slice.reservedBytes);
       slice = null;
     }
   }

@@ -15,6 +15,8 @@ import org.accrete.core.table.KeyColumns;
  * it twice. It stops trying while the matches are short.
  */
 final class GroupTotals implements AutoCloseable {
+  static final long STAMPED_ONE = 1 << 28;
+
   private static final int UNKNOWN = RowHashIndex.ABSENT;
 
   /** Matches start at one row in this many, so that their lookups are batched. */
@@ -56,6 +58,30 @@ final class GroupTotals implements AutoCloseable {
 
   /** Adds at most a vector of amounts, each to the group in the leading columns. */
   void add(long[][] columns, long[] amounts, int count) {
+    find(columns, count);
+    totals.add(width, found, amounts, count);
+  }
+
+  /**
+   * Adds {@link #STAMPED_ONE} for each row, and leaves the row's stamp in the bits below. If some
+   * row's group has no lesser stamp, it adds nothing and says false.
+   */
+  boolean countIfStampsRise(long[][] columns, long[] stamps, long offset, int count) {
+    find(columns, count);
+    for (int i = 0; i < count; i++) {
+      long total = totals.get(found[i], width);
+      long rise = Math.min(offset + stamps[i], STAMPED_ONE - 1) - (total & (STAMPED_ONE - 1));
+      if (rise <= 0) {
+        Arrays.stream(found, 0, i)
+            .forEach(group -> totals.set(group, width, totals.get(group, width) - STAMPED_ONE));
+        return false;
+      }
+      totals.set(found[i], width, Math.addExact(total, STAMPED_ONE + rise));
+    }
+    return true;
+  }
+
+  private void find(long[][] columns, int count) {
     // Growing inserts every group again, so until it is large the index grows fourfold.
     int bits = KeyColumns.bitsFor(totals.size() + count + 1);
     index.reserve(1 << Math.min(bits + bits % 2, FOURFOLD_BITS));
@@ -65,7 +91,6 @@ final class GroupTotals implements AutoCloseable {
     } else {
       findByMatching(columns, count);
     }
-    totals.add(width, found, amounts, count);
   }
 
   private void findByMatching(long[][] columns, int count) {

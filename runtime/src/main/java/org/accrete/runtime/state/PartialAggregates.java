@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The counts or exact sums of one {@link Slice}'s distinct rows, by group. They are read as the
  * rows of {@link Reduction.Phase#PARTIAL}. Without a reduction, it gives just the distinct rows.
+ *
+ * <p>Equal rows come from one scanned key, and keys come in order. So each group is stamped with
+ * the number of the last key that it has had a row of, and a row of a later key must be new. Rows
+ * are compared only from the first for which that fails.
  */
 public final class PartialAggregates implements AutoCloseable {
+  private static final int WINDOWS_COMPARED = 8;
+
   private final boolean reduces;
   private final int groupColumns;
   private final RecentRows recent;
@@ -22,6 +28,12 @@ public final class PartialAggregates implements AutoCloseable {
   private final @Nullable Limbs limbs;
 
   private final long[] ones;
+
+  /** The stamp of key number 0. */
+  private long firstStamp = 1;
+
+  /** For so many more windows, rows are compared without trying the stamps. */
+  private int windowsToCompare;
 
   /** How many rows have been read, first of the counts and then of the limbs. */
   private int rowsRead;
@@ -105,26 +117,48 @@ public final class PartialAggregates implements AutoCloseable {
     distinct = new long[width][scratch.vectorRows];
     counts = new GroupTotals(groupColumns, scratch);
     ones = new long[scratch.vectorRows];
-    Arrays.fill(ones, 1);
+    Arrays.fill(ones, reduces ? GroupTotals.STAMPED_ONE : 0);
     limbs = reduction.filter(Reduction::hasLimbs).map(sum -> new Limbs(sum, scratch)).orElse(null);
   }
 
-  /** Adds at most a vector of rows, but none that has come since {@link #forgetRows}. */
-  public void add(long[][] columns, int count) {
-    int kept = reduces ? recent.add(columns, count, fresh) : count;
-    if (kept < count) {
-      SelectionVectors.gather(columns, fresh, kept, distinct);
+  /**
+   * Adds at most a vector of rows, but none that has come since {@link #forgetRows}. One more
+   * column has the numbers of their scanned keys.
+   */
+  public void add(long[][] numbered, int count) {
+    long[][] rows = Arrays.copyOf(numbered, distinct.length);
+    int kept = count;
+    if (!reduces) {
+      counts.add(rows, ones, count);
+    } else if (windowsToCompare > 0 || !countByStamps(rows, numbered[rows.length], count)) {
+      kept = recent.add(rows, count, fresh);
+      if (kept < count) {
+        SelectionVectors.gather(rows, fresh, kept, distinct);
+        rows = distinct;
+      }
+      counts.add(rows, ones, kept);
     }
-    long[][] rows = kept < count ? distinct : columns;
-    counts.add(rows, ones, kept);
     if (limbs != null) {
       limbs.addLastColumn(rows, kept);
     }
   }
 
-  /** No row that has been added can come again. */
-  public void forgetRows() {
+  /** Counts all the rows if their stamps show them to be new, and otherwise none. */
+  private boolean countByStamps(long[][] rows, long[] keyNumbers, int count) {
+    boolean allNew = counts.countIfStampsRise(rows, keyNumbers, firstStamp, count);
+    recent.addNew(rows, allNew ? count : 0);
+    windowsToCompare = allNew ? 0 : WINDOWS_COMPARED;
+    return allNew;
+  }
+
+  /**
+   * No row that has been added can come again. Keys were numbered up to {@code keys}, and start
+   * again.
+   */
+  public void forgetRows(int keys) {
     recent.clear();
+    firstStamp += keys;
+    windowsToCompare = Math.max(0, windowsToCompare - 1);
   }
 
   public long bytes() {
@@ -151,7 +185,11 @@ public final class PartialAggregates implements AutoCloseable {
     if (reduces) {
       Arrays.fill(into[groupColumns], 0, count, ExactSum.COUNT);
       Arrays.fill(into[into.length - 2], 0, count, slice);
-      totals.read(totals.width() - 1, row, count, into[into.length - 1]);
+      long[] amounts = into[into.length - 1];
+      totals.read(totals.width() - 1, row, count, amounts);
+      for (int i = 0; row == rowsRead && i < count; i++) {
+        amounts[i] /= GroupTotals.STAMPED_ONE;
+      }
     }
     for (int column = 0; column < totals.width() - 1; column++) {
       totals.read(column, row, count, into[column]);

@@ -22,6 +22,10 @@ final class RecentRows implements AutoCloseable {
   private final NativeArray[] rows;
   private final NativeArray slots;
   private int size;
+
+  /** How many of the rows have slots. */
+  private int indexed;
+
   private int mask = -1;
 
   /** The number of the first of the {@link #rows}. */
@@ -40,10 +44,26 @@ final class RecentRows implements AutoCloseable {
   void clear() {
     first += size;
     size = 0;
+    indexed = 0;
     if (first > Rows.MAX_ROWS) {
       first = 1;
       slots.clearInts(mask + 1);
     }
+  }
+
+  /**
+   * Adds rows that are known to be new. They are hashed only if others must be compared with them.
+   */
+  void addNew(long[][] vector, int count) {
+    for (int column = 0; column < width; column++) {
+      append(column, vector[column], count);
+    }
+    size += count;
+  }
+
+  private void append(int column, long[] values, int count) {
+    rows[column].reserve(size + count);
+    rows[column].write(size, values, 0, count);
   }
 
   /** Adds the rows, lists those that are new, and says how many they are. */
@@ -51,6 +71,7 @@ final class RecentRows implements AutoCloseable {
     if (size + count > mask / 2) {
       grow(size + count);
     }
+    indexTheRest();
     SecretHash.ofRows(vector, width, count, scratch.hashes);
     int added = insert(vector, count, fresh);
     for (int column = 0; column < width; column++) {
@@ -59,10 +80,10 @@ final class RecentRows implements AutoCloseable {
         values = scratch.values;
         SelectionVectors.gather(vector[column], fresh, added, values);
       }
-      rows[column].reserve(size + added);
-      rows[column].write(size, values, 0, added);
+      append(column, values, added);
     }
     size += added;
+    indexed = size;
     return added;
   }
 
@@ -107,13 +128,17 @@ final class RecentRows implements AutoCloseable {
     }
     mask = (1 << KeyColumns.bitsFor(wanted)) - 1;
     slots.clearInts(mask + 1);
-    for (int row = 0; row < size; row++) {
+    indexed = 0;
+  }
+
+  private void indexTheRest() {
+    for (int row = indexed; row < size; row++) {
       long hash = SecretHash.SEED;
       for (int column = 0; column < width; column++) {
         hash = SecretHash.extend(hash, rows[column].get(row));
       }
       int slot = (int) hash & mask;
-      while (slots.getInt(slot) != 0) {
+      while (slots.getInt(slot) >= first) {
         slot = (slot + 1) & mask;
       }
       slots.setInt(slot, first + row);

@@ -20,6 +20,7 @@ import org.accrete.core.table.KeyColumns;
  */
 public final class RowHashIndex implements AutoCloseable {
   static final int ABSENT = -1;
+  private static final long SLOT_BITS = 0xFFFF_FFFFL;
 
   private final Rows rows;
   private final int keyWidth;
@@ -94,11 +95,10 @@ public final class RowHashIndex implements AutoCloseable {
     long[] hashes = scratch.hashes;
     long[] doubts = scratch.mismatches;
     SecretHash.ofRows(keys, keyWidth, count, hashes);
-    touchSlots(hashes, count);
-    int candidates = pickLikely(hashes, count, found, doubts);
-    for (int column = 0; candidates > 0 && column < keyWidth; column++) {
-      rows.gather(column, found, count, scratch.values);
-      SelectionVectors.addDifferences(scratch.values, keys[column], count, doubts);
+    fetchSlots(hashes, count, scratch.values, doubts);
+    pickLikely(hashes, count, scratch.values, doubts, found);
+    if (rows.size() > 0) {
+      rows.addDifferences(found, keys, keyWidth, count, doubts);
     }
     return SelectionVectors.nonZero(doubts, count, scratch.chosen);
   }
@@ -112,36 +112,49 @@ public final class RowHashIndex implements AutoCloseable {
   }
 
   /**
-   * Looks at a key's first four slots. With no likely row there, it gives row 0 and a doubt.
+   * Looks at a key's first four slots. With no likely row there, it gives row 0, and leaves a doubt
+   * in {@code latter}.
    *
    * <p>Without the key's spare bits, a slot that shared them is a row's number plus one and any
-   * other is larger, so the least of the four is the one. The sign bit is flipped to compare them
-   * unsigned.
+   * other is larger, so the least of the four is the one.
    */
-  private int pickLikely(long[] hashes, int count, int[] likely, long[] doubts) {
-    int any = 0;
+  private void pickLikely(long[] hashes, int count, long[] former, long[] latter, int[] likely) {
+    long rowBits = mask;
     for (int i = 0; i < count; i++) {
-      int hash = (int) hashes[i];
-      int slot = Math.min(hash & mask, mask - 3);
-      int spare = (hash & ~mask) ^ Integer.MIN_VALUE;
-      int least =
-          Math.min(
-              lesser(slots.getTwoInts(slot), spare), lesser(slots.getTwoInts(slot + 2), spare));
-      int isRow = (int) (((long) least - Integer.MIN_VALUE - mask) >> 63);
-      likely[i] = least & mask & isRow;
-      doubts[i] = isRow + 1L;
-      any |= isRow;
+      long spare = hashes[i] & ~rowBits;
+      long least = Math.min(lesser(former[i], spare), lesser(latter[i], spare));
+      long isRow = (least - rowBits) >> 63;
+      former[i] = least & isRow;
+      latter[i] = isRow + 1;
     }
-    return -any;
+    for (int i = 0; i < count; i++) {
+      likely[i] = (int) former[i];
+    }
   }
 
-  private static int lesser(long twoSlots, int spare) {
-    return Math.min(((int) twoSlots ^ spare) - 1, ((int) (twoSlots >>> Integer.SIZE) ^ spare) - 1);
+  /** Reads each key's first four slots, as two pairs. */
+  private void fetchSlots(long[] hashes, int count, long[] former, long[] latter) {
+    for (int i = 0; i < count; i++) {
+      int pair = firstSlot((int) hashes[i]) >>> 1;
+      former[i] = slots.get(pair);
+      latter[i] = slots.get(pair + 1);
+    }
+  }
+
+  /** Four slots from there lie in one cache line. Reads across two would not overlap. */
+  private int firstSlot(int hash) {
+    return hash & mask & ~3;
+  }
+
+  private static long lesser(long twoSlots, long spare) {
+    return Math.min(
+        ((twoSlots ^ spare) - 1) & SLOT_BITS,
+        (((twoSlots >>> Integer.SIZE) ^ spare) - 1) & SLOT_BITS);
   }
 
   /** Returns the key's row, or the complement of the free slot where it belongs. */
   private int probe(int hash, long[][] keys, int i, int known) {
-    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
+    for (int slot = firstSlot(hash); ; slot = (slot + 1) & mask) {
       int entry = slots.getInt(slot);
       if (entry == 0) {
         return ~slot;
@@ -183,7 +196,7 @@ public final class RowHashIndex implements AutoCloseable {
 
   private void insertDistinct(long[] hashes, int firstRow, int count) {
     for (int i = 0; i < count; i++) {
-      int slot = (int) hashes[i] & mask;
+      int slot = firstSlot((int) hashes[i]);
       while (slots.getInt(slot) != 0) {
         slot = (slot + 1) & mask;
       }

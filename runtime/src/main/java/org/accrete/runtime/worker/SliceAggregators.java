@@ -3,6 +3,7 @@ package org.accrete.runtime.worker;
 import java.util.ArrayList;
 import java.util.List;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.memory.Reservation;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.operator.Accumulation;
@@ -21,6 +22,7 @@ final class SliceAggregators implements AutoCloseable {
   private final WorkerContext context;
   private final ScratchBuffers scratch;
   private final PipelineCounters counters;
+  private final Reservation room;
   private final HeapBudget.Account heap;
   private final List<SliceAggregator> aggregators = new ArrayList<>();
   private List<Partition> owned = List.of();
@@ -35,6 +37,7 @@ final class SliceAggregators implements AutoCloseable {
     this.scratch = scratch;
     this.counters = counters;
     this.heap = heap;
+    room = scratch.memory.reserve();
   }
 
   /** The partitions have undergone the epoch's rewind. */
@@ -71,6 +74,7 @@ final class SliceAggregators implements AutoCloseable {
                     window),
             scratch,
             SliceLimits.of(context.limits()),
+            room,
             context.scheduler()::nanos);
     chargeHeap(aggregator.heapBytes());
     return aggregator;

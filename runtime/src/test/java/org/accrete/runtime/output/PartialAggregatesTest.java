@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,6 +80,32 @@ class PartialAggregatesTest {
     }
   }
 
+  /** As rules do, each vector goes through the window's keys in order, and may repeat any row. */
+  @Test
+  void aRowCountsOnceWhicheverRulesDeriveIt() {
+    Random random = new Random(1);
+    Map<Long, Long> expected = new TreeMap<>();
+    Set<List<Long>> seen = new HashSet<>();
+    try (PartialAggregates aggregates = open(COUNT)) {
+      for (int window = 0; window < 20_000; window++) {
+        int groups = 3 + window / 100;
+        for (int rule = 0; rule < 3; rule++) {
+          long[] keys = random.longs(VECTOR_ROWS, 0, POSITIONS).sorted().toArray();
+          long[][] rows = {random.longs(VECTOR_ROWS, 0, groups).toArray(), keys.clone(), keys};
+          for (int row = 0; row < VECTOR_ROWS; row++) {
+            rows[1][row] = 2 * (keys[row] + (long) window * POSITIONS) + random.nextInt(2);
+            boolean isNew = seen.add(List.of(rows[0][row], rows[1][row]));
+            expected.merge(rows[0][row], isNew ? 1L : 0, Long::sum);
+          }
+          aggregates.add(rows, VECTOR_ROWS);
+        }
+        aggregates.forgetRows(POSITIONS);
+      }
+      receive(COUNT, Slice.ofPartition(0), aggregates, () -> true);
+    }
+    assertEquals(expected, total(COUNT));
+  }
+
   @Test
   void aSumThatCancelsStillSupersedesItsParts() {
     List<Row> rows = List.of(new Row(0, 0, 7, 5), new Row(0, 1, 7, -5));
@@ -113,21 +140,32 @@ class PartialAggregatesTest {
 
   /** Every row is derived twice. */
   private void send(Reduction reduction, long slice, List<Row> rows, BooleanSupplier arrives) {
-    ScratchBuffers scratch =
-        new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), VECTOR_ROWS);
-    try (PartialAggregates aggregates = new PartialAggregates(Optional.of(reduction), 2, scratch)) {
+    try (PartialAggregates aggregates = open(reduction)) {
       for (int at = 0; at < 2 * rows.size(); at++) {
         Row row = rows.get(at % rows.size());
-        aggregates.add(new long[][] {{row.group()}, {Values.ofFloat(row.value())}}, 1);
+        aggregates.add(
+            new long[][] {{row.group()}, {Values.ofFloat(row.value())}, {row.position()}}, 1);
       }
-      long[][] columns = new long[widthOf(reduction)][VECTOR_ROWS];
-      aggregates.beginReading();
-      for (int count; (count = aggregates.read(slice, columns)) > 0; ) {
-        IntStream.range(0, count)
-            .filter(_ -> arrives.getAsBoolean())
-            .forEach(row ->
-                received.add(Arrays.stream(columns).mapToLong(column -> column[row]).toArray()));
-      }
+      receive(reduction, slice, aggregates, arrives);
+    }
+  }
+
+  private static PartialAggregates open(Reduction reduction) {
+    return new PartialAggregates(
+        Optional.of(reduction),
+        2,
+        new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), VECTOR_ROWS));
+  }
+
+  private void receive(
+      Reduction reduction, long slice, PartialAggregates aggregates, BooleanSupplier arrives) {
+    long[][] columns = new long[widthOf(reduction)][VECTOR_ROWS];
+    aggregates.beginReading();
+    for (int count; (count = aggregates.read(slice, columns)) > 0; ) {
+      IntStream.range(0, count)
+          .filter(_ -> arrives.getAsBoolean())
+          .forEach(row ->
+              received.add(Arrays.stream(columns).mapToLong(column -> column[row]).toArray()));
     }
   }
 

@@ -15,6 +15,10 @@ final class AggregateFlaws {
               test("PartialAggregatesTest", "aSumThatCancelsStillSupersedesItsParts"),
               edit("Slice", "start < coveredUpTo", "false")),
           new Flaw(
+              "AN_EARLIER_KEY_PASSES_FOR_NEW",
+              test("PartialAggregatesTest", "aRowCountsOnceWhicheverRulesDeriveIt"),
+              edit("GroupTotals", "rise <= 0", "rise == 0")),
+          new Flaw(
               "A_UNITED_PARTITION_COUNTS_AGAIN",
               drill("UNITED_PARTITIONS_PART"),
               edit("Slice", "unitedIn[partition] = group;", "")),
