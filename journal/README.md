@@ -312,7 +312,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a node whose disk had been full stayed idle for the rest of a query](bug-idle-after-a-full-disk.md) | fixed |
 | [`lost_seconds` left out handovers, unsaved work and long outages](bug-lost-seconds-leaves-out-handovers.md) | fixed; what seemed missing after one long firing was the pace of the processes |
 | [a crash in components slowed the later stages, unreported](bug-restored-parents-are-worse.md) | fixed |
-| [small queries reported over a minute lost after every node had been killed](bug-invented-outage.md) | partly fixed |
+| [small queries reported over a minute lost after every node had been killed](bug-invented-outage.md) | fixed |
 | [`lost_seconds` left out an outage if a wall clock was far off](bug-outage-left-out.md) | fixed, unless the former leader's clock was wrong and no longer shows it |
 | [with racks, a drain can wait for a long stage to end](bug-drain-waits-for-a-long-stage.md) | fixed |
 | [a node that is back can own nothing for over 100 seconds](bug-partitions-return-late.md) | partly fixed |
@@ -336,7 +336,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [vectors that were given up made a query 96 seconds late](bug-node-away-for-minutes.md) | fixed |
 | [a few ambushed seeds miss the deadline](bug-slow-ambushed-seeds.md) | traced to heavy programs, and not to recovery; the known seeds now pass |
 | [a crash costs over a minute on starved processors](bug-starved-processors.md), where small queries once lost 84 s | partly fixed |
-| [two drills miss promise 4 by a second](bug-handovers-between-crashes.md) | open |
+| [two drills miss promise 4 by a second](bug-handovers-between-crashes.md) | fixed |
 | **Backups and the nodes' files** | |
 | [an analyst overwrote another's finished backup](bug-backup-overwritten.md) | fixed |
 | [a link with the name of a backup's marker emptied any file](bug-backup-marker-link.md) | fixed |

@@ -11,9 +11,9 @@ None of the 160 fails: the median report fell from 39 s to 29, and the worst is 
 The nodes' protocol has a new field. We also tried the last recovery's length as the estimate. It did no better, and it counts a restore that a handover does not need.
 
 **Second reading.** The drill passes partly because it leaves the outage out: the simulator's wall clocks are up to an hour apart, so none is believed. With clocks that are right, 5 seeds of 64 report 61 to 63 s.
-So the bug is only partly fixed, and that form is the drill `ALL_KILLED_WITH_RIGHT_CLOCKS`, which is expected to fail. The unit test that was replaced asked for a wrong figure, and its successor is as exact.
+That form is the drill `ALL_KILLED_WITH_RIGHT_CLOCKS`, which failed until [a later fix](bug-handovers-between-crashes.md). The unit test that was replaced asked for a wrong figure, and its successor is as exact.
 
-**Still open.** We traced seeds 23 and 26. About 16 s pass before the first epoch: the outage, the election, the wait for the other nodes and a slow commit. Restoring and redoing take 11 s more.
+**What did not fix it.** We traced seeds 23 and 26. About 16 s pass before the first epoch: the outage, the election, the wait for the other nodes and a slow commit. Restoring and redoing take 11 s more.
 The emptied node then owns nothing for about 30 s, which is charged as 11. The handover that gives it work undoes generations of 12 s, and costs over 20, shortly before the stage would have ended.
 The leader cannot know that it is so near its end. We tried these, and kept none:
 

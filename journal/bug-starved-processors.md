@@ -25,4 +25,4 @@ It leaves 14 s for a crash whose restore and first rewind take 17. We left the d
 The drill of the outage was first written with nodes that are killed and return one by one, and it judged what the queries report. It failed, and was changed twice: to the client's clock, and to a power cut.
 That hid a failure, so the first form is kept as `ALL_KILLED_AND_BACK_ONE_BY_ONE`. It has [been partly fixed](bug-invented-outage.md).
 
-**Test.** `WavePacerTest.aWaveIsNotGivenUpBeforeItCouldBeBack`, and the drill `ALL_KILLED_ON_STARVED_PROCESSORS`. `DrillsTest` expects `CRASH_ON_STARVED_PROCESSORS` and `ALL_KILLED_WITH_RIGHT_CLOCKS` to fail.
+**Test.** `WavePacerTest.aWaveIsNotGivenUpBeforeItCouldBeBack`, and the drill `ALL_KILLED_ON_STARVED_PROCESSORS`. `DrillsTest` expects `CRASH_ON_STARVED_PROCESSORS` to fail.

@@ -324,3 +324,10 @@ counterparts without. The drills' longer wait for a load only sets a case up.
 
 `HOST_LOST_IN_COMPONENTS_AND_ALL_IS_REPORTED` is weaker than it was: it cannot see a crash that makes the stages after the flood slower. On six seeds a crash changed those by -3 to +9 s.
 With no crash at all they changed by -14 to +27 s, so one pair of runs cannot judge them. `FLOOD_AFTER_A_CRASH` bounds their input instead, and the drill now requires its crash to come before them.
+We tried comparing whole runs on 28,000 separate edges, whose cells are the same in every run. Three seeds passed, and the fourth reported 27.1 s of a delay of 28.0.
+Its stages after the flood differed from their twins by -1.4 to +2.5 s, so that may be noise. The drill was not added.
+`SMALL_QUERIES_LOSE_FRAMES` accepted stages on any seed whose deaf node led, since a deaf leader cannot hear a small query's outcome. Every seed now deafens another node first, and requires small answers.
+
+**Two more runs of the history check,** at `4c4e0964`, on four cores that simulations shared. Every answer was exact. Seed 9501 had 8 faults and no complaint. Seed 9500 had 5, and two queries reported 78 and 66 s lost to one crash.
+We traced the first. It had redone its work after about 22 s. The rest accrued while it ran, as a node was added and another drained: `HistoryRecorder` charges an uneven placement to the last fault until no partition has yet to move, whatever
+made it uneven. This is open.

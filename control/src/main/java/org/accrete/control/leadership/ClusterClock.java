@@ -14,8 +14,8 @@ import org.accrete.core.env.NodeId;
  *
  * <p>A leader that has itself restarted asks the coordinators that have not. If there are none,
  * only wall clocks know how long it was down. Its own is believed up to half a minute, unless it
- * differs from most others by more than that. The rest of the outage makes nothing expire, and is
- * only reported.
+ * differs from most others by more than that. Clocks that are out of step prove no longer outage,
+ * nor any part of one. The rest of the outage makes nothing expire, and is only reported.
  */
 final class ClusterClock {
   private static final long LONGEST_OUTAGE_MILLIS = 30_000;
@@ -98,6 +98,11 @@ final class ClusterClock {
         Math.max(0, Math.min(ownOutageMillis, LONGEST_OUTAGE_MILLIS - (startMillis - lastMillis)));
     if (mostOutageMillis <= claimed) {
       return mostOutageMillis;
+    }
+    if (ownOutageMillis > LONGEST_OUTAGE_MILLIS
+        && outageMillisByNode.size() > 1
+        && agreedOutageMillis().isEmpty()) {
+      return 0;
     }
     long distantClocks =
         outageMillisByNode.values().stream()

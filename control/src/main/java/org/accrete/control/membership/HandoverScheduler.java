@@ -43,6 +43,7 @@ final class HandoverScheduler {
   private final FullDiskExclusions fullDisks;
   private final UsualPlacement usual;
   private final HandoverPolicy policy = new HandoverPolicy();
+  private final StageAges ages = new StageAges();
   private List<ReplicaSet> target = List.of();
   private List<ReplicaSet> moving = List.of();
 
@@ -134,8 +135,9 @@ final class HandoverScheduler {
   }
 
   void step() {
-    policy.advanceTo(
-        workingState.millis(), state.all(RunningStage.class).stream().anyMatch(this::isRecovering));
+    List<RunningStage> stages = state.all(RunningStage.class);
+    policy.advanceTo(workingState.millis(), stages.stream().anyMatch(this::isRecovering));
+    ages.observe(stages, state.epoch().number(), workingState.millis());
     dropSurplusColdReplicas();
     if (moving.isEmpty()) {
       return;
@@ -147,7 +149,7 @@ final class HandoverScheduler {
       }
       return;
     }
-    boolean sealing = state.all(RunningStage.class).stream().anyMatch(this::isLongAndSealing);
+    boolean sealing = stages.stream().anyMatch(this::isLongAndSealing);
     if (awaitsSeal && !sealing) {
       // Those that said they were ready have yet to fetch the new tables.
       workingState.put(state.epoch().nextReportVersion());
@@ -223,7 +225,7 @@ final class HandoverScheduler {
   }
 
   private double costOfRedoing(RunningStage stage) {
-    return (workingState.millis() - stage.startedAtMillis()) / speedUp;
+    return ages.millis(stage, workingState.millis()) / speedUp;
   }
 
   private long countNewOwners(List<ReplicaSet> moves) {
@@ -358,7 +360,10 @@ final class HandoverScheduler {
 
   private long lastLongStage() {
     long now = workingState.millis();
-    return lastOf(state.all(RunningStage.class).stream().filter(each -> each.isLong(now)).toList());
+    return lastOf(
+        state.all(RunningStage.class).stream()
+            .filter(each -> ages.millis(each, now) >= RunningStage.LONG_MILLIS)
+            .toList());
   }
 
   private static long lastOf(List<RunningStage> stages) {

@@ -120,6 +120,9 @@ final class LeaderFixture implements Consensus {
   /** By how much the leader's wall clock is wrong. */
   long wallErrorMillis;
 
+  /** The same for other nodes. */
+  final Map<NodeId, Long> peerWallErrorMillis = new HashMap<>();
+
   /** What the next leader runs. */
   String build = "first";
 
@@ -518,7 +521,7 @@ final class LeaderFixture implements Consensus {
                   folders.getOrDefault(to, HistoryPosition.NONE).version(),
                   remembered,
                   peersIdleNanos,
-                  clock.millis()));
+                  clock.millis() + peerWallErrorMillis.getOrDefault(to, 0L)));
     }
   }
 

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.io.IOException;
 import java.time.Duration;
 import org.accrete.control.api.QueryReport;
+import org.accrete.control.state.Member;
 import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,18 @@ class OutageTest extends QueryScenario {
   void aClockThatIsFarFromTheOthersInventsNoOutage() throws IOException {
     long query = submit(ADA, request(REACH));
     cluster.wallErrorMillis = BEYOND_THE_TIME_LIMIT.toMillis();
+    cluster.restartAllAfter(1_000);
+    assertEquals(1, cluster.status(query).seconds(), 2);
+  }
+
+  @Test
+  void clocksThatOnlyRoughlyAgreeInventNoOutage() throws IOException {
+    long query = submit(ADA, request(REACH));
+    cluster.wallErrorMillis = BEYOND_THE_TIME_LIMIT.toMillis();
+    for (Member member : cluster.state().view().live()) {
+      cluster.peerWallErrorMillis.put(member.id(), cluster.wallErrorMillis);
+      cluster.wallErrorMillis += 5_000;
+    }
     cluster.restartAllAfter(1_000);
     assertEquals(1, cluster.status(query).seconds(), 2);
   }

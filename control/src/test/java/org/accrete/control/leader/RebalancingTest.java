@@ -6,12 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.core.query.QueryState;
+import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageUsage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RebalancingTest extends QueryScenario {
 
@@ -95,6 +99,21 @@ class RebalancingTest extends QueryScenario {
     restartNode();
     cluster.pass(600_000);
     assertEquals(3, cluster.owners());
+  }
+
+  /** Survivors that cover some generation still have work to lose. */
+  @ParameterizedTest
+  @CsvSource({"0, 4", "100, 3"})
+  void aStageThatHasJustBegunAgainWaitsForNoCheckpoints(int survivorsCover, int owners) {
+    long query = submit(ADA, request(REACH));
+    cluster.pass(120_000);
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    restartNode();
+    Rewind rewind =
+        new Rewind(cluster.state().epoch().number(), Rewind.NOTHING, survivorsCover, List.of(3));
+    cluster.decide(engine -> engine.rewind(stage(query).id(), rewind, Map.of()));
+    cluster.pass(10_000);
+    assertEquals(owners, cluster.owners());
   }
 
   @Test

@@ -63,9 +63,6 @@ public final class DeltaScheduler {
     final long[][] facts;
     int limit = 1;
 
-    /** So many facts are still to be taken one at a time. */
-    int singly;
-
     @Nullable HotKeyDebouncer debouncer;
 
     SourceState(int number, List<PlanFragment> fragments, long[][] facts) {
@@ -117,6 +114,7 @@ public final class DeltaScheduler {
   private final int vectorRows;
   private final int firingRows;
   private final long overdueNanos;
+  private final VectorBackoff backoff;
   private final LongSupplier clock;
   private final List<SourceState> parkedRows = new ArrayList<>();
 
@@ -142,6 +140,7 @@ public final class DeltaScheduler {
       int vectorRows,
       int firingRows,
       long overdueNanos,
+      VectorBackoff backoff,
       LongSupplier clock) {
     this.partitions = partitions;
     this.outbox = outbox;
@@ -149,6 +148,7 @@ public final class DeltaScheduler {
     this.vectorRows = vectorRows;
     this.firingRows = firingRows;
     this.overdueNanos = overdueNanos;
+    this.backoff = backoff;
     this.clock = clock;
     for (FragmentedPlan.FiringSource firingSource : fragmentedPlan.firingSources()) {
       Source source = firingSource.source();
@@ -300,8 +300,7 @@ public final class DeltaScheduler {
         source.fragments.stream().map(chainOf).forEach(source.chains::add);
       }
       PendingFacts pending = best.firingSources().get(source.number);
-      int facts = pending.take(source.singly > 0 ? 1 : source.limit, source.facts);
-      source.singly = Math.max(0, source.singly - 1);
+      int facts = pending.take(backoff.takesOne(source.number) ? 1 : source.limit, source.facts);
       if (debouncer != null && pending instanceof FiringQueue firingQueue) {
         facts = debouncer.deferHotKeys(best, firingQueue, source.facts, facts);
       }
@@ -322,7 +321,7 @@ public final class DeltaScheduler {
   }
 
   private void saveOrGiveUp(Firing current) {
-    current.source.singly = VECTORS_FIRED_SINGLY * vectorRows;
+    backoff.begin(current.source.number, VECTORS_FIRED_SINGLY * vectorRows);
     if (current.facts > 1) {
       current.chain().abandon();
       current.pending().putBack();

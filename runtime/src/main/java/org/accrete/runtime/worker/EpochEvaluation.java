@@ -36,6 +36,7 @@ import org.accrete.runtime.recovery.ReplayProgress;
 import org.accrete.runtime.schedule.DeltaScheduler;
 import org.accrete.runtime.schedule.FlushPolicy;
 import org.accrete.runtime.schedule.SliceAggregator;
+import org.accrete.runtime.schedule.VectorBackoff;
 import org.accrete.runtime.spill.SpillScheduler;
 import org.accrete.runtime.state.FrontierStats;
 import org.accrete.runtime.state.ScratchBuffers;
@@ -103,6 +104,7 @@ final class EpochEvaluation implements AutoCloseable {
       int worker,
       Collection<OwnedPartition> ownedPartitions,
       ReplayProgress replay,
+      VectorBackoff backoff,
       SliceAggregators slices,
       Memory memory,
       ScratchBuffers scratch,
@@ -160,6 +162,7 @@ final class EpochEvaluation implements AutoCloseable {
             limits.vectorRows(),
             limits.stepRows(),
             limits.firingNanos(),
+            backoff,
             context.scheduler()::nanos);
     assignment
         .fragmentedPlan

@@ -20,6 +20,7 @@ import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.WaveReport;
 import org.accrete.runtime.recovery.CheckpointMessage;
 import org.accrete.runtime.recovery.ReplayProgress;
+import org.accrete.runtime.schedule.VectorBackoff;
 import org.accrete.runtime.spill.OutOfCoreRecovery;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ final class StageTask implements AutoCloseable {
   private final SharedCredit sharedCredit;
   private final Map<Integer, OwnedPartition> partitions = new TreeMap<>();
   private final ReplayProgress replay = new ReplayProgress();
+  private final VectorBackoff backoff = new VectorBackoff();
   private final SliceAggregators slices;
   private final OutOfCoreRecovery recovery;
   private final StandbyScheduler standbys;
@@ -201,6 +203,7 @@ final class StageTask implements AutoCloseable {
             worker,
             partitions.values(),
             replay,
+            backoff,
             slices,
             memory,
             scratch,

@@ -28,7 +28,16 @@ class ManyRulesTest {
             new StagePlan("", List.of(), List.of(), Collections.nCopies(RULES, rule)));
     ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = thread.getCurrentThreadAllocatedBytes();
-    new DeltaScheduler(plan, List.of(), null, _ -> null, VECTOR_ROWS, VECTOR_ROWS, 1, () -> 0);
+    new DeltaScheduler(
+        plan,
+        List.of(),
+        null,
+        _ -> null,
+        VECTOR_ROWS,
+        VECTOR_ROWS,
+        1,
+        new VectorBackoff(),
+        () -> 0);
     long allocated = thread.getCurrentThreadAllocatedBytes() - before;
     assertTrue(allocated < plan.heapBytes(VECTOR_ROWS, 8), allocated + " bytes were allocated");
   }

@@ -33,6 +33,10 @@ final class EfficiencyDrills {
               EfficiencyDrills::joinsOfAMisestimatedRecursion),
           new Drill("UNEVEN_FACTS", DrillSettings.slow(3), EfficiencyDrills::joinsOfUnevenFacts),
           new Drill(
+              "UNEVEN_FACTS_THROUGH_EPOCHS",
+              DrillSettings.slow(3),
+              EfficiencyDrills::joinsOfUnevenFactsThroughEpochs),
+          new Drill(
               "SLOW_BACKUP", DrillSettings.slow(4), EfficiencyDrills::checkpointsForASlowBackup),
           new Drill(
               "MANY_LINKS",
@@ -128,6 +132,18 @@ final class EfficiencyDrills {
     List<List<Value>> edges = DrillPrograms.tree(cluster.random(), 300, 60);
     long joined = cluster.finish(cluster.submit(DrillPrograms.paths(edges, 300))).tuplesJoined();
     cluster.assertAtMost("tuples joined for 100 edges", 100.0 * joined / edges.size(), 110);
+  }
+
+  /** Each epoch repeats the firings that it cuts short, but no worker tries vectors again. */
+  static void joinsOfUnevenFactsThroughEpochs(DrillCluster cluster) {
+    List<List<Value>> edges = DrillPrograms.tree(cluster.random(), 600, 60);
+    long query = cluster.submit(DrillPrograms.paths(edges, 300));
+    for (int epoch = 0; epoch < 12; epoch++) {
+      cluster.advance(20 * SECOND);
+      cluster.inject(FaultType.ELECTION, cluster.state().epoch().leader(), SECOND);
+    }
+    long joined = cluster.finish(query).tuplesJoined();
+    cluster.assertAtMost("tuples joined for 100 edges", 100.0 * joined / edges.size(), 115);
   }
 
   /** A chunk takes seconds to reach one backup, so its owners hear nothing for long. */

@@ -27,6 +27,7 @@ import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
 import org.accrete.verification.simulator.world.SimulatedNetwork.BlockedFrames;
+import org.accrete.verification.simulator.world.SimulatedNetwork.LinkOutage;
 
 /** Lookups in a forest, which need no stage. */
 final class SmallQueryDrills {
@@ -131,20 +132,26 @@ final class SmallQueryDrills {
   }
 
   /**
-   * One node hears nothing of small queries, and nobody is told. If it leads, only stages can
-   * answer.
+   * One node after another hears nothing of small queries, and nobody is told. If it leads, only
+   * stages can answer.
    */
   private void loseFrames() {
-    NodeId deaf = anyNode();
-    cluster
-        .network()
-        .outage(
-            (from, to) -> to.equals(deaf) && !from.equals(deaf),
-            Set.of(Traffic.SMALL_QUERIES),
-            BlockedFrames.VANISHED);
-    askSeveral()
-        .forEach(
-            deaf.equals(cluster.state().epoch().leader()) ? cluster::finish : this::requireSmall);
+    NodeId leader = cluster.state().epoch().leader();
+    List<NodeId> others = cluster.nodes().stream().filter(node -> !node.equals(leader)).toList();
+    askWhileDeaf(cluster.random().pick(others), this::requireSmall);
+    askWhileDeaf(leader, cluster::finish);
+  }
+
+  private void askWhileDeaf(NodeId deaf, Consumer<Long> check) {
+    LinkOutage outage =
+        cluster
+            .network()
+            .outage(
+                (from, to) -> to.equals(deaf) && !from.equals(deaf),
+                Set.of(Traffic.SMALL_QUERIES),
+                BlockedFrames.VANISHED);
+    askSeveral().forEach(check);
+    outage.heal();
   }
 
   private void meetRot() {

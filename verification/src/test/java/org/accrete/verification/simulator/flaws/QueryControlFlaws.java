@@ -5,7 +5,6 @@ import static org.accrete.verification.simulator.flaws.Catcher.test;
 import static org.accrete.verification.simulator.flaws.SourceEdit.edit;
 
 import java.util.List;
-import org.accrete.verification.simulator.drills.Drill;
 
 /** Flaws in the leader's handling of queries. */
 final class QueryControlFlaws {
@@ -78,8 +77,7 @@ final class QueryControlFlaws {
           // The search for checkpoints makes up for it if the node returns, so that goes too.
           new Flaw(
               "OLD_OWNER_IS_BACKUP_AT_ONCE",
-              // Seed 2 fails without the flaw.
-              Catcher.seeds(nth -> Drill.named("CRASH_AFTER_HANDOVER").seeded(nth + 2)),
+              drill("CRASH_AFTER_HANDOVER"),
               edit(
                   "StageDecisionHandler",
                   "!membership.seeksCheckpoints(stage, staleCovers)",
