@@ -163,7 +163,7 @@ public final class Node implements Network.Receiver {
             new DeferredDecisions(
                 decision -> mailbox.execute(() -> ifLeading(leader -> leader.decide(decision)))),
             meter);
-    heap.countArrivals(engine::arrivedBytes);
+
     fusedEngine =
         new FusedEngine(
             self.id(),

@@ -22,7 +22,6 @@ import org.accrete.core.usage.UsageMeter;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
-import org.accrete.runtime.exchange.ArrivalSpace;
 import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.memory.MemoryAdmission;
 import org.accrete.runtime.output.SealQueue;
@@ -55,7 +54,7 @@ public final class Engine implements Network.Receiver {
   /** Older early frames are dropped: they are for a stage that has ended, or will make it stuck. */
   private static final long EARLY_NANOS = 10_000_000_000L;
 
-  /** The inboxes may take this fraction of the heap, and so may the early frames. */
+  /** The early frames may take this fraction of the heap. */
   private static final int ARRIVALS_PER_HEAP = 8;
 
   private record EarlyFrame(
@@ -70,7 +69,6 @@ public final class Engine implements Network.Receiver {
   private final Scheduler scheduler;
   private final HeapBudget heapBudget;
   private final MemoryPool memory;
-  private final ArrivalSpace arrivals;
   private final long mostEarlyBytes;
   private final List<Worker> workers = new ArrayList<>();
   private final List<Runnable> workerWakers = new ArrayList<>();
@@ -108,7 +106,6 @@ public final class Engine implements Network.Receiver {
     this.scheduler = scheduler;
     this.heapBudget = heapBudget;
     memory = MemoryPool.of(offHeap);
-    arrivals = new ArrivalSpace(memory, limits.heapBytes() / ARRIVALS_PER_HEAP);
     mostEarlyBytes = limits.heapBytes() / ARRIVALS_PER_HEAP;
     WorkerContext context =
         new WorkerContext(
@@ -165,11 +162,9 @@ public final class Engine implements Network.Receiver {
         StageAssignment before = assignments.get(stage.id());
         next.put(
             stage.id(),
-            new StageAssignment(
-                self, orders, stage, workerWakers, heapBudget, memory, arrivals, before));
+            new StageAssignment(self, orders, stage, workerWakers, heapBudget, memory, before));
       }
     }
-    heapBudget.retain(next.values().stream().map(each -> each.heap).toList());
     workers.forEach(worker -> worker.update(next));
     waves.update(orders);
     checkpointReceiver.update(orders);
@@ -209,11 +204,6 @@ public final class Engine implements Network.Receiver {
       case CHECKPOINTS -> receive(from, Codec.decode(CheckpointMessage.class, frame));
       default -> throw new IllegalArgumentException(traffic + " is not for the engine");
     }
-  }
-
-  /** Of the heap, for the rows that have arrived for all stages and wait to be merged. */
-  public long arrivedBytes() {
-    return arrivals.heapBytes();
   }
 
   /** On the leader, how a running stage is doing. */

@@ -61,7 +61,7 @@ class RequestHeapTest {
   @Test
   void aClientThatStopsSendingIsCutOffForAnotherAnalyst() throws Exception {
     RequestHeap heap = new RequestHeap(budget, Duration.ofSeconds(2));
-    RequestHeap.Reservation room = heap.open("eve");
+    RequestHeap.Room room = heap.open("eve");
     room.await(55 * MIB);
 
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
@@ -81,7 +81,7 @@ class RequestHeapTest {
 
   private static Callable<Long> growing(RequestHeap heap, String analyst) {
     return () -> {
-      try (RequestHeap.Reservation room = heap.open(analyst)) {
+      try (RequestHeap.Room room = heap.open(analyst)) {
         room.await(10 * MIB);
         Thread.sleep(1);
         room.await(55 * MIB);
@@ -90,7 +90,7 @@ class RequestHeapTest {
     };
   }
 
-  private static Refusal.Kind refusal(RequestHeap.Reservation room, long bytes) {
+  private static Refusal.Kind refusal(RequestHeap.Room room, long bytes) {
     return assertThrows(Refusal.class, () -> room.await(bytes)).kind();
   }
 }

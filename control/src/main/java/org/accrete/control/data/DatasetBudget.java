@@ -1,23 +1,33 @@
 package org.accrete.control.data;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
+import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.StagedRecipe;
+import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.FairShare;
+import org.accrete.core.query.Ledger;
+import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Statistics;
 
 /**
- * Bounds what data sets and open loads put into the catalogue, and shares that between analysts. So
- * it bounds the number of relations, of appends and of blocks alike. Samples shrink long before
- * anything is refused.
+ * Shares between analysts what stays until they drop it, since the leader cannot take that back.
+ *
+ * <p>On the disks these are data sets, open loads and answers, and the operator is exempt. In the
+ * catalogue they are data sets and open loads, so it bounds the number of relations, of appends and
+ * of blocks alike. Samples shrink long before anything is refused.
  */
-final class DatasetBudget {
+public final class DatasetBudget {
   /** Every node is sent the names of all parts. */
   private static final long MOST_BYTES = 128 << 20;
 
@@ -26,16 +36,55 @@ final class DatasetBudget {
 
   private final WorkingState workingState;
   private final Catalogue state;
-  private final Map<String, Long> bytesByAnalyst = new HashMap<>();
+  private final ReplicaTracker replicaTracker;
+  private final Ledger entries = new Ledger();
 
   /** The part of that which is in open loads, and will mostly be freed when they end. */
-  private final Map<String, Long> openByAnalyst = new HashMap<>();
+  private final Ledger openEntries = new Ledger();
+
+  /** With all copies. Open loads count as data sets. */
+  private final Ledger datasetFiles = new Ledger();
+
+  private final Ledger answerFiles = new Ledger();
+  private long diskBytes;
 
   private long recountAtMillis;
 
-  DatasetBudget(WorkingState workingState) {
+  DatasetBudget(WorkingState workingState, ReplicaTracker replicaTracker) {
+    this.replicaTracker = replicaTracker;
     this.workingState = workingState;
     this.state = workingState.state();
+  }
+
+  /** Refuses a load or a {@code --save-as} of an analyst whose data sets take their share. */
+  void checkRoomToStore(Caller caller) {
+    checkDisks(caller, datasetFiles, "data sets");
+  }
+
+  /** Refuses a query of an analyst whose answers take their share. */
+  public void checkRoomForAnswer(Caller caller) {
+    checkDisks(caller, answerFiles, "answers");
+  }
+
+  /** Counts again before it refuses, since something may just have been dropped. */
+  private void checkDisks(Caller caller, Ledger files, String what) {
+    if (caller.operator()) {
+      return;
+    } else if (workingState.millis() >= recountAtMillis
+        || fillsDisks(files.heldBy(caller.analyst()))) {
+      recount();
+    }
+    if (fillsDisks(files.heldBy(caller.analyst()))) {
+      throw Refusal.failed(
+          "the disks are full for you: your %s take %d MiB of them, which is your share; drop some, or add nodes"
+              .formatted(what, files.heldBy(caller.analyst()) >> 20));
+    }
+  }
+
+  /** An analyst who holds little is left to what the disks themselves allow. */
+  private boolean fillsDisks(long own) {
+    return own > diskBytes / 100
+        && !FairShare.allows(own, datasetFiles.total() + answerFiles.total(), diskBytes);
   }
 
   /** Refuses for good if the analyst has used their share. Others' open loads are left out. */
@@ -43,30 +92,35 @@ final class DatasetBudget {
     if (workingState.millis() >= recountAtMillis) {
       recount();
     }
-    long othersOpen = sum(openByAnalyst) - openByAnalyst.getOrDefault(analyst, 0L);
-    if (!FairShare.allows(held(analyst), total() - othersOpen, capacityBytes())) {
+    long othersOpen = openEntries.total() - openEntries.heldBy(analyst);
+    if (!entries.allows(analyst, capacityBytes() + othersOpen)) {
       throw Refusal.failed(
           ("your data sets and open loads take %d MiB of the catalogue, which is your share; drop"
                   + " some, load in fewer and larger blocks, or give the nodes more --memory")
-              .formatted(held(analyst) >> 20));
+              .formatted(entries.heldBy(analyst) >> 20));
     }
   }
 
   /** Also has a load wait while all open loads together overdraw the capacity by half. */
   void checkRoomToLoad(String analyst) {
     checkShare(analyst);
-    if (!FairShare.allows(held(analyst), total(), capacityBytes() * 3 / 2)) {
+    if (!entries.allows(analyst, capacityBytes() * 3 / 2)) {
       throw Refusal.unavailable("other analysts' open loads fill the catalogue; try again");
     }
   }
 
   void charge(String analyst, long bytes) {
-    bytesByAnalyst.merge(analyst, bytes, Long::sum);
+    entries.add(analyst, bytes);
   }
 
   void chargeOpen(String analyst, long bytes) {
     charge(analyst, bytes);
-    openByAnalyst.merge(analyst, bytes, Long::sum);
+    openEntries.add(analyst, bytes);
+  }
+
+  void chargeBlock(String analyst, LoadedBlock block) {
+    chargeOpen(analyst, block.heapBytes());
+    datasetFiles.add(analyst, block.part().bytes() * state.view().irreplaceableCopies());
   }
 
   /** Something has been dropped. */
@@ -90,51 +144,56 @@ final class DatasetBudget {
 
   /** Samples stay within a third of the capacity, and one analyst's within half of that. */
   private long affordableBytes(String analyst) {
-    return (capacityBytes() / 3 - total() - held(analyst)) / 8;
+    return (capacityBytes() / 3 - entries.total() - entries.heldBy(analyst)) / 8;
   }
 
   private void recount() {
     recountAtMillis = workingState.millis() + RECOUNT_MILLIS;
-    bytesByAnalyst.clear();
-    openByAnalyst.clear();
+    diskBytes =
+        state.view().liveIds().stream()
+            .mapToLong(
+                node -> replicaTracker.disk(node).orElse(DiskUsage.UNLIMITED).capacityBytes())
+            .sum();
+    List.of(entries, openEntries, datasetFiles, answerFiles).forEach(Ledger::clear);
+    Set<Long> counted = new HashSet<>();
     for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
       charge(
           dataset.owner(),
           state.bytesOf(dataset)
               + dataset.tables().stream().mapToLong(state::tableBytes).sum()
               + dataset.recipes().stream().mapToLong(state::recipeBytes).sum());
+      datasetFiles.add(dataset.owner(), newFileBytes(dataset.tables(), counted));
     }
-    for (LoadEntry load : state.all(LoadEntry.class)) {
-      chargeOpen(
-          load.caller().analyst(),
-          (load.phase() == LoadEntry.Phase.COMMITTED ? 0 : state.bytesOf(load))
-              + load.tables().stream().mapToLong(table -> bytesOf(load, table)).sum()
-              + state.all(StagedRecipe.class, load.id()).stream().mapToLong(state::bytesOf).sum());
+    state.all(LoadEntry.class).forEach(load -> count(load, counted));
+    for (QueryOutcome outcome : state.all(QueryOutcome.class)) {
+      answerFiles.add(
+          state.get(SubmissionEntry.class, outcome.query()).caller().analyst(),
+          outcome.slices().mapToLong(slice -> slice.extent().bytes()).sum() * state.view().copies()
+              + newFileBytes(outcome.answers().values(), counted));
     }
   }
 
-  private long bytesOf(LoadEntry load, long table) {
-    return switch (load.phase()) {
-      case OPEN ->
-          state.all(LoadedBlock.class, table).stream().mapToLong(LoadedBlock::heapBytes).sum();
-      case CLOSING -> state.tableBytes(table);
-      case COMMITTED -> 0;
-    };
+  private void count(LoadEntry load, Set<Long> counted) {
+    String analyst = load.caller().analyst();
+    chargeOpen(analyst, load.phase() == LoadEntry.Phase.COMMITTED ? 0 : state.bytesOf(load));
+    state
+        .all(StagedRecipe.class, load.id())
+        .forEach(each -> chargeOpen(analyst, state.bytesOf(each)));
+    if (load.phase() == LoadEntry.Phase.CLOSING) {
+      chargeOpen(analyst, load.tables().stream().mapToLong(state::tableBytes).sum());
+      datasetFiles.add(analyst, newFileBytes(load.tables(), counted));
+    } else if (load.phase() == LoadEntry.Phase.OPEN) {
+      load.tables().stream()
+          .flatMap(table -> state.all(LoadedBlock.class, table).stream())
+          .forEach(block -> chargeBlock(analyst, block));
+    }
+  }
+
+  private long newFileBytes(Collection<Long> tables, Set<Long> counted) {
+    return state.bytesOnDisks(tables.stream().filter(counted::add).toList());
   }
 
   private long capacityBytes() {
     return Math.min(MOST_BYTES, state.view().catalogueBytes() / 2);
-  }
-
-  private long held(String analyst) {
-    return bytesByAnalyst.getOrDefault(analyst, 0L);
-  }
-
-  private long total() {
-    return sum(bytesByAnalyst);
-  }
-
-  private static long sum(Map<String, Long> bytes) {
-    return bytes.values().stream().mapToLong(Long::longValue).sum();
   }
 }

@@ -57,21 +57,16 @@ public final class DatasetManager {
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
   private final DatasetBudget budget;
-  private final DiskShares diskShares;
+
   private @Nullable Staleness staleness;
   private long stalenessVersion;
 
   public DatasetManager(WorkingState workingState, ReplicaTracker replicaTracker) {
-    diskShares = new DiskShares(workingState, replicaTracker);
     this.workingState = workingState;
     this.replicaTracker = replicaTracker;
     this.state = workingState.state();
     OlderFormats.upgrade(workingState);
-    budget = new DatasetBudget(workingState);
-  }
-
-  public DiskShares diskShares() {
-    return diskShares;
+    budget = new DatasetBudget(workingState, replicaTracker);
   }
 
   /** Is worked out again after each change of a data set, when it is first asked for. */
@@ -83,7 +78,7 @@ public final class DatasetManager {
     return staleness;
   }
 
-  DatasetBudget budget() {
+  public DatasetBudget budget() {
     return budget;
   }
 

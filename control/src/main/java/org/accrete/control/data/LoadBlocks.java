@@ -92,7 +92,7 @@ final class LoadBlocks {
       return new LeaderReply.Done();
     } else if (!has(load, table, request.block())) {
       datasets.budget().checkRoomToLoad(load.caller().analyst());
-      datasets.diskShares().checkRoomToStore(load.caller());
+      datasets.budget().checkRoomToStore(load.caller());
       return loadingTable(table).slot(request, gateway, state.view());
     }
     return staged && load.phase() == LoadEntry.Phase.CLOSING
@@ -121,8 +121,7 @@ final class LoadBlocks {
           request.block().statistics().withSampleOf(datasets.budget().blockSampleBytes(analyst));
       LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned));
       workingState.put(block);
-      datasets.budget().chargeOpen(analyst, block.heapBytes());
-      datasets.diskShares().chargeBlock(analyst, part);
+      datasets.budget().chargeBlock(analyst, block);
       // A holder that has restarted since may have come back without the block.
       boolean isDoubtful =
           !state.view().isWherePlaced(part, request.holders())

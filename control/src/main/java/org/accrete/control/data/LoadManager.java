@@ -96,7 +96,7 @@ public final class LoadManager {
 
     datasets.checkLoad(caller, request);
     datasets.budget().checkRoomToLoad(caller.analyst());
-    datasets.diskShares().checkRoomToStore(caller);
+    datasets.budget().checkRoomToStore(caller);
     List<LoadEntry> open =
         state.all(LoadEntry.class).stream()
             .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED)

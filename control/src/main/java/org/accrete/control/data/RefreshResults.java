@@ -55,7 +55,7 @@ public final class RefreshResults {
   /** Refuses unless the caller could save in the data set now. */
   public void checkPermitted(Caller caller, String dataset) {
     saves.checkPermitted(caller, datasets.named(dataset).name());
-    datasets.diskShares().checkRoomToStore(caller);
+    datasets.budget().checkRoomToStore(caller);
   }
 
   /** Takes the snapshot, and lists the recipes that are stale in it. */

@@ -63,7 +63,7 @@ public final class SavedRelations {
     }
     String name = request.saveAs().get();
     checkPermitted(caller, name);
-    datasets.diskShares().checkRoomToStore(caller);
+    datasets.budget().checkRoomToStore(caller);
     if (outputs.isEmpty()) {
       throw Refusal.badRequest("the program has no .output, so there is nothing to save");
     }

@@ -19,6 +19,7 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.Reservation;
 import org.accrete.core.storage.PartDraft;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.CorruptBlock;
@@ -138,7 +139,7 @@ public final class Compactor {
     OffHeapSymbols offHeap =
         new OffHeapSymbols(resources.memory, resources.memory.pager().capacityBytes() / 2);
     long mostHeapBytes = resources.heap.leasableBytes() / HEAP_TO_SYMBOLS;
-    try (HeapBudget.Lease room = resources.heap.lease()) {
+    try (Reservation room = resources.heap.lease()) {
       SymbolDictionary symbols =
           new SymbolDictionary(room::grow, more -> room.bytes() + more > mostHeapBytes, offHeap);
       RunContext context = new RunContext(resources.memory, symbols, resources.limits);

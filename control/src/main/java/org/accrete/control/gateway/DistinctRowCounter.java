@@ -16,6 +16,7 @@ import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.core.memory.Reservation;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.HashRange;
 import org.accrete.core.table.Part;
@@ -109,7 +110,7 @@ public final class DistinctRowCounter {
 
   private CompletableFuture<Long> readAndCount(DatasetStatus.Relation relation) {
     List<Type> types = relation.schema().types();
-    HeapBudget.Lease room = heap.lease();
+    Reservation room = heap.lease();
     SymbolDictionary symbols = new SymbolDictionary(room::grow);
     RunSorter rows =
         new RunSorter(new RunSchema(types, List.of()), new RunContext(memory, symbols));

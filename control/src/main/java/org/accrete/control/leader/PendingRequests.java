@@ -1,6 +1,5 @@
 package org.accrete.control.leader;
 
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.query.FairShare;
+import org.accrete.core.query.Ledger;
 
 /**
  * Requests that the leader has not answered yet.
@@ -43,7 +43,7 @@ final class PendingRequests {
   private final ControlSender sender;
   private final Map<RequestKey, DeferredReply> waiting = new LinkedHashMap<>();
   private final Set<RequestKey> unanswered = new HashSet<>();
-  private final Map<String, Integer> unansweredByAnalyst = new HashMap<>();
+  private final Ledger unansweredByAnalyst = new Ledger();
   private final SequencedMap<RequestKey, LeaderReply> snapshots = new LinkedHashMap<>();
 
   PendingRequests(WorkingState workingState, ControlSender sender) {
@@ -61,12 +61,10 @@ final class PendingRequests {
       tell(key, given);
     } else if (unanswered.contains(key)) {
       tell(key, new LeaderReply.Working());
-    } else if (!FairShare.allows(
-        unansweredByAnalyst.getOrDefault(analyst, 0), unanswered.size(), MOST_REQUESTS)) {
+    } else if (!unansweredByAnalyst.tryTakeOne(analyst, MOST_REQUESTS)) {
       tell(key, refused(Refusal.unavailable("the leader is overloaded; try again")));
     } else {
       unanswered.add(key);
-      unansweredByAnalyst.merge(analyst, 1, Integer::sum);
       try {
         waiting.put(key, begin.get());
       } catch (Refusal refusal) {
@@ -96,7 +94,7 @@ final class PendingRequests {
   private void answer(RequestKey key, LeaderReply reply) {
     workingState.afterRecord(() -> {
       unanswered.remove(key);
-      unansweredByAnalyst.merge(key.analyst, -1, Integer::sum);
+      unansweredByAnalyst.add(key.analyst, -1);
       if (key.takesSnapshot) {
         snapshots.putLast(key, reply);
         if (snapshots.size() > MOST_REMEMBERED) {

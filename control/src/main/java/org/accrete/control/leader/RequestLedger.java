@@ -1,8 +1,6 @@
 package org.accrete.control.leader;
 
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
@@ -15,6 +13,7 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.core.query.FairShare;
+import org.accrete.core.query.Ledger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,7 @@ final class RequestLedger {
 
   private final Set<String> underWay = new HashSet<>();
 
-  private final Map<String, Long> bytesByAnalyst = new HashMap<>();
+  private final Ledger bytesByAnalyst = new Ledger();
   private long recountAtMillis;
 
   RequestLedger(WorkingState workingState) {
@@ -141,7 +140,7 @@ final class RequestLedger {
   }
 
   private void charge(RequestReceipt receipt) {
-    bytesByAnalyst.merge(receipt.analyst(), receipt.heapBytes(), Long::sum);
+    bytesByAnalyst.add(receipt.analyst(), receipt.heapBytes());
   }
 
   /**
@@ -156,9 +155,8 @@ final class RequestLedger {
           .filter(receipt -> receipt.id() == 0)
           .forEach(this::charge);
     }
-    long own = bytesByAnalyst.getOrDefault(caller.analyst(), 0L);
-    long total =
-        caller.operator() ? own : bytesByAnalyst.values().stream().mapToLong(Long::longValue).sum();
+    long own = bytesByAnalyst.heldBy(caller.analyst());
+    long total = caller.operator() ? own : bytesByAnalyst.total();
     if (!FairShare.allows(own, total, workingState.state().view().catalogueBytes() / 4)) {
       throw Refusal.unavailable(
           "the coordinators remember each change and refusal for 30 minutes, and have no room for"

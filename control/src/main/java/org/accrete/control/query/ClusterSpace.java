@@ -1,7 +1,6 @@
 package org.accrete.control.query;
 
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,7 +18,6 @@ import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DiskUsage;
-import org.accrete.core.table.Part;
 import org.accrete.storage.files.PartFiles;
 
 /**
@@ -74,15 +72,6 @@ record ClusterSpace(
         (long) (MEMORY_FOR_STAGES * memoryBytes),
         (long) (MEMORY_FOR_STAGES * (memoryBytes + awayBytes)),
         least.refusal().map(why -> "on node " + node + ", " + why));
-  }
-
-  /** What the tables take on all disks. */
-  static long bytesOf(Catalogue state, Collection<Long> tables) {
-    return tables.stream()
-        .filter(state::hasTable)
-        .mapToLong(table ->
-            state.copiesOf(table) * state.parts(table).stream().mapToLong(Part::bytes).sum())
-        .sum();
   }
 
   boolean lacksNodes() {

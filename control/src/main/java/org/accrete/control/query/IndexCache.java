@@ -99,7 +99,7 @@ final class IndexCache {
     return evict(
         candidates,
         wantedBytes,
-        table -> ClusterSpace.bytesOf(state, List.of(table)),
+        table -> state.bytesOnDisks(List.of(table)),
         "on the disks",
         urgent,
         runs);

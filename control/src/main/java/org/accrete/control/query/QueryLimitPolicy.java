@@ -7,12 +7,19 @@ import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Member;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
 
 /** A query's time limit and quota, from what it asks for and what the operator allows. */
 final class QueryLimitPolicy {
+  /** Facts take up to three times their own size, with their index and room to grow. */
+  private static final int TIMES_MEMORY = 8;
+
+  /** A stage that only copies its input must pass, however large that is. */
+  private static final int TIMES_INPUT = 4;
+
   private QueryLimitPolicy() {}
 
   /** Refuses an analyst's request for more than is allowed. It reads the {@code stored} tables. */
@@ -28,7 +35,7 @@ final class QueryLimitPolicy {
     long mostBytes =
         policy.maxQuotaBytes() > 0
             ? policy.maxQuotaBytes()
-            : StageQuota.defaultBytes(inputs, state.members());
+            : defaultQuotaBytes(inputs, state.members());
     if (request.quotaBytes() > mostBytes) {
       throw tooMuch("a quota of " + (mostBytes >> 20) + " MiB");
     }
@@ -46,13 +53,23 @@ final class QueryLimitPolicy {
 
   static long quotaBytes(SubmissionEntry submission, StagePlan plan, Catalogue state) {
     long asked = submission.request().quotaBytes();
-    long wanted = asked > 0 ? asked : StageQuota.defaultBytes(plan.inputs(), state.members());
+    long wanted = asked > 0 ? asked : defaultQuotaBytes(plan.inputs(), state.members());
     long ceiling = state.policy().maxQuotaBytes();
     return ceiling == 0
             || submission.isClustering()
             || (asked > 0 && submission.caller().operator())
         ? wanted
         : Math.min(wanted, ceiling);
+  }
+
+  /** Memory spills, so without a quota a recursion that never ends would fill every disk. */
+  private static long defaultQuotaBytes(List<Table> inputs, List<Member> members) {
+    long memoryBytes = members.stream().mapToLong(each -> each.identity().memoryBytes()).sum();
+    long inputBytes =
+        inputs.stream()
+            .mapToLong(table -> table.statistics().rows() * table.types().size() * Long.BYTES)
+            .sum();
+    return TIMES_MEMORY * memoryBytes + TIMES_INPUT * inputBytes;
   }
 
   private static Refusal tooMuch(String ceiling) {

@@ -310,7 +310,7 @@ public final class QueryManager implements ClusteringQueries {
     List<String> notes = new ArrayList<>(saves.checkReading(binding.read()));
     notes.addAll(snapshots.notes());
     SaveTarget target = saves.prepare(caller, request, binding.read(), compiled.outputs(), ifMatch);
-    datasets.diskShares().checkRoomForAnswer(caller);
+    datasets.budget().checkRoomForAnswer(caller);
     QueryLimitPolicy.check(caller, request, stored, state);
     return add(caller, request, compiled, stored, target, notes, atMillis);
   }

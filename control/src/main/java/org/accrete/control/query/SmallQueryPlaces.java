@@ -3,14 +3,13 @@ package org.accrete.control.query;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.query.FairShare;
+import org.accrete.core.query.Ledger;
 
 /**
  * Decides when a small query may be evaluated, and on which node. It is made anew for each step.
@@ -23,8 +22,7 @@ final class SmallQueryPlaces {
   private static final int PLACES_PER_NODE = 8;
 
   private final Map<NodeIdentity, Integer> attemptsByNode = new LinkedHashMap<>();
-  private final Map<String, Integer> placesByAnalyst = new HashMap<>();
-  private int taken;
+  private final Ledger places = new Ledger();
 
   SmallQueryPlaces(ClusterView view, Collection<SmallQuery> queries) {
     boolean anyWell = view.sick().size() < view.live().size();
@@ -42,22 +40,14 @@ final class SmallQueryPlaces {
           .attemptsUnderWay()
           .forEach(each -> attemptsByNode.computeIfPresent(each.node(), (_, count) -> count + 1));
       if (query.hasPlace()) {
-        take(query.run.analyst());
+        places.add(query.run.analyst(), 1);
       }
     }
   }
 
-  /** Takes a place, if the analyst's {@link FairShare} has one. */
+  /** Takes a place, if the analyst's share has one. */
   boolean tryTake(String analyst) {
-    boolean allowed =
-        FairShare.allows(
-            placesByAnalyst.getOrDefault(analyst, 0),
-            taken,
-            (long) PLACES_PER_NODE * attemptsByNode.size());
-    if (allowed) {
-      take(analyst);
-    }
-    return allowed;
+    return places.tryTakeOne(analyst, (long) PLACES_PER_NODE * attemptsByNode.size());
   }
 
   /**
@@ -73,10 +63,5 @@ final class SmallQueryPlaces {
             .getKey();
     attemptsByNode.merge(node, 1, Integer::sum);
     return node;
-  }
-
-  private void take(String analyst) {
-    placesByAnalyst.merge(analyst, 1, Integer::sum);
-    taken++;
   }
 }

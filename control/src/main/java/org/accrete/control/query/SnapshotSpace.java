@@ -60,7 +60,7 @@ final class SnapshotSpace {
                 .toList(),
             others);
     List<Long> evictable = state.all(CachedIndex.class).stream().map(CachedIndex::table).toList();
-    long roomBytes = space.freeBytes() + ClusterSpace.bytesOf(state, evictable);
+    long roomBytes = space.freeBytes() + state.bytesOnDisks(evictable);
     if (nextBytes > 0 && ownBytes + 2 * nextBytes > roomBytes) {
       throw Refusal.unavailable(
           ("the disks have no room for another snapshot of about %s on each node; your earlier"
@@ -113,7 +113,7 @@ final class SnapshotSpace {
             .flatMap(watermark -> watermark.tables().values().stream())
             .filter(table -> !kept.contains(table))
             .toList();
-    long bytes = ClusterSpace.bytesOf(state, latest);
+    long bytes = state.bytesOnDisks(latest);
     if (bytes <= largeBytes) {
       return 0;
     }
@@ -133,7 +133,7 @@ final class SnapshotSpace {
   }
 
   private long bytesOf(Collection<Long> tables, Set<Long> except) {
-    return ClusterSpace.bytesOf(
-        state, tables.stream().distinct().filter(table -> !except.contains(table)).toList());
+    return state.bytesOnDisks(
+        tables.stream().distinct().filter(table -> !except.contains(table)).toList());
   }
 }

@@ -222,7 +222,7 @@ final class SpaceManager {
     long tablesBefore = tableBytes;
     long stateBefore = stateBytes;
     List<Long> tables = state.all(TableParts.class).stream().map(TableParts::table).toList();
-    tableBytes = ClusterSpace.bytesOf(state, tables) + loadingBytes();
+    tableBytes = state.bytesOnDisks(tables) + loadingBytes();
     stateBytes = runs.stream().mapToLong(run -> run.space.stateBytes).sum();
     long dropped = Math.max(0, tablesBefore - tableBytes) + Math.max(0, stateBefore - stateBytes);
     if (dropped > space.workingBytes() / SHORT_DIVISOR && !isReleasing()) {
@@ -250,8 +250,7 @@ final class SpaceManager {
             .flatMap(running -> context.progress().apply(running.id()))
             .map(progress -> progress.usage().peakBytes())
             .orElse(0L);
-    query.heldBytes =
-        query.stateBytes + ClusterSpace.bytesOf(state, IndexCache.tablesOutside(state, run));
+    query.heldBytes = query.stateBytes + state.bytesOnDisks(IndexCache.tablesOutside(state, run));
     query.diskClaim = Math.max(query.diskClaim, query.heldBytes);
     query.memoryClaim = Math.max(query.memoryClaim, query.stateBytes);
   }

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
@@ -24,6 +23,7 @@ import org.accrete.control.state.SharedProgram;
 import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.FairShare;
+import org.accrete.core.query.Ledger;
 import org.accrete.core.wire.Footprint;
 
 /**
@@ -39,8 +39,8 @@ final class SubmissionBudget {
   private static final long LEAST_SAMPLE_BYTES = 4 << 10;
 
   private final Catalogue state;
-  private final Map<String, Long> bytesByAnalyst = new TreeMap<>();
-  private final Map<String, Long> endedByAnalyst = new TreeMap<>();
+  private final Ledger all = new Ledger();
+  private final Ledger ended = new Ledger();
   private final Map<Long, Long> bytesByQuery = new HashMap<>();
 
   /** The least that ended queries have taken in this term. */
@@ -60,8 +60,8 @@ final class SubmissionBudget {
    */
   void recount(Collection<ActiveQuery> unfinished) {
     roomIsWanted |= !unfinished.isEmpty();
-    bytesByAnalyst.clear();
-    endedByAnalyst.clear();
+    all.clear();
+    ended.clear();
     bytesByQuery.clear();
     Set<Long> charged = new HashSet<>();
     state.all(DatasetEntry.class).forEach(dataset -> charged.addAll(dataset.tables()));
@@ -83,7 +83,7 @@ final class SubmissionBudget {
       bytesByQuery.put(each.query(), bytes);
       charge(analyst, bytes + newBytes(each.storedTables(), charged));
       if (outcome.isPresent()) {
-        endedByAnalyst.merge(analyst, bytes, Long::sum);
+        ended.add(analyst, bytes);
       }
     }
     for (SnapshotWatermark watermark : state.all(SnapshotWatermark.class)) {
@@ -118,41 +118,33 @@ final class SubmissionBudget {
    * is wanted, and then up to an eighth of the capacity more than usual.
    */
   void reclaim(ObjLongConsumer<String> free) {
-    inheritedBytes = Math.min(inheritedBytes, sum(endedByAnalyst));
+    inheritedBytes = Math.min(inheritedBytes, ended.total());
     if (!roomIsWanted) {
       return;
     }
     long room = Math.clamp(inheritedBytes, capacityBytes() / 2, capacityBytes() * 5 / 8);
-    long level = FairShare.level(endedByAnalyst.values(), room);
-    endedByAnalyst.forEach((analyst, bytes) -> {
-      if (bytes > level) {
-        free.accept(analyst, bytes - level);
-      }
-    });
+    ended.forEachExcess(room, free);
   }
 
   /** Whether, as of the last count, this capacity would cost no answer and no running query. */
   boolean fitsIn(long capacityBytes) {
-    return sum(endedByAnalyst) <= capacityBytes / 2 && total() <= capacityBytes;
+    return ended.total() <= capacityBytes / 2 && all.total() <= capacityBytes;
   }
 
   /** Whether the analyst's queries are ending faster than they can be deleted. None may begin. */
   boolean isAwaitingDeletion(String analyst) {
-    return endedByAnalyst.getOrDefault(analyst, 0L)
-        > FairShare.level(endedByAnalyst.values(), capacityBytes() * 3 / 4);
+    return ended.heldBy(analyst) > ended.level(capacityBytes() * 3 / 4);
   }
 
   /** If running queries have overdrawn the capacity, the largest of the analyst who holds most. */
   Optional<ActiveQuery> toFail(Collection<ActiveQuery> unfinished) {
-    Map<String, Long> running = new TreeMap<>();
-    unfinished.forEach(query -> running.merge(query.analyst(), bytesOf(query.id()), Long::sum));
-    if (total() <= capacityBytes() * 5 / 4 || sum(running) <= capacityBytes() / 2) {
+    Ledger running = Ledger.of(unfinished, ActiveQuery::analyst, query -> bytesOf(query.id()));
+    if (all.total() <= capacityBytes() * 5 / 4 || running.total() <= capacityBytes() / 2) {
       return Optional.empty();
     }
     return unfinished.stream()
         .max(
-            Comparator.comparingLong(
-                    (ActiveQuery query) -> running.getOrDefault(query.analyst(), 0L))
+            Comparator.comparingLong((ActiveQuery query) -> running.heldBy(query.analyst()))
                 .thenComparingLong(query -> bytesOf(query.id())));
   }
 
@@ -188,7 +180,7 @@ final class SubmissionBudget {
   }
 
   void charge(String analyst, long bytes) {
-    bytesByAnalyst.merge(analyst, bytes, Long::sum);
+    all.add(analyst, bytes);
   }
 
   /**
@@ -202,11 +194,12 @@ final class SubmissionBudget {
           ("the program's rules and facts take %d MiB on the coordinators, where one query may have"
                + " %d; give each `;` group a relation of its own, and load facts into a data set")
               .formatted(bytes >> 20, (capacityBytes() / 2) >> 20));
-    } else if (!FairShare.allows(held(analyst) + bytes / 4, total() + bytes, capacityBytes())) {
+    } else if (!FairShare.allows(
+        all.heldBy(analyst) + bytes / 4, all.total() + bytes, capacityBytes())) {
       throw Refusal.unavailable(
           ("your recent requests, with their programs and facts, take %d MiB on the coordinators;"
                   + " wait a minute, drop some queries, or load the facts into a data set")
-              .formatted(held(analyst) >> 20));
+              .formatted(all.heldBy(analyst) >> 20));
     }
   }
 
@@ -217,15 +210,10 @@ final class SubmissionBudget {
 
   /** Whether a stage with a plan of this size may run beside the others. */
   boolean hasRoomForStage(String analyst, long planBytes, Collection<ActiveQuery> queries) {
-    long own = 0;
-    long total = planBytes;
-    for (ActiveQuery query : queries) {
-      own += query.analyst().equals(analyst) ? query.stageBytes : 0;
-      total += query.stageBytes;
-    }
+    Ledger plans = Ledger.of(queries, ActiveQuery::analyst, query -> query.stageBytes);
     return planBytes < WorkingState.SMALL_BYTES
-        || total == planBytes
-        || FairShare.allows(own, total, mostPlanBytes());
+        || plans.total() == 0
+        || plans.allows(analyst, mostPlanBytes() - planBytes);
   }
 
   /**
@@ -258,17 +246,5 @@ final class SubmissionBudget {
 
   private long capacityBytes() {
     return state.view().catalogueBytes();
-  }
-
-  private long held(String analyst) {
-    return bytesByAnalyst.getOrDefault(analyst, 0L);
-  }
-
-  private long total() {
-    return sum(bytesByAnalyst);
-  }
-
-  private static long sum(Map<String, Long> bytes) {
-    return bytes.values().stream().mapToLong(Long::longValue).sum();
   }
 }

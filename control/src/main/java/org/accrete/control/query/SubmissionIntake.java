@@ -1,8 +1,5 @@
 package org.accrete.control.query;
 
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -17,7 +14,7 @@ import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.planning.PlanningPool;
-import org.accrete.core.query.FairShare;
+import org.accrete.core.query.Ledger;
 
 /** Compiles what clients submit or want explained, within the {@link SubmissionBudget}. */
 final class SubmissionIntake {
@@ -36,7 +33,7 @@ final class SubmissionIntake {
   private final WorkingState workingState;
   private final SubmissionBudget budget;
   private final QueryScheduler queryScheduler;
-  private final Map<String, Long> compilingByAnalyst = new HashMap<>();
+  private final Ledger compiling = new Ledger();
 
   SubmissionIntake(
       LeaderContext context,
@@ -99,12 +96,11 @@ final class SubmissionIntake {
   }
 
   private void checkRoom(String analyst, long bytes) {
-    Collection<ActiveQuery> all = queryScheduler.all();
-    long own = all.stream().filter(query -> query.analyst().equals(analyst)).count();
-    if (!FairShare.allows(own, all.size(), MOST_UNFINISHED)) {
+    Ledger unfinished = Ledger.of(queryScheduler.all(), ActiveQuery::analyst, _ -> 1);
+    if (!unfinished.allows(analyst, MOST_UNFINISHED)) {
       throw Refusal.unavailable(
           "%d queries are unfinished, %d of them yours; try again later"
-              .formatted(all.size(), own));
+              .formatted(unfinished.total(), unfinished.heldBy(analyst)));
     }
     budget.checkRoom(analyst, bytes);
   }
@@ -115,13 +111,12 @@ final class SubmissionIntake {
     budget.checkSize(request);
     String analyst = caller.analyst();
     long bytes = Math.max(request.bytes(), LEAST_REQUEST_BYTES);
-    long total = bytes + compilingByAnalyst.values().stream().mapToLong(Long::longValue).sum();
     long capacityBytes = workingState.state().view().catalogueBytes() / 4;
-    if (!FairShare.allows(compilingByAnalyst.getOrDefault(analyst, 0L), total, capacityBytes)) {
+    if (!compiling.allows(analyst, capacityBytes - bytes)) {
       throw Refusal.unavailable("the leader is still compiling earlier requests; try again");
     }
 
-    compilingByAnalyst.merge(analyst, bytes, Long::sum);
+    compiling.add(analyst, bytes);
     CompletableFuture<DeferredReply> rest =
         context
             .planningPool()
@@ -138,8 +133,7 @@ final class SubmissionIntake {
         return reply;
       } finally {
         if (replied) {
-          compilingByAnalyst.merge(
-              analyst, -bytes, (held, less) -> held + less == 0 ? null : held + less);
+          compiling.add(analyst, -bytes);
         }
       }
     };

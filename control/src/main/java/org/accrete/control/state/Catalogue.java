@@ -1,5 +1,6 @@
 package org.accrete.control.state;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
@@ -183,6 +184,14 @@ public final class Catalogue {
   /** On how many hosts the table is to be. */
   public int copiesOf(long table) {
     return isIrreplaceable(table) ? view().irreplaceableCopies() : view().copies();
+  }
+
+  /** What the tables take, with all their copies. */
+  public long bytesOnDisks(Collection<Long> tables) {
+    return tables.stream()
+        .filter(this::hasTable)
+        .mapToLong(table -> copiesOf(table) * parts(table).stream().mapToLong(Part::bytes).sum())
+        .sum();
   }
 
   public List<Part> parts(long table) {

@@ -1,12 +1,8 @@
 package org.accrete.core.memory;
 
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The one budget for all that a node's users can put on its Java heap, which cannot spill. Safe for
@@ -18,7 +14,7 @@ import java.util.stream.Stream;
  *   <li>A running stage has an {@link Account} for its symbols and vectors. Stages may always hold
  *       a quarter, and up to half while that is free. Beyond that, the analyst who holds most loses
  *       their largest stage, so a modest query never pays for a greedy one.
- *   <li>A request has a {@link Lease}. One that finds no room is tried again later.
+ *   <li>A request has a {@linkplain #lease lease}. One that finds no room is tried again later.
  *   <li>A message in a queue is dropped, and its protocol recovers. Messages may overdraw the
  *       budget by an eighth, so that neither of the others can stop the cluster's own traffic.
  * </ul>
@@ -27,14 +23,24 @@ import java.util.stream.Stream;
  */
 public final class HeapBudget {
   private final long capacityBytes;
-  private final AtomicLong leasedBytes = new AtomicLong();
+  private final Reservation leases = Reservation.root(this::leaseRoomBytes, () -> 0);
+  private final Reservation stages = Reservation.root(this::stageLimitBytes);
+
+  /** Stages that are failing, whose bytes will soon be free. */
+  private final Reservation evicted = Reservation.root(() -> 0);
+
+  private final Map<Reservation, Account> accounts = new ConcurrentHashMap<>();
+  private final Reservation arrivals;
   private final AtomicLong queuedBytes = new AtomicLong();
   private volatile long catalogueBytes;
-  private volatile LongSupplier arrivedBytes = () -> 0;
-  private volatile List<Account> accounts = List.of();
 
   public HeapBudget(long capacityBytes) {
+    this(capacityBytes, capacityBytes / 8);
+  }
+
+  public HeapBudget(long capacityBytes, long arrivalBytes) {
     this.capacityBytes = capacityBytes;
+    arrivals = Reservation.root(() -> arrivalBytes);
   }
 
   /** The most that leases can hold together. */
@@ -42,9 +48,9 @@ public final class HeapBudget {
     return capacityBytes - capacityBytes / 4;
   }
 
-  /** An empty lease. */
-  public Lease lease() {
-    return new Lease();
+  /** An empty reservation, for work that ends by itself, such as answering a request. */
+  public Reservation lease() {
+    return leases.child();
   }
 
   /** Whether another message may be queued. One that is cheap to lose is refused sooner. */
@@ -70,35 +76,30 @@ public final class HeapBudget {
   }
 
   /**
-   * Names what tells the bytes of rows that wait to be merged. Flow control bounds those, and they
-   * can be neither refused nor dropped, so leases beyond a quarter of the budget make way for them.
+   * For the rows that wait to be merged. Credit bounds what each sender may have waiting, but
+   * hundreds may send to one node, so what is refused goes to memory that can spill. Leases beyond
+   * a quarter of the budget make way for them.
    */
-  public void countArrivals(LongSupplier bytes) {
-    arrivedBytes = bytes;
+  public Reservation arrivals() {
+    return arrivals;
   }
 
-  /** An empty account, which counts towards the total once it is {@linkplain #retain retained}. */
+  /** An empty account, for one of the analyst's stages. */
   public Account open(String analyst) {
     return new Account(analyst);
   }
 
-  /** Names the accounts of all the stages that are running. */
-  public void retain(List<Account> running) {
-    accounts = running;
-  }
-
   private long stageBytes() {
-    return accounts.stream().mapToLong(Account::held).sum();
+    return stages.bytes() + evicted.bytes();
   }
 
   private long stageLimitBytes() {
     return Math.clamp(leftForStages(), capacityBytes / 4, capacityBytes / 2);
   }
 
-  private long leaseRoomBytes() {
+  private long leaseRoomBytes(long leasedBytes) {
     long free = freeBytes();
-    return Math.min(
-        free, Math.max(free - arrivedBytes.getAsLong(), capacityBytes / 4 - leasedBytes.get()));
+    return Math.min(free, Math.max(free - arrivals.bytes(), capacityBytes / 4 - leasedBytes));
   }
 
   private long freeBytes() {
@@ -106,63 +107,24 @@ public final class HeapBudget {
   }
 
   private long leftForStages() {
-    return capacityBytes - catalogueBytes - leasedBytes.get() - queuedBytes.get();
+    return capacityBytes - catalogueBytes - leases.bytes() - queuedBytes.get();
   }
 
-  /** Room for work that ends by itself, such as answering a request. */
-  public final class Lease implements AutoCloseable {
-    private volatile long bytes;
-
-    private Lease() {}
-
-    public long bytes() {
-      return bytes;
-    }
-
-    /** Whether it now holds so many bytes. Shrinking always succeeds. */
-    public boolean tryResize(long wanted) {
-      synchronized (HeapBudget.this) {
-        if (wanted > bytes && wanted - bytes > leaseRoomBytes()) {
-          return false;
-        }
-        leasedBytes.addAndGet(wanted - bytes);
-        bytes = wanted;
-        return true;
-      }
-    }
-
-    /**
-     * To be called before the bytes are allocated. Throws {@link LimitExceeded} if there is no
-     * room.
-     */
-    public void grow(long more) {
-      if (!tryResize(bytes + more)) {
-        throw new LimitExceeded("the heap has no room for it now");
-      }
-    }
-
-    @Override
-    public void close() {
-      tryResize(0);
-    }
-  }
-
-  /** One stage's use. */
-  public final class Account {
-    private final AtomicLong bytes = new AtomicLong();
-
+  /** One stage's use. It counts until it is closed. */
+  public final class Account implements AutoCloseable {
     private final String analyst;
-
-    /** Its stage is failing, and its bytes will soon be free. */
-    private volatile boolean evicted;
+    private volatile Reservation held;
+    private volatile boolean isEvicted;
 
     private Account(String analyst) {
       this.analyst = analyst;
+      held = stages.child(analyst).child();
+      accounts.put(held, this);
     }
 
     /** To be called before the bytes are allocated. Throws as {@link #check} does. */
     public void charge(long more) {
-      bytes.addAndGet(more);
+      release(-more);
       check();
     }
 
@@ -172,51 +134,55 @@ public final class HeapBudget {
     }
 
     public void release(long less) {
-      bytes.addAndGet(-less);
+      synchronized (HeapBudget.this) {
+        held.add(-less);
+      }
     }
 
     /** Throws {@link LimitExceeded} if this stage must give way. */
     public void check() {
       long limitBytes = stageLimitBytes();
-      if (!evicted && stageBytes() + (accounts.contains(this) ? 0 : held()) > limitBytes) {
-        evictOne(this, limitBytes);
+      if (!isEvicted && stageBytes() > limitBytes) {
+        evictOne(this);
       }
-      if (evicted) {
+      if (isEvicted || held.bytes() > limitBytes) {
         throw new LimitExceeded(
             ("its symbols and rules need more than %d MiB of the heap, where all queries together"
                     + " have %d; use fewer or shorter symbols, or smaller rules")
-                .formatted(held() >> 20, limitBytes >> 20));
+                .formatted(held.bytes() >> 20, limitBytes >> 20));
       }
     }
 
-    private long held() {
-      return bytes.get();
+    private void moveTo(Reservation other) {
+      synchronized (HeapBudget.this) {
+        accounts.remove(held);
+        long bytes = held.bytes();
+        held.close();
+        other.add(bytes);
+        held = other;
+      }
     }
-  }
 
-  private synchronized void evictOne(Account asking, long limitBytes) {
-    List<Account> live =
-        Stream.concat(accounts.stream(), Stream.of(asking))
-            .distinct()
-            .filter(each -> !each.evicted)
-            .toList();
-    Map<String, Long> byAnalyst =
-        live.stream()
-            .collect(
-                Collectors.groupingBy(each -> each.analyst, Collectors.summingLong(Account::held)));
-    boolean stillOver = live.stream().mapToLong(Account::held).sum() > limitBytes;
-    live.stream()
-        .max(
-            Comparator.comparingLong((Account each) -> byAnalyst.getOrDefault(each.analyst, 0L))
-                .thenComparingLong(Account::held))
-        .filter(largest -> stillOver || (largest.equals(asking) && isFreeingFor(largest.analyst)))
-        .ifPresent(largest -> largest.evicted = true);
+    @Override
+    public void close() {
+      moveTo(Reservation.root(() -> 0));
+    }
   }
 
   /**
    * An analyst with a stage that is failing may not fill the heap again before that one has gone.
    */
-  private boolean isFreeingFor(String analyst) {
-    return accounts.stream().anyMatch(each -> each.evicted && each.analyst.equals(analyst));
+  private synchronized void evictOne(Account asking) {
+    stages
+        .largest()
+        .flatMap(Reservation::largest)
+        .map(accounts::get)
+        .filter(largest ->
+            stages.freeBytes() < 0
+                || (largest.equals(asking) && evicted.child(asking.analyst).bytes() > 0))
+        .ifPresent(largest -> {
+          largest.isEvicted = true;
+          largest.moveTo(evicted.child(largest.analyst).child());
+        });
   }
 }

@@ -113,9 +113,16 @@ public final class Reservation implements AutoCloseable {
     }
   }
 
+  /** The same for a holder on the heap that can only fail. Throws {@link LimitExceeded}. */
+  public void grow(long more) {
+    if (!tryAdd(more)) {
+      throw new LimitExceeded("the heap has no room for it now");
+    }
+  }
+
   /**
-   * The same for a holder that cannot flush half way. It may take all of its parent's share, and
-   * leave its siblings to flush.
+   * As {@link #tryAdd}, for a holder that cannot flush half way. It may take all of its parent's
+   * share, and leave its siblings to flush.
    */
   public boolean tryAddBeforeSiblings(long more) {
     synchronized (limits) {

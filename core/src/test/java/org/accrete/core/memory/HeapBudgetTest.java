@@ -16,7 +16,7 @@ class HeapBudgetTest {
     HeapBudget budget = new HeapBudget(2000);
     HeapBudget.Account modest = budget.open("ada");
     List<HeapBudget.Account> greedy = Stream.generate(() -> budget.open("eve")).limit(3).toList();
-    budget.retain(Stream.concat(Stream.of(modest), greedy.stream()).toList());
+
     greedy.get(0).charge(200);
     greedy.get(1).charge(250);
     greedy.get(2).charge(200);
@@ -24,7 +24,7 @@ class HeapBudgetTest {
     assertThrows(LimitExceeded.class, greedy.get(1)::check);
     modest.charge(10);
 
-    budget.retain(List.of(modest));
+    greedy.forEach(HeapBudget.Account::close);
     modest.charge(590);
     assertThrows(LimitExceeded.class, () -> modest.charge(1));
   }
@@ -33,7 +33,6 @@ class HeapBudgetTest {
   void stagesKeepAQuarterAndMessagesGetThroughWhateverRequestsHold() {
     HeapBudget budget = new HeapBudget(1600);
     HeapBudget.Account stage = budget.open("ada");
-    budget.retain(List.of(stage));
 
     assertFalse(budget.lease().tryResize(1201));
     assertTrue(budget.lease().tryResize(1200));
@@ -52,12 +51,12 @@ class HeapBudgetTest {
   void aLeaseGetsOnlyWhatStagesMessagesAndALargeCatalogueLeave() {
     HeapBudget budget = new HeapBudget(1600);
     HeapBudget.Account stage = budget.open("ada");
-    budget.retain(List.of(stage));
+
     stage.charge(800);
     budget.addQueued(200);
     budget.setCatalogueBytes(300);
 
-    try (HeapBudget.Lease lease = budget.lease()) {
+    try (Reservation lease = budget.lease()) {
       lease.grow(500);
       assertThrows(LimitExceeded.class, () -> lease.grow(1));
     }
@@ -67,7 +66,7 @@ class HeapBudgetTest {
   @Test
   void leasesMakeWayForArrivedRowsButKeepAQuarter() {
     HeapBudget budget = new HeapBudget(1600);
-    budget.countArrivals(() -> 5000);
+    budget.arrivals().add(5000);
 
     assertFalse(budget.lease().tryResize(401));
     assertTrue(budget.lease().tryResize(400));

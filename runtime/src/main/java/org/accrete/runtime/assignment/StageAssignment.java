@@ -15,7 +15,6 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.MemoryPool;
 import org.accrete.core.storage.Replicas;
-import org.accrete.runtime.exchange.ArrivalSpace;
 import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.exchange.Inbox;
 import org.accrete.runtime.operator.FragmentedPlan;
@@ -63,7 +62,6 @@ public final class StageAssignment {
       List<Runnable> wakers,
       HeapBudget heapBudget,
       MemoryPool pool,
-      ArrivalSpace arrivals,
       @Nullable StageAssignment before) {
     this.orders = orders;
     this.order = order;
@@ -86,7 +84,8 @@ public final class StageAssignment {
     } else {
       inboxes =
           wakers.stream()
-              .map(wake -> new Inbox(fragmentedPlan.channels(), arrivals, wake))
+              .map(
+                  wake -> new Inbox(fragmentedPlan.channels(), heapBudget.arrivals(), memory, wake))
               .toList();
       workerOf =
           assignToWorkers(

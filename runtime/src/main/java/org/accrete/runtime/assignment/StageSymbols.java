@@ -41,6 +41,7 @@ final class StageSymbols {
   }
 
   void close(Executor freeing) {
+    heap.close();
     offHeap.close(freeing);
   }
 }

@@ -9,12 +9,14 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
+import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.core.memory.Reservation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Batches in order of arrival: on the heap while the {@link ArrivalSpace} has room, and otherwise
+ * Batches in order of arrival: on the heap while the {@link Reservation} has room, and otherwise
  * off it. Any thread adds, and one takes.
  *
  * <p>A batch that fits nowhere is dropped, and the stage recovers as from any lost message.
@@ -36,7 +38,8 @@ final class BatchQueue {
     }
   }
 
-  private final ArrivalSpace space;
+  private final Reservation heap;
+  private final Memory memory;
   private final Queue<Batch> onHeap = new ConcurrentLinkedQueue<>();
 
   /** Later than all on the heap. Guarded by this, as a spilled block must be. */
@@ -48,12 +51,13 @@ final class BatchQueue {
   /** Set before {@code closed} is read, so that a chunk is either refused or freed. */
   private volatile boolean hasOverflowed;
 
-  BatchQueue(ArrivalSpace space) {
-    this.space = space;
+  BatchQueue(Reservation heap, Memory memory) {
+    this.heap = heap;
+    this.memory = memory;
   }
 
   void add(Batch batch) {
-    if (overflows || !space.tryReserve(OBJECT_BYTES + batch.bytes())) {
+    if (overflows || !heap.tryAdd(OBJECT_BYTES + batch.bytes())) {
       addOffHeap(batch);
       return;
     }
@@ -86,7 +90,7 @@ final class BatchQueue {
   }
 
   private synchronized void dropOffHeap() {
-    offHeap.forEach(chunk -> space.memory.free(chunk.block));
+    offHeap.forEach(chunk -> memory.free(chunk.block));
     offHeap.clear();
     overflows = false;
   }
@@ -94,7 +98,7 @@ final class BatchQueue {
   private @Nullable Batch pollHeap() {
     Batch batch = onHeap.poll();
     if (batch != null) {
-      space.release(OBJECT_BYTES + batch.bytes());
+      heap.add(-OBJECT_BYTES - batch.bytes());
     }
     return batch;
   }
@@ -108,7 +112,7 @@ final class BatchQueue {
     long needed = (long) Integer.BYTES + packed.length;
     if (offHeap.isEmpty() || offHeap.getLast().written + needed > offHeap.getLast().block.size()) {
       try {
-        offHeap.add(new Chunk(space.memory.allocate(Math.max(needed, CHUNK_BYTES))));
+        offHeap.add(new Chunk(memory.allocate(Math.max(needed, CHUNK_BYTES))));
       } catch (MemoryExhausted noRoom) {
         return;
       }
@@ -128,7 +132,7 @@ final class BatchQueue {
     byte[] packed = first.block.read(first.read + Integer.BYTES, first.block.getInt(first.read));
     first.read += Integer.BYTES + packed.length;
     if (first.read == first.written) {
-      space.memory.free(offHeap.remove().block);
+      memory.free(offHeap.remove().block);
       overflows = !offHeap.isEmpty();
     }
     return unpack(packed);

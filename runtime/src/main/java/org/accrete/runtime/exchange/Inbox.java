@@ -6,11 +6,13 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.Reservation;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What has arrived for one worker, stage and epoch. Any thread adds to it. It never refuses: the
- * senders' {@link CreditWindows} bound it, and the {@link ArrivalSpace} its part of the heap.
+ * senders' {@link CreditWindows} bound it, and a {@link Reservation} its part of the heap.
  */
 public final class Inbox {
   /** The queue that all the stores' channels share. Each exchange's channel has one of its own. */
@@ -23,12 +25,12 @@ public final class Inbox {
   private final AtomicInteger mostHops = new AtomicInteger(-1);
   private final Runnable wake;
 
-  public Inbox(List<Channel> channels, ArrivalSpace space, Runnable wake) {
+  public Inbox(List<Channel> channels, Reservation heap, Memory memory, Runnable wake) {
     this.wake = wake;
-    forStores = new BatchQueue(space);
-    forRelay = new BatchQueue(space);
+    forStores = new BatchQueue(heap, memory);
+    forRelay = new BatchQueue(heap, memory);
     for (Channel channel : channels) {
-      byChannel.add(channel.level() == 0 ? forStores : new BatchQueue(space));
+      byChannel.add(channel.level() == 0 ? forStores : new BatchQueue(heap, memory));
     }
   }
 

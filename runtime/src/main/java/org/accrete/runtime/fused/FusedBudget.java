@@ -2,6 +2,7 @@ package org.accrete.runtime.fused;
 
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.memory.Reservation;
 
 /**
  * What one attempt has left to spend. A query that proves large wastes its attempt, so the budget
@@ -19,7 +20,7 @@ final class FusedBudget implements AutoCloseable {
   private static final long MOST_HEAP_BYTES = 32 << 20;
   private static final long HEAP_STEP_BYTES = 1 << 20;
 
-  private final HeapBudget.Lease heap;
+  private final Reservation heap;
   private final int rows;
   private long fetchedRows;
   private long keyValues;

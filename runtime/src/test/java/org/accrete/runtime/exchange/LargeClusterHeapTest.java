@@ -15,8 +15,10 @@ import java.util.stream.IntStream;
 import org.accrete.core.columns.RunLengthCodec;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.MemoryPool;
 import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.memory.Reservation;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Store;
 import org.accrete.runtime.port.Rewind;
@@ -44,8 +46,8 @@ class LargeClusterHeapTest {
   @Test
   void rowsThatAllNodesSendToOneWaitOffItsHeap() {
     MemoryPool memory = MemoryPool.of(new NativeMemory());
-    ArrivalSpace space = new ArrivalSpace(memory, HEAP_BYTES / 8);
-    Inbox inbox = new Inbox(CHANNELS, space, () -> {});
+    Reservation space = new HeapBudget(HEAP_BYTES).arrivals();
+    Inbox inbox = new Inbox(CHANNELS, space, memory, () -> {});
     long before = heapInUse();
     for (int sender = 0; sender < NODES; sender++) {
       try (Outbox outbox =
@@ -77,7 +79,7 @@ class LargeClusterHeapTest {
     }
     assertFalse(inbox.isEmpty());
     inbox.close(Runnable::run);
-    assertEquals(0, memory.bytes() + space.heapBytes());
+    assertEquals(0, memory.bytes() + space.bytes());
   }
 
   @Test

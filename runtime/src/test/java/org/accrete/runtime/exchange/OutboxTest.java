@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.memory.Reservation;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Store;
 import org.accrete.runtime.port.Rewind;
@@ -23,8 +24,8 @@ class OutboxTest {
   private static final List<Channel> CHANNELS =
       List.of(new Channel(List.of(Type.NUMBER), new Route.Hashed(List.of(0)), Store.Merge.SET));
 
-  private final ArrivalSpace space = new ArrivalSpace(new NativeMemory(), Long.MAX_VALUE);
-  private final Inbox inbox = new Inbox(CHANNELS, space, () -> {});
+  private final Reservation space = Reservation.root(() -> Long.MAX_VALUE);
+  private final Inbox inbox = new Inbox(CHANNELS, space, new NativeMemory(), () -> {});
 
   @Test
   void aRowOfTheCurrentGenerationIsSentOnce() {
@@ -63,7 +64,7 @@ class OutboxTest {
         List.of(
             new Channel(
                 List.of(Type.NUMBER, Type.SYMBOL), new Route.Hashed(List.of(0)), Store.Merge.SET));
-    Inbox arrived = new Inbox(channels, space, () -> {});
+    Inbox arrived = new Inbox(channels, space, new NativeMemory(), () -> {});
     SymbolDictionary symbols = new SymbolDictionary();
     long[][] rows = {LongStream.range(0, 1024).toArray(), new long[1024]};
     Arrays.fill(rows[1], symbols.intern(new byte[1 << 20]));
@@ -76,7 +77,7 @@ class OutboxTest {
       int rowsArrived = 0;
       for (int step = 0; step < 1000 && rowsArrived < 1024; step++) {
         assertFalse(outbox.hasCredit(0));
-        assertTrue(space.heapBytes() < limits.heapBytes() / 4);
+        assertTrue(space.bytes() < limits.heapBytes() / 4);
         for (Batch batch; (batch = arrived.poll(Inbox.STORES)) != null; ) {
           rowsArrived += batch.rows();
           outbox.consumed(batch);

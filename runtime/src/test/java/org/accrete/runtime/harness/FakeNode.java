@@ -53,7 +53,7 @@ final class FakeNode implements Scheduler, Network, PartStorage {
             id,
             workers,
             cluster.limits,
-            new HeapBudget(cluster.heapBytes),
+            new HeapBudget(cluster.heapBytes, cluster.limits.heapBytes() / 8),
             this,
             this,
             memory,

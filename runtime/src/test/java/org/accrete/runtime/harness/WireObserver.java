@@ -8,9 +8,9 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.memory.Reservation;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.wire.Codec;
-import org.accrete.runtime.exchange.ArrivalSpace;
 import org.accrete.runtime.exchange.Batch;
 import org.accrete.runtime.exchange.Channel;
 import org.accrete.runtime.exchange.FrameCodec;
@@ -63,7 +63,7 @@ final class WireObserver implements EngineCluster.Observer {
   /** A frame is labelled with each of its rows, and with the first value of each. */
   private List<String> readRows(NodeId from, NodeId to, byte[] frame) {
     Inbox inbox =
-        new Inbox(channels, new ArrivalSpace(new NativeMemory(), Long.MAX_VALUE), () -> {});
+        new Inbox(channels, Reservation.root(() -> Long.MAX_VALUE), new NativeMemory(), () -> {});
     FrameCodec.deliver(frame, _ -> inbox, _ -> inbox);
     List<String> labels = new ArrayList<>();
     for (int channel = 0; channel < channels.size(); channel++) {

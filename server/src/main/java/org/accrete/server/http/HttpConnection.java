@@ -79,7 +79,7 @@ final class HttpConnection {
       channel.close();
       limits.anonymous().remove(channel);
       if (owner != null) {
-        limits.connections().release(owner);
+        limits.connections().add(owner, -1);
       }
     }
   }
@@ -134,7 +134,7 @@ final class HttpConnection {
   }
 
   private boolean takeOwnership(String analyst) {
-    if (owner == null && limits.connections().tryAcquire(analyst)) {
+    if (owner == null && limits.connections().tryTakeOne(analyst, HttpServer.MOST_WITH_TOKENS)) {
       owner = analyst;
       limits.anonymous().remove(channel);
     }

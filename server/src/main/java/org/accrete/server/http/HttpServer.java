@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import org.accrete.core.query.Ledger;
 import org.accrete.server.transport.AnonymousConnections;
 
 /**
@@ -16,18 +17,19 @@ import org.accrete.server.transport.AnonymousConnections;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 public final class HttpServer implements AutoCloseable {
+  static final int MOST_WITH_TOKENS = 1024;
+
   private static final int MOST_ANONYMOUS = 512;
   private static final int MOST_WITHOUT_THREADS = 512;
 
   /** What the connections of a node share. */
-  record Limits(AnonymousConnections anonymous, ConnectionShares connections) {}
+  record Limits(AnonymousConnections anonymous, Ledger connections) {}
 
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 0).daemon().factory());
   private final RequestHandler handler;
   private final boolean insecurePlaintext;
-  private final Limits limits =
-      new Limits(new AnonymousConnections(MOST_ANONYMOUS), new ConnectionShares());
+  private final Limits limits = new Limits(new AnonymousConnections(MOST_ANONYMOUS), new Ledger());
 
   private final ThreadStarter starter = new ThreadStarter(MOST_WITHOUT_THREADS);
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.memory.Reservation;
 import org.accrete.core.query.FairShare;
 
 /**
@@ -37,35 +38,37 @@ public final class RequestHeap {
 
   private record ShareKey(String analyst, boolean small) {}
 
-  private static final class Share {
-    final Queue<Reservation> waiting = new ArrayDeque<>();
-    long bytes;
+  private final class Share {
+    final Queue<Room> waiting = new ArrayDeque<>();
+    final Reservation held = requests.child();
     long barredUntilNanos = System.nanoTime();
   }
 
   private final HeapBudget budget;
   private final Duration timeout;
   private final Map<ShareKey, Share> shares = new HashMap<>();
-  private final Map<Reservation, InTransfer> transfers = new HashMap<>();
-  private long totalBytes;
+  private final Map<Room, InTransfer> transfers = new HashMap<>();
+  private final Reservation requests;
 
   public RequestHeap(HeapBudget budget, Duration timeout) {
     this.budget = budget;
+    requests = budget.lease();
     this.timeout = timeout;
   }
 
   /** An empty reservation. */
-  public Reservation open(String analyst) {
-    return new Reservation(analyst);
+  public Room open(String analyst) {
+    return new Room(analyst);
   }
 
-  /** One request's room: for its body, its work and its reply. For one thread. */
-  public final class Reservation implements AutoCloseable {
+  /** One request's room: for its body, its work and its reply. */
+  public final class Room implements AutoCloseable {
     private final String analyst;
-    private final HeapBudget.Lease lease = budget.lease();
     private Share share = new Share();
+    private Reservation lease = share.held.child();
+    private boolean closed;
 
-    private Reservation(String analyst) {
+    private Room(String analyst) {
       this.analyst = analyst;
     }
 
@@ -110,7 +113,9 @@ public final class RequestHeap {
     public void resize(long bytes) {
       requirePossible(bytes);
       synchronized (RequestHeap.this) {
-        if (lease.bytes() == 0) {
+        if (closed) {
+          throw Refusal.unavailable("the request has ended");
+        } else if (lease.bytes() == 0) {
           joinShareFor(bytes);
         }
         if (!tryResize(bytes)) {
@@ -139,7 +144,10 @@ public final class RequestHeap {
 
     @Override
     public void close() {
-      resize(0);
+      synchronized (RequestHeap.this) {
+        closed = true;
+        tryResize(0);
+      }
     }
 
     private boolean isNext() {
@@ -163,14 +171,16 @@ public final class RequestHeap {
       tryResize(0);
       boolean small = bytes <= budget.leasableBytes() / 16;
       share = shares.computeIfAbsent(new ShareKey(analyst, small), _ -> new Share());
+      lease = share.held.child();
     }
 
     private boolean mayTake(long bytes) {
       long more = bytes - lease.bytes();
-      boolean alone = share.bytes == lease.bytes();
+      boolean alone = share.held.bytes() == lease.bytes();
       return more <= 0
           || alone
-          || FairShare.allows(share.bytes + more, totalBytes + more, budget.leasableBytes());
+          || FairShare.allows(
+              share.held.bytes() + more, requests.bytes() + more, budget.leasableBytes());
     }
 
     private boolean tryResize(long bytes) {
@@ -179,8 +189,6 @@ public final class RequestHeap {
       if (!mayTake(counted) || !lease.tryResize(counted)) {
         return false;
       }
-      share.bytes += more;
-      totalBytes += more;
       if (more < 0) {
         RequestHeap.this.notifyAll();
       }

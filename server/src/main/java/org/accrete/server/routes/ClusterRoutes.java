@@ -105,7 +105,7 @@ final class ClusterRoutes {
   }
 
   private List<DatasetInfo> datasets(RouteRequest request) {
-    return ListingRoom.<List<DatasetStatus>>await(request, service::datasets).stream()
+    return request.<List<DatasetStatus>>awaitListing(service::datasets).stream()
         .map(ClusterResponses::dataset)
         .toList();
   }
@@ -117,7 +117,7 @@ final class ClusterRoutes {
 
   private DatasetStatus named(RouteRequest request) {
     String name = request.text("dataset");
-    return ListingRoom.<List<DatasetStatus>>await(request, service::datasets).stream()
+    return request.<List<DatasetStatus>>awaitListing(service::datasets).stream()
         .filter(dataset -> dataset.name().equals(name))
         .findFirst()
         .orElseThrow(() -> Refusal.notFound("there is no data set " + name));

@@ -121,7 +121,7 @@ public final class HttpApi implements RequestHandler {
   @Override
   public void answer(Caller caller, Head head, Exchange exchange)
       throws IOException, InterruptedException {
-    try (RequestHeap.Reservation room = heap.open(caller.analyst())) {
+    try (RequestHeap.Room room = heap.open(caller.analyst())) {
       HttpReply reply = readAndAnswer(head, exchange, room);
       room.during(() -> {
         exchange.reply(reply);
@@ -130,7 +130,7 @@ public final class HttpApi implements RequestHandler {
     }
   }
 
-  private HttpReply readAndAnswer(Head head, Exchange exchange, RequestHeap.Reservation room)
+  private HttpReply readAndAnswer(Head head, Exchange exchange, RequestHeap.Room room)
       throws IOException, InterruptedException {
     try {
       room.await(heapBytes(head.target(), exchange));
@@ -149,7 +149,7 @@ public final class HttpApi implements RequestHandler {
 
   /** Answers someone who is already known, in this process. */
   public HttpReply answer(Caller caller, String method, String target, byte[] body) {
-    try (RequestHeap.Reservation room = heap.open(caller.analyst())) {
+    try (RequestHeap.Room room = heap.open(caller.analyst())) {
       return answer(Origin.of(caller, 0), method, target, body, room);
     }
   }
@@ -168,7 +168,7 @@ public final class HttpApi implements RequestHandler {
   }
 
   private HttpReply answer(
-      Origin origin, String method, String target, byte[] body, RequestHeap.Reservation room) {
+      Origin origin, String method, String target, byte[] body, RequestHeap.Room room) {
     try {
       return routeTable.answer(origin, method, target, body, room);
     } catch (Refusal refusal) {

@@ -115,7 +115,7 @@ final class LoadRoutes {
   }
 
   private LoadApi.Receipt put(RouteRequest request) {
-    RequestHeap.Reservation room = request.room();
+    RequestHeap.Room room = request.room();
     // The file's list of symbols takes about as much again as the dictionary.
     SymbolDictionary symbols = new SymbolDictionary(more -> room.resize(room.bytes() + 2 * more));
     RowBlock rows = RowBlock.decodeInput(request.body(), symbols);

@@ -67,7 +67,7 @@ final class MetricsRoute {
         withoutLeader(leaderless.get()).forEach(metrics::metricSnapshot);
       } else {
         cluster(await(report)).forEach(metrics::metricSnapshot);
-        queries(ListingRoom.await(request, service::queries)).forEach(metrics::metricSnapshot);
+        queries(request.awaitListing(service::queries)).forEach(metrics::metricSnapshot);
         answers = 1;
       }
     } catch (Refusal refusal) {

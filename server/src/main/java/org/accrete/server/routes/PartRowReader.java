@@ -23,6 +23,7 @@ import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.LimitExceeded;
+import org.accrete.core.memory.Reservation;
 import org.accrete.core.table.AnswerFile;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
@@ -107,7 +108,7 @@ public final class PartRowReader {
    */
   private byte[] serve(byte[] request) throws IOException {
     Range range = Codec.decode(Range.class, request);
-    try (HeapBudget.Lease room = heap.lease()) {
+    try (Reservation room = heap.lease()) {
       room.grow((long) COPIES_TO_SERVE * range.count() * range.columns() * Long.BYTES);
       RowBlock rows = readHere(range, MOST_ROW_BYTES).orElseThrow(PartRowReader::tooWide);
       room.grow(COPIES_TO_SERVE * rows.textBytes());

@@ -130,7 +130,7 @@ final class QueryRoutes {
 
   private QueryStatus.Listing list(RouteRequest request) {
     return new QueryStatus.Listing(
-        ListingRoom.await(request, service::queries).reversed().stream()
+        request.awaitListing(service::queries).reversed().stream()
             .map(status -> QueryResponses.status(status, Optional.empty(), List.of()))
             .toList());
   }

@@ -2,6 +2,9 @@ package org.accrete.server.routes;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import org.accrete.client.api.Json;
@@ -17,8 +20,10 @@ import org.accrete.server.http.RequestHeap;
  * @param room covers the body, and is held until the reply has been sent
  */
 @SuppressWarnings("ArrayRecordComponent")
-record RouteRequest(
-    Origin origin, Map<String, String> values, byte[] body, RequestHeap.Reservation room) {
+record RouteRequest(Origin origin, Map<String, String> values, byte[] body, RequestHeap.Room room) {
+  /** The listing, its JSON as that is written, and the finished reply. */
+  private static final int COPIES_OF_A_LISTING = 3;
+
   Caller caller() {
     return origin.caller();
   }
@@ -88,6 +93,13 @@ record RouteRequest(
     } catch (IllegalArgumentException e) {
       throw Refusal.badRequest("the request's body is not as expected: " + e.getMessage());
     }
+  }
+
+  /** Reserves the heap for a listing as its pages arrive, which is on another thread. */
+  <T> T awaitListing(Function<LongConsumer, CompletableFuture<T>> listing) {
+    long heldBytes = room.bytes();
+    return Futures.await(
+        listing.apply(bytes -> room.resize(heldBytes + COPIES_OF_A_LISTING * bytes)));
   }
 
   void mustBeOperator(String action) {

@@ -30,7 +30,7 @@ final class RouteTable {
   }
 
   HttpReply answer(
-      Origin origin, String method, String target, byte[] body, RequestHeap.Reservation room) {
+      Origin origin, String method, String target, byte[] body, RequestHeap.Room room) {
     QueryStringDecoder url = new QueryStringDecoder(target);
     String[] segments = url.rawPath().split("/");
     for (Route route : routes) {

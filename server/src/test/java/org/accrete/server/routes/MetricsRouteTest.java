@@ -43,7 +43,7 @@ class MetricsRouteTest {
     new MetricsRoute(refusing(Refusal.Kind.UNAVAILABLE), node).addTo(routes);
     Origin revoked = Origin.of(new Caller("vera", false), 1);
 
-    try (RequestHeap.Reservation room = new RequestHeap(heap, Duration.ZERO).open("vera")) {
+    try (RequestHeap.Room room = new RequestHeap(heap, Duration.ZERO).open("vera")) {
       Refusal refusal =
           assertThrows(
               Refusal.class, () -> routes.answer(revoked, "GET", "/metrics", new byte[0], room));

@@ -118,7 +118,7 @@ class ResultCacheTest {
 
   private QueryResult readAt(long seconds) {
     nanos = Duration.ofSeconds(seconds).toNanos();
-    try (RequestHeap.Reservation room = new RequestHeap(heap, Duration.ZERO).open("vera")) {
+    try (RequestHeap.Room room = new RequestHeap(heap, Duration.ZERO).open("vera")) {
       RouteRequest request = new RouteRequest(Origin.of(reader, 0), Map.of(), new byte[0], room);
       return results.snapshot(request, SNAPSHOT.query(), SNAPSHOT.sequence()).answer();
     }

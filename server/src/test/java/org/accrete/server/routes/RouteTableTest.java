@@ -24,7 +24,7 @@ class RouteTableTest {
     RouteTable routes = new RouteTable();
     routes.add("POST", "/blocks/{block}", request -> loaded.add(new String(request.body(), UTF_8)));
     Origin origin = Origin.of(Caller.OPERATOR, 0);
-    try (RequestHeap.Reservation room =
+    try (RequestHeap.Room room =
         new RequestHeap(new HeapBudget(1 << 30), Duration.ZERO).open("vera")) {
       Refusal refusal =
           assertThrows(
