@@ -14,18 +14,18 @@ import java.util.stream.Stream;
 public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
   private static final long MEBIBYTE = 1 << 20;
 
-  /** Compiled code, class metadata, thread stacks and the collector's own tables. */
+  /** Compiled code, the compiler's working memory, class metadata and thread stacks. */
   private static final long RUNTIME_BYTES = 160 * MEBIBYTE;
 
-  /** A busy JVM takes more than that. The engine spares this, out of what it has beyond 64 MiB. */
-  private static final long MARGIN_BYTES = 32 * MEBIBYTE;
+  /** The collector's bitmaps and card tables take one part in this many of the heap's size. */
+  private static final int COLLECTOR_DIVISOR = 32;
 
   public static MemoryPlan of(long totalBytes) {
     long heap = Math.clamp(totalBytes / 4, 128 * MEBIBYTE, 8192 * MEBIBYTE);
     long direct = Math.clamp(totalBytes / 16, 96 * MEBIBYTE, 1024 * MEBIBYTE);
-    long budget = Math.max(totalBytes - heap - direct - RUNTIME_BYTES, 32 * MEBIBYTE);
-    long margin = Math.clamp(budget - 64 * MEBIBYTE, 0, MARGIN_BYTES);
-    return new MemoryPlan(heap, direct, budget - margin);
+    long runtime = RUNTIME_BYTES + heap / COLLECTOR_DIVISOR;
+    return new MemoryPlan(
+        heap, direct, Math.max(totalBytes - heap - direct - runtime, 32 * MEBIBYTE));
   }
 
   /** What the JVM of a node with this many worker threads should be started with. */
@@ -37,6 +37,9 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
             "-XX:+UseG1GC",
             // The compiler frees much native memory, which the C library would otherwise keep.
             "-XX:TrimNativeHeapInterval=2000",
+            // Relocating the cache of classes would give each node a private copy of it.
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:ArchiveRelocationMode=0",
             // The node counts processors again to choose its threads, and must come to the same
             // number.
             "-XX:ActiveProcessorCount=" + threads,
