@@ -10,26 +10,28 @@ import java.util.Random;
  * bits that it verified. The checksums are elsewhere, in memory or under checksums of their own, so
  * a line that the disk has lost, misplaced or not updated fails too.
  *
- * <p>A checksum is the sum of the line's 32-bit halves, each times an odd random number (a
- * multilinear hash). It is certain to catch damage to one half, and misses any other with a chance
- * of about 2^-32 at worst. A write adds its difference to the sum, and needs no verifying: if the
+ * <p>A line is a cache line, so a read misses no more of the block than it would unverified. Its
+ * checksum is the sum of its words' multiply-shift hashes, and misses damage with a chance of about
+ * 2^-31. A write adds its difference to the sum, and needs no verifying: if the
  * old word was damaged, the sum stays wrong by as much as it was.
  */
 final class LineChecksums {
-  private static final int LINE_BITS = 5;
+  private static final int LINE_BITS = 3;
   private static final int LINE_WORDS = 1 << LINE_BITS;
   static final int LINE_BYTES = LINE_WORDS * Long.BYTES;
 
   private static final long[] FACTORS =
-      new Random(1).longs(2 * LINE_WORDS).map(factor -> factor | 1).toArray();
+      new Random(1).longs(LINE_WORDS).map(factor -> factor | 1).toArray();
 
   private final long address;
   final MemoryBlock sums;
+  private final long sumsAddress;
 
   /** Sums that are all zero fit lines that are. */
   LineChecksums(long address, MemoryBlock sums) {
     this.address = address;
     this.sums = sums;
+    sumsAddress = sums.unverified().address();
   }
 
   /** Reads many words, and verifies neighbours together. Nothing may be written meanwhile. */
@@ -96,7 +98,7 @@ final class LineChecksums {
         int words = (count - done) & -LINE_WORDS;
         NativeAccess.putLongs(address + (first + done) * Long.BYTES, values, from + done, words);
         for (int end = done + words; done < end; done += LINE_WORDS) {
-          sums.putLong(((first + done) >>> LINE_BITS) * Long.BYTES, sumOf(values, from + done));
+          sums.putInt(((first + done) >>> LINE_BITS) * Integer.BYTES, sumOf(values, from + done));
         }
       } else {
         replace(first + done, values[from + done], -1L);
@@ -110,81 +112,97 @@ final class LineChecksums {
   }
 
   /** Takes the lines as they are now for right. */
-  void computeAll() {
+  void computeAll(long bytes) {
     long[] words = new long[LINE_WORDS];
-    for (long line = 0; line < sums.size() / Long.BYTES; line++) {
-      sums.putLong(line * Long.BYTES, copyLine(line, words));
+    for (long line = 0; line * LINE_BYTES < bytes; line++) {
+      sums.putInt(line * Integer.BYTES, copyLine(line, words));
     }
   }
 
-  void verifyAll() {
+  void verifyAll(long bytes) {
     long[] words = new long[LINE_WORDS];
-    for (long line = 0; line < sums.size() / Long.BYTES; line++) {
+    for (long line = 0; line * LINE_BYTES < bytes; line++) {
       expect(line, copyLine(line, words));
     }
   }
 
+  /** Begins to bring the checksum of this offset's line into the cache. */
+  int touch(long offset) {
+    return NativeAccess.getInt(sumsAddress + offset / LINE_BYTES * Integer.BYTES);
+  }
+
   private long word(long index) {
-    long line = index >>> LINE_BITS;
-    long start = address + line * LINE_BYTES;
-    int wanted = (int) index & (LINE_WORDS - 1);
-    long value = 0;
-    long sum = 0;
-    for (int at = 0; at < LINE_WORDS; at++) {
-      long word = NativeAccess.getLong(start + (long) at * Long.BYTES);
-      sum += term(word, at);
-      // Picks the word without a branch, which the processor could not predict.
-      value |= word & (((at ^ wanted) - 1L) >> 63);
+    long word = NativeAccess.getLong(address + index * Long.BYTES);
+    expect(index >>> LINE_BITS, sumWith(index, word));
+    return word;
+  }
+
+  /** The checksum of a word's line. The word itself is not read again, since it could differ. */
+  private int sumWith(long index, long word) {
+    int sum = term(word, (int) index);
+    for (int other = 1; other < LINE_WORDS; other++) {
+      sum += term(NativeAccess.getLong(address + (index ^ other) * Long.BYTES), (int) index ^ other);
     }
-    expect(line, sum);
-    return value;
+    return sum;
   }
 
   private void replace(long index, long bits, long mask) {
     long old = NativeAccess.getLong(address + index * Long.BYTES);
-    change(index, old, (old & ~mask) | (bits & mask));
+    long word = (old & ~mask) | (bits & mask);
+    if (word != old) {
+      NativeAccess.putLong(address + index * Long.BYTES, word);
+      addToSum(index >>> LINE_BITS, term(word, (int) index) - term(old, (int) index));
+    }
   }
 
-  private void add(long index, long amount) {
-    long old = NativeAccess.getLong(address + index * Long.BYTES);
-    change(index, old, old + amount);
-  }
-
-  private void change(long index, long old, long word) {
-    NativeAccess.putLong(address + index * Long.BYTES, word);
-    int at = (int) index & (LINE_WORDS - 1);
-    long difference = term(word, at) - term(old, at);
-    long line = index >>> LINE_BITS;
-    LineChecksums ofSums = sums.checksums;
-    if (ofSums == null) {
-      sums.putLong(line * Long.BYTES, sums.getLong(line * Long.BYTES) + difference);
-    } else {
-      ofSums.add(line, difference);
+  private void addToSum(long firstLine, int firstAmount) {
+    long line = firstLine;
+    int amount = firstAmount;
+    for (LineChecksums level = this; level != null; level = level.sums.checksums) {
+      long index = line >>> 1;
+      int shift = shiftOf(line * Integer.BYTES);
+      long mask = 0xFFFFFFFFL << shift;
+      long old = NativeAccess.getLong(level.sumsAddress + index * Long.BYTES);
+      long word = (old & ~mask) | ((old + ((long) amount << shift)) & mask);
+      NativeAccess.putLong(level.sumsAddress + index * Long.BYTES, word);
+      amount = term(word, (int) index) - term(old, (int) index);
+      line = index >>> LINE_BITS;
     }
   }
 
   /** Returns the checksum of the copy. */
-  private long copyLine(long line, long[] words) {
-    NativeAccess.getLongs(address + line * LINE_BYTES, words, 0, LINE_WORDS);
+  private int copyLine(long line, long[] words) {
+    for (int at = 0; at < LINE_WORDS; at++) {
+      words[at] = NativeAccess.getLong(address + line * LINE_BYTES + (long) at * Long.BYTES);
+    }
     return sumOf(words, 0);
   }
 
-  private static long sumOf(long[] words, int from) {
-    long sum = 0;
+  private static int sumOf(long[] words, int from) {
+    int sum = 0;
     for (int at = 0; at < LINE_WORDS; at++) {
       sum += term(words[from + at], at);
     }
     return sum;
   }
 
-  private void expect(long line, long sum) {
-    if (sums.getLong(line * Long.BYTES) != sum) {
-      throw new CorruptSpill("does not match its checksum");
+  private void expect(long firstLine, int firstSum) {
+    long line = firstLine;
+    int sum = firstSum;
+    for (LineChecksums level = this; level != null; ) {
+      long index = line >>> 1;
+      long word = NativeAccess.getLong(level.sumsAddress + index * Long.BYTES);
+      if ((int) (word >>> shiftOf(line * Integer.BYTES)) != sum) {
+        throw new CorruptSpill("does not match its checksum");
+      }
+      level = level.sums.checksums;
+      sum = level == null ? 0 : level.sumWith(index, word);
+      line = index >>> LINE_BITS;
     }
   }
 
-  private static long term(long word, int at) {
-    return (word & 0xFFFFFFFFL) * FACTORS[at] + (word >>> Integer.SIZE) * FACTORS[LINE_WORDS + at];
+  private static int term(long word, int index) {
+    return (int) ((word * FACTORS[index & (LINE_WORDS - 1)]) >>> Integer.SIZE);
   }
 
   private static int shiftOf(long offset) {

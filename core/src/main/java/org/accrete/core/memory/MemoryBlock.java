@@ -195,12 +195,17 @@ public final class MemoryBlock {
    * Begins to bring bytes into the processor's cache. The result means nothing, but must be kept.
    */
   public long touch(long offset, long bytes) {
-    return NativeAccess.touch(address + offset, bytes);
+    return NativeAccess.touch(address + offset, bytes) + touchChecksum(offset);
   }
 
   /** The same for one int. */
   public int touch(long offset) {
-    return NativeAccess.getInt(address + offset);
+    return NativeAccess.getInt(address + offset) + touchChecksum(offset);
+  }
+
+  private int touchChecksum(long offset) {
+    LineChecksums lines = checksums;
+    return lines == null || offset >= size() ? 0 : lines.touch(offset);
   }
 
   public boolean hasChecksums() {
@@ -209,7 +214,7 @@ public final class MemoryBlock {
 
   /** The size of the block that its checksums need. */
   public long checksumBytes() {
-    return Math.ceilDiv(size(), LINE_BYTES) * Long.BYTES;
+    return Math.ceilDiv(size(), 2 * LINE_BYTES) * Long.BYTES;
   }
 
   /**
@@ -221,7 +226,7 @@ public final class MemoryBlock {
   public void addChecksums(MemoryBlock sums, boolean allZero) {
     LineChecksums lines = new LineChecksums(address, sums);
     if (!allZero) {
-      lines.computeAll();
+      lines.computeAll(size());
     }
     checksums = lines;
   }
@@ -231,7 +236,7 @@ public final class MemoryBlock {
    */
   public void verify() {
     if (checksums != null) {
-      checksums.verifyAll();
+      checksums.verifyAll(size());
     }
   }
 
