@@ -12,8 +12,8 @@ import java.util.Random;
  *
  * <p>A line is a cache line, so a read misses no more of the block than it would unverified. Its
  * checksum is the sum of its words' multiply-shift hashes, and misses damage with a chance of about
- * 2^-31. A write adds its difference to the sum, and needs no verifying: if the
- * old word was damaged, the sum stays wrong by as much as it was.
+ * 2^-31. A write adds its difference to the sum, and needs no verifying: if the old word was
+ * damaged, the sum stays wrong by as much as it was.
  */
 final class LineChecksums {
   private static final int LINE_BITS = 3;
@@ -21,7 +21,7 @@ final class LineChecksums {
   static final int LINE_BYTES = LINE_WORDS * Long.BYTES;
 
   private static final long[] FACTORS =
-      new Random(1).longs(LINE_WORDS).map(factor -> factor | 1).toArray();
+      new Random(1).longs(2 * LINE_WORDS).map(factor -> factor | 1).toArray();
 
   private final long address;
   final MemoryBlock sums;
@@ -141,7 +141,8 @@ final class LineChecksums {
   private int sumWith(long index, long word) {
     int sum = term(word, (int) index);
     for (int other = 1; other < LINE_WORDS; other++) {
-      sum += term(NativeAccess.getLong(address + (index ^ other) * Long.BYTES), (int) index ^ other);
+      sum +=
+          term(NativeAccess.getLong(address + (index ^ other) * Long.BYTES), (int) index ^ other);
     }
     return sum;
   }
@@ -202,7 +203,9 @@ final class LineChecksums {
   }
 
   private static int term(long word, int index) {
-    return (int) ((word * FACTORS[index & (LINE_WORDS - 1)]) >>> Integer.SIZE);
+    int at = index & (LINE_WORDS - 1);
+    long low = (word & 0xFFFFFFFFL) * FACTORS[at];
+    return (int) ((low + (word >>> Integer.SIZE) * FACTORS[LINE_WORDS + at]) >>> Integer.SIZE);
   }
 
   private static int shiftOf(long offset) {

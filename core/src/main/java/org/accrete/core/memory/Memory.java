@@ -24,6 +24,19 @@ public interface Memory {
     return block;
   }
 
+  /**
+   * The same for state that may be far larger than the memory. It goes to a file sooner, which
+   * leaves room for queues and sorts.
+   */
+  default MemoryBlock allocateCold(long bytes) {
+    return allocate(bytes);
+  }
+
+  /** A view that allocates everything as {@linkplain #allocateCold cold}. */
+  default Memory cold() {
+    return new ColdMemory(this);
+  }
+
   /** Gives back a block that {@link #allocate(long)} returned. It must not be used afterwards. */
   void free(MemoryBlock block);
 

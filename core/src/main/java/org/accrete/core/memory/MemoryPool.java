@@ -13,9 +13,6 @@ public final class MemoryPool implements Memory {
   private static final int AMPLE_DIVISOR = 2;
   private static final int GUARANTEED_DIVISOR = 4;
 
-  /** Once memory spills, a buffer must be small enough to stay in the page cache. */
-  private static final int SPILLING_DIVISOR = 32;
-
   private final Memory memory;
   private final Reservation allocated;
   private final Reservation reserved;
@@ -35,9 +32,7 @@ public final class MemoryPool implements Memory {
         allocated,
         Reservation.root(
             held -> pager.capacityBytes() / AMPLE_DIVISOR - Math.max(held, allocated.bytes()),
-            () ->
-                pager.capacityBytes()
-                    / (pager.isUnderPressure() ? SPILLING_DIVISOR : GUARANTEED_DIVISOR)));
+            () -> pager.capacityBytes() / GUARANTEED_DIVISOR));
   }
 
   public MemoryPool ofAnalyst(String analyst) {
@@ -56,8 +51,16 @@ public final class MemoryPool implements Memory {
 
   @Override
   public MemoryBlock allocate(long bytes) {
-    MemoryBlock block = memory.allocate(bytes);
-    allocated.add(bytes);
+    return counted(memory.allocate(bytes));
+  }
+
+  @Override
+  public MemoryBlock allocateCold(long bytes) {
+    return counted(memory.allocateCold(bytes));
+  }
+
+  private MemoryBlock counted(MemoryBlock block) {
+    allocated.add(block.size());
     return block;
   }
 

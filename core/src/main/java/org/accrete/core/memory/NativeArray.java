@@ -78,6 +78,11 @@ public final class NativeArray implements AutoCloseable {
     return (long) Objects.checkFromIndexSize(index, count, longs) * Long.BYTES;
   }
 
+  /** Whether it may be on disk, so that every access costs a checksum. */
+  public boolean isSpilled() {
+    return block.hasChecksums();
+  }
+
   /** Adds one to an int, and returns what it was. */
   public int increment(int index) {
     int before = getInt(index);

@@ -7,7 +7,7 @@ import org.accrete.core.memory.RowList;
 import org.accrete.core.query.Cancellation;
 
 /** Applies a {@link RowMerge} to rows that are in order, and so have their likes beside them. */
-final class DistinctCursor implements RowCursor {
+public final class DistinctCursor implements RowCursor {
   private final RowCursor rows;
 
   /** Rows are alike if they agree in so many leading columns. */
@@ -21,23 +21,24 @@ final class DistinctCursor implements RowCursor {
   private final int[] kept;
   private boolean hasPrevious;
 
-  private DistinctCursor(RowCursor rows, RowMerge merge) {
+  private DistinctCursor(RowCursor rows, int width, RowMerge merge) {
     this.rows = rows;
-    compared = merge == RowMerge.SET ? rows.width() : rows.width() - 1;
+    compared = merge == RowMerge.SET ? width : width - 1;
     keepsLast = merge == RowMerge.MAX;
     previous = new long[rows.width()];
     differences = new long[Math.clamp(rows.remaining(), 1, RowList.BLOCK_ROWS)];
     kept = new int[differences.length];
   }
 
-  static RowCursor of(RowCursor rows, RunSchema schema, RowMerge merge) {
+  /** Any columns after those of the schema go with the row that is kept. */
+  public static RowCursor of(RowCursor rows, RunSchema schema, RowMerge merge) {
     if ((merge == RowMerge.MIN || merge == RowMerge.MAX)
         && (!schema.values().contains(schema.width() - 1)
             || schema.types().getLast() == Type.SYMBOL)) {
       throw new IllegalArgumentException(
           "only a numeric last column outside the key can be merged");
     }
-    return merge == RowMerge.ALL ? rows : new DistinctCursor(rows, merge);
+    return merge == RowMerge.ALL ? rows : new DistinctCursor(rows, schema.width(), merge);
   }
 
   @Override

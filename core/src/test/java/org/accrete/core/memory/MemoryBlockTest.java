@@ -12,11 +12,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 
 class MemoryBlockTest {
-  private static final int BYTES = 64 * MemoryBlock.LINE_BYTES;
+  private static final int BYTES = 16 << 10;
 
   private final Memory memory = new NativeMemory();
   private final Random random = new Random(1);
-  private final MemoryBlock sums = withChecksums(memory.allocate(BYTES / 32));
+  private final MemoryBlock sums = withChecksums(memory.allocate(BYTES / 16));
   private final MemoryBlock spilled = memory.allocate(BYTES);
 
   MemoryBlockTest() {
@@ -115,7 +115,7 @@ class MemoryBlockTest {
   @Test
   void aWriteThatTheDiskLostIsNoticedThoughItsChecksumWasLostToo() {
     MemorySegment oldBytes = MemorySegment.ofArray(spilled.read(0, BYTES));
-    MemorySegment oldSums = MemorySegment.ofArray(sums.read(0, BYTES / 32));
+    MemorySegment oldSums = MemorySegment.ofArray(sums.read(0, BYTES / 16));
     spilled.putLong(800, 1);
     spilled.unverified().copyFrom(oldBytes);
     sums.unverified().copyFrom(oldSums);

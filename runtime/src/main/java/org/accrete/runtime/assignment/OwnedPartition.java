@@ -137,7 +137,10 @@ public final class OwnedPartition implements AutoCloseable {
         .map(files ->
             new Partition(
                 number, assignment.fragmentedPlan, files, scratch, memory, assignment.symbols))
-        .map(partition -> new Empty(partition, writer));
+        .map(partition -> {
+          workingSet.setStoresFlush(partition::flushesAllFacts);
+          return new Empty(partition, writer);
+        });
   }
 
   private static PartitionWriter newWriter(

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class SenderCombiner implements AutoCloseable {
   private static final int WORDS_PER_ROW_AWAITED = 128;
   private static final int GROWTH_BITS = 2;
+  private static final int MEMORY_DIVISOR = 32;
   private static final int TRIAL_ROWS = 1 << 17;
   private static final int WORTHWHILE_ONE_IN = 8;
 
@@ -65,7 +66,9 @@ final class SenderCombiner implements AutoCloseable {
     keyWidth = channel.improves() ? width - 1 : width;
     key = KeyColumns.leading(channel.types(), keyWidth);
     slots = new NativeArray(memory);
-    mostSlotBits = ranking == null ? 0 : bitsFor(limits.combinerBytes() / Long.BYTES);
+    long mostBytes =
+        Math.min(limits.combinerBytes(), memory.pager().capacityBytes() / MEMORY_DIVISOR);
+    mostSlotBits = ranking == null ? 0 : bitsFor((int) mostBytes / Long.BYTES);
     hashes = new long[vectorRows];
     places = new int[vectorRows];
     held = new long[vectorRows];

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryBlock;
@@ -23,6 +24,7 @@ public final class WorkingSet implements Memory {
   private final List<MemorySegment> tables = new ArrayList<>();
   private final SequencedSet<MemoryBlock> inside = new LinkedHashSet<>();
   private final SequencedSet<MemoryBlock> outside = new LinkedHashSet<>();
+  private BooleanSupplier storesFlush = () -> false;
   private long bytes;
   private int tablesRead;
   private long position;
@@ -40,16 +42,34 @@ public final class WorkingSet implements Memory {
     return bytes;
   }
 
+  /** From now on, this says whether the stores keep themselves small by flushing runs. */
+  public void setStoresFlush(BooleanSupplier flush) {
+    storesFlush = flush;
+  }
+
+  /** The stores' bytes, if they flush and so need no turn in memory. */
+  public long flushableBytes() {
+    return storesFlush.getAsBoolean() ? storeBytes() : 0;
+  }
+
   /** Without the tables. */
   public synchronized long storeBytes() {
     return bytes - tables.stream().mapToLong(MemorySegment::byteSize).sum();
   }
 
   @Override
-  public synchronized MemoryBlock allocate(long size) {
-    MemoryBlock block = memory.allocate(size);
+  public MemoryBlock allocate(long size) {
+    return add(memory.allocate(size));
+  }
+
+  @Override
+  public MemoryBlock allocateCold(long size) {
+    return add(memory.allocateCold(size));
+  }
+
+  private synchronized MemoryBlock add(MemoryBlock block) {
     inside.add(block);
-    bytes += size;
+    bytes += block.size();
     return block;
   }
 

@@ -32,6 +32,17 @@ final class ExternalSort implements AutoCloseable {
 
   /** The rows in order, for as long as this is open. */
   RowCursor of(RowCursor rows, RowMerge merge) {
+    return of(List.of(rows), merge);
+  }
+
+  RowCursor of(List<RowCursor> sources, RowMerge merge) {
+    sources.forEach(rows -> add(rows, merge));
+    List<RowCursor> cursors = new ArrayList<>(List.of(sorter.sorted(RowMerge.ALL)));
+    runs.forEach(run -> cursors.add(run.open(context.symbols()).cursor(HashRange.ALL)));
+    return RunMerger.merge(cursors, schema, merge, context);
+  }
+
+  private void add(RowCursor rows, RowMerge merge) {
     int step = context.limits().batchRows();
     for (boolean more = true; more; ) {
       long before = sorter.size();
@@ -40,14 +51,15 @@ final class ExternalSort implements AutoCloseable {
       room.resize(sorter.bytes());
       // However small the share is, the runs must be few enough to merge at once.
       if (more && room.isOverShare() && sorter.size() > (long) step * runs.size()) {
-        runs.add(TableImage.ordered(sorter.sorted(merge), schema, context));
+        runs.add(
+            TableImage.ordered(
+                sorter.sorted(merge),
+                schema,
+                new RunContext(context.memory().cold(), context.symbols(), context.limits())));
         sorter.close();
         sorter = new RunSorter(schema, context);
       }
     }
-    List<RowCursor> cursors = new ArrayList<>(List.of(sorter.sorted(RowMerge.ALL)));
-    runs.forEach(run -> cursors.add(run.open(context.symbols()).cursor(HashRange.ALL)));
-    return RunMerger.merge(cursors, schema, merge, context);
   }
 
   @Override

@@ -1,9 +1,11 @@
 package org.accrete.runtime.output;
 
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Seal;
@@ -13,14 +15,17 @@ import org.accrete.core.table.HashRange;
 import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RowMerge;
 import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunList;
 import org.accrete.core.table.RunMerger;
 import org.accrete.core.table.RunSchema;
 import org.accrete.core.table.RunWriter;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.table.WrittenRun;
+import org.accrete.runtime.state.FactSchema;
 import org.accrete.runtime.state.IndexedFactList;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.accrete.runtime.state.StoreState;
+import org.accrete.runtime.state.StoredRun;
 
 /** Turns one partition's facts into a table file. It keeps no state, so any thread may use it. */
 public record PartBuilder(RunContext context) {
@@ -31,10 +36,9 @@ public record PartBuilder(RunContext context) {
   WrittenRun seal(Store store, RowList facts, int partition, Consumer<MemorySegment> output) {
     Seal seal = store.seal().orElseThrow();
     boolean distinct = store.merge() != Store.Merge.COLLECT;
-    if (distinct
-        && seal.key().isEmpty()
-        && seal.onlyMerges()
-        && seal.role() instanceof Seal.Visible) {
+
+    if (distinct && mayBeUnordered(seal)) {
+
       return write(RowCursor.of(facts), RunWriter.unordered(store.readTypes(), context, output));
     }
     RunSchema schema = new RunSchema(store.readTypes(), seal.key());
@@ -43,6 +47,44 @@ public record PartBuilder(RunContext context) {
           distinct ? inOrder(facts, schema, sort) : sort.of(RowCursor.of(facts), RowMerge.SET);
       return sealOrdered(store, ordered, partition, output);
     }
+  }
+
+  private static boolean mayBeUnordered(Seal seal) {
+    return seal.key().isEmpty() && seal.onlyMerges() && seal.role() instanceof Seal.Visible;
+  }
+
+  /** Merges a memtable and its runs as a stream. */
+  WrittenRun sealSpilled(
+      Store store,
+      FactSchema schema,
+      RowList memtable,
+      List<StoredRun> runs,
+      int partition,
+      Consumer<MemorySegment> output) {
+    Seal seal = store.seal().orElseThrow();
+    RunSchema sealed = new RunSchema(store.readTypes(), seal.key());
+    try (ExternalSort sort = new ExternalSort(schema.unstamped(), context);
+        ExternalSort reorder = new ExternalSort(sealed, context)) {
+      RowCursor rows = merge(schema, sort.of(RowCursor.of(memtable), RowMerge.ALL), runs);
+      if (mayBeUnordered(seal)) {
+        return write(rows, RunWriter.unordered(store.readTypes(), context, output));
+      }
+      return sealOrdered(
+          store,
+          sealed.equals(schema.unstamped()) ? rows : reorder.of(rows, RowMerge.ALL),
+          partition,
+          output);
+    }
+  }
+
+  /** The best fact for each key. All the rows must be in the schema's order. */
+  private RowCursor merge(FactSchema schema, RowCursor facts, List<StoredRun> runs) {
+    List<Integer> columns = IntStream.range(0, facts.width()).boxed().toList();
+    List<RowCursor> cursors = new ArrayList<>(List.of(facts));
+    for (StoredRun run : runs) {
+      cursors.add(RunList.of(List.of(run.open(context.symbols()))).cursor(columns, HashRange.ALL));
+    }
+    return RunMerger.merge(cursors, schema.unstamped(), schema.merge(), context);
   }
 
   /** Facts that lie beside an index are in its order, so only the others need be sorted. */
@@ -101,22 +143,28 @@ public record PartBuilder(RunContext context) {
 
   /** Merges the facts with the previous snapshot's, so the result is at least as good as either. */
   WrittenRun snapshot(
-      Store store, RowCursor facts, List<TableFile> previous, Consumer<MemorySegment> output) {
+      Store store,
+      RowCursor facts,
+      List<StoredRun> runs,
+      List<TableFile> previous,
+      Consumer<MemorySegment> output) {
     Store.Merge merge = store.merge().ofFacts();
+    List<RowCursor> unsorted = new ArrayList<>(List.of(facts));
+    previous.forEach(file -> unsorted.add(file.cursor(HashRange.ALL)));
+    Optional<FactSchema> schema = FactSchema.of(merge, store.readTypes());
+    if (schema.isPresent()) {
+      try (ExternalSort sort = new ExternalSort(schema.get().unstamped(), context)) {
+        RowCursor rows = merge(schema.get(), sort.of(unsorted, schema.get().merge()), runs);
+        return write(rows, RunWriter.unordered(store.readTypes(), context, output));
+      }
+    }
+    // Runs do not order symbols alphabetically, so only a store can choose among them.
     ScratchBuffers scratch =
         new ScratchBuffers(context.memory(), context.symbols(), RowList.BLOCK_ROWS);
     try (StoreState merged = StoreState.of(merge, store.readTypes(), false, scratch)) {
-      facts.drainTo(merged::merge);
-      for (TableFile file : previous) {
-        file.cursor(HashRange.ALL).drainTo(merged::merge);
-      }
-      try (ExternalSort sort =
-          new ExternalSort(new RunSchema(store.readTypes(), List.of()), context)) {
-        RowCursor rows = RowCursor.of(merged.facts());
-        return write(
-            merge == Store.Merge.COLLECT ? sort.of(rows, RowMerge.SET) : rows,
-            RunWriter.unordered(store.readTypes(), context, output));
-      }
+      unsorted.forEach(rows -> rows.drainTo(merged::merge));
+      return write(
+          RowCursor.of(merged.facts()), RunWriter.unordered(store.readTypes(), context, output));
     }
   }
 

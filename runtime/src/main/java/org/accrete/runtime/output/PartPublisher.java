@@ -54,6 +54,14 @@ public final class PartPublisher implements AutoCloseable {
     this.lostParts = lostParts;
   }
 
+  void discard(Part run) {
+    parts.discard(run);
+  }
+
+  Executor compute() {
+    return compute;
+  }
+
   /** The file is built from so many rows, and sorting them may take so many bytes. */
   CompletableFuture<WrittenTable> publish(
       long table, int partition, int rows, long bytes, Contents contents) {

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Store;
@@ -21,6 +23,7 @@ import org.accrete.runtime.port.StageDecisions.WrittenTable;
 import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.state.Arrangement;
 import org.accrete.runtime.state.RunFlusher;
+import org.accrete.runtime.state.SpillingStore;
 import org.accrete.runtime.state.StoredRun;
 
 /**
@@ -61,8 +64,13 @@ public final class PartitionWriter implements RunFlusher {
   }
 
   @Override
-  public RunSorter newBuffer(Store store) {
-    return new RunSorter(schemaOf(store), context);
+  public RunContext context() {
+    return context;
+  }
+
+  @Override
+  public Executor compute() {
+    return publisher.compute();
   }
 
   @Override
@@ -71,26 +79,21 @@ public final class PartitionWriter implements RunFlusher {
   }
 
   @Override
-  public CompletableFuture<StoredRun> flush(Store store, RunSorter buffer, int runNumber) {
+  public CompletableFuture<StoredRun> write(
+      Store store, int runNumber, RunSchema schema, Supplier<RowCursor> rows) {
     // A rebuild's table is committed, and takes no new parts. So runs go under the stage's own ids.
-    return publisher
-        .keepRun(
-            order.id() + order.plan().stores().indexOf(store),
-            partition,
-            runNumber,
-            output -> {
-              try (buffer) {
-                return PartBuilder.write(
-                    buffer.sorted(RowMerge.SET),
-                    new RunWriter(schemaOf(store), context, output).withoutStatistics());
-              }
-            })
-        .whenComplete((_, _) -> buffer.close());
+    return publisher.keepRun(
+        order.id() + order.plan().stores().indexOf(store),
+        partition,
+        runNumber,
+        output ->
+            PartBuilder.write(
+                rows.get(), new RunWriter(schema, context, output).withoutStatistics()));
   }
 
   @Override
-  public void release(RunSorter buffer) {
-    buffer.close();
+  public void discard(StoredRun run) {
+    publisher.discard(run.part());
   }
 
   /** The facts must not change until the result is complete. */
@@ -99,6 +102,21 @@ public final class PartitionWriter implements RunFlusher {
       return PartPublisher.NOTHING;
     } else if (facts instanceof Arrangement arrangement && !arrangement.isSmall()) {
       return sealRuns(store, arrangement);
+    } else if (facts instanceof SpillingStore spilled) {
+      RowList memtable = spilled.memtableFacts();
+      return spilled
+          .holdUntil(
+              spilled
+                  .runs()
+                  .thenCompose(files ->
+                      publisher.beginUpload(
+                          tableOf(store),
+                          partition,
+                          List.of(),
+                          output ->
+                              builder.sealSpilled(
+                                  store, spilled.schema(), memtable, files, partition, output))))
+          .thenCompose(PartPublisher.Upload::table);
     }
     return publisher.publish(
         tableOf(store),
@@ -123,17 +141,35 @@ public final class PartitionWriter implements RunFlusher {
                   bytes,
                   output ->
                       builder.snapshot(
-                          store, merge(store, runs, Optional.empty()), previous, output)));
+                          store,
+                          merge(store, runs, Optional.empty()),
+                          List.of(),
+                          previous,
+                          output)));
+    } else if (facts instanceof SpillingStore spilled) {
+      return snapshot(
+          store, spilled.memtableFacts(), spilled.runs(), Integer.MAX_VALUE, previous, table);
     }
     int rows = facts.size() + previous.stream().mapToInt(TableFile::rows).sum();
-    Rows copy = facts.copy(builder.context().memory());
-    return publisher
-        .publish(
-            table,
-            partition,
-            rows,
-            2 * copy.bytes(),
-            output -> builder.snapshot(store, RowCursor.of(copy), previous, output))
+    return snapshot(
+        store, facts, CompletableFuture.completedFuture(List.of()), rows, previous, table);
+  }
+
+  private CompletableFuture<WrittenTable> snapshot(
+      Store store,
+      RowList facts,
+      CompletableFuture<List<StoredRun>> runs,
+      int rows,
+      List<TableFile> previous,
+      long table) {
+    Rows copy = facts.copy(builder.context().memory().cold());
+    return runs.thenCompose(files ->
+            publisher.publish(
+                table,
+                partition,
+                rows,
+                2 * copy.bytes(),
+                output -> builder.snapshot(store, RowCursor.of(copy), files, previous, output)))
         .whenComplete((_, _) -> copy.close());
   }
 

@@ -1,6 +1,7 @@
 package org.accrete.runtime.partition;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +39,7 @@ import org.accrete.runtime.state.PendingFacts;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.accrete.runtime.state.SequentialPending;
 import org.accrete.runtime.state.SlicePositions;
+import org.accrete.runtime.state.SpillingStore;
 import org.accrete.runtime.state.StoreIndex;
 import org.accrete.runtime.state.StoreState;
 
@@ -56,6 +58,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private final List<StoreState> stores = new ArrayList<>();
 
   private final List<Arrangement> arrangements = new ArrayList<>();
+  private final List<SpillingStore> spillingStores = new ArrayList<>();
   private final PartitionBacklogs backlogs;
   private final List<List<StoreIndex>> indexes = new ArrayList<>();
   private final List<Optional<HeavyHitterSketch>> sketches = new ArrayList<>();
@@ -100,6 +103,8 @@ public final class Partition implements PartitionContext, AutoCloseable {
       stores.add(state);
       if (state instanceof Arrangement arrangement) {
         arrangements.add(arrangement);
+      } else if (state instanceof SpillingStore spilling) {
+        spillingStores.add(spilling);
       }
       indexes.add(
           store.lookups().stream()
@@ -172,9 +177,21 @@ public final class Partition implements PartitionContext, AutoCloseable {
     return hasRoom;
   }
 
+  public List<SpillingStore> spillingStores() {
+    return spillingStores;
+  }
+
+  /** Whether all its stores stay small, however many facts they have. */
+  public boolean flushesAllFacts() {
+    return arrangements.size()
+            + spillingStores.stream().filter(SpillingStore::flushesAllFacts).count()
+        == stores.size();
+  }
+
   /** What its stores have written as runs. */
   public long runBytes() {
-    return arrangements.stream().mapToLong(Arrangement::bytesOnDisk).sum();
+    return arrangements.stream().mapToLong(Arrangement::bytesOnDisk).sum()
+        + spillingStores.stream().mapToLong(SpillingStore::bytesOnDisk).sum();
   }
 
   public PartitionBacklogs backlogs() {
@@ -191,6 +208,9 @@ public final class Partition implements PartitionContext, AutoCloseable {
     long pending = 0;
     for (PendingFacts source : firingSources) {
       pending += source.count();
+    }
+    for (SpillingStore store : spillingStores) {
+      pending += store.unscanned();
     }
     return pending;
   }
@@ -274,6 +294,9 @@ public final class Partition implements PartitionContext, AutoCloseable {
       throw new IllegalStateException("a partition cannot go from " + state + " to " + next);
     }
     state = next;
+    if (next == PartitionState.AT_FIXPOINT) {
+      stores.forEach(StoreState::freeze);
+    }
     if (next == PartitionState.AT_FIXPOINT && uniqueFixpoint) {
       drained(Generation.EVERYTHING);
     }
@@ -332,6 +355,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
     covers = covers(rewinds);
     attempt = rewinds.size() - 1;
     return firingMarks.rewind(point)
+        + spillingStores.stream().mapToLong(store -> store.rewindRuns(point)).sum()
         + firingSources.stream().mapToLong(source -> source.rewind(point, ahead)).sum();
   }
 
@@ -391,6 +415,11 @@ public final class Partition implements PartitionContext, AutoCloseable {
     checkpointedEverywhere = metadata.checkpointedEverywhere();
     discardedUpTo = metadata.discardedUpTo();
     errors.addAll(metadata.errors());
+    for (SpillingStore store : spillingStores) {
+      PendingFacts before = store.pending();
+      store.completeRestoredCheckpoint();
+      Collections.replaceAll(firingSources, before, store.pending());
+    }
     List<SequentialPending> cursors = cursors();
     for (int i = 0; i < cursors.size(); i++) {
       cursors.get(i).restore(metadata.marks().get(i));

@@ -112,6 +112,8 @@ public record WaveReport(
    * @param holdsBatches some worker has batches that it cannot deal with yet
    * @param copyingPercent the time that busy workers are losing to checkpoints for new backups,
    *     summed
+   * @param hasSpilled some store has flushed facts. After a loss they would fire again for all
+   *     partitions
    */
   public record Workload(
       long effort,
@@ -125,7 +127,8 @@ public record WaveReport(
       FrontierStats frontier,
       boolean holdsBatches,
       int busyWorkers,
-      int copyingPercent) {
+      int copyingPercent,
+      boolean hasSpilled) {
     Workload plus(Workload other) {
       return new Workload(
           effort + other.effort,
@@ -139,7 +142,8 @@ public record WaveReport(
           frontier.plus(other.frontier),
           holdsBatches || other.holdsBatches,
           busyWorkers + other.busyWorkers,
-          copyingPercent + other.copyingPercent);
+          copyingPercent + other.copyingPercent,
+          hasSpilled || other.hasSpilled);
     }
   }
 
@@ -241,7 +245,8 @@ public record WaveReport(
             FrontierStats.NONE,
             false,
             0,
-            0);
+            0,
+            false);
     return new WaveReport(counts, WorkerActivity.NONE, nothing, Map.of(), output, failure, refusal);
   }
 

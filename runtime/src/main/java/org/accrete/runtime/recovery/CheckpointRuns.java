@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.accrete.core.env.FutureLists;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DurablePart;
+import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
 import org.accrete.runtime.state.StoredRun;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,18 @@ final class CheckpointRuns {
     return copies != null && !copies.isDone();
   }
 
+  /**
+   * Whether a backup has refused a run. It throws if a run is damaged here, since none ever would
+   * take it.
+   */
   boolean hasFailed() {
-    return copies != null && copies.isCompletedExceptionally();
+    boolean failed = copies != null && copies.isCompletedExceptionally();
+    if (copies != null
+        && copies.state() == Future.State.FAILED
+        && copies.exceptionNow() instanceof CorruptBlock damage) {
+      throw damage;
+    }
+    return failed;
   }
 
   /** Lists the runs if all these backups have them, and otherwise has them copied. */

@@ -233,6 +233,11 @@ public final class CheckpointSender {
     return replacesBackup;
   }
 
+  /** Whether a checkpoint has begun that has yet to read some of the stores. */
+  public boolean isWritingSections() {
+    return checkpoint != null && checkpoint.isWritingSections();
+  }
+
   public boolean isWritingFullCheckpoint() {
     return state == State.WRITING_ALL;
   }

@@ -38,6 +38,10 @@ final class IncrementalCheckpoint {
     metadata = partition.metadata();
   }
 
+  boolean isWritingSections() {
+    return state < states.size();
+  }
+
   CheckpointRuns runs() {
     return runs;
   }

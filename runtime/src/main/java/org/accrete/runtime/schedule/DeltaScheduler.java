@@ -129,6 +129,7 @@ public final class DeltaScheduler {
   private final List<long[]> vectors = new ArrayList<>();
 
   private int turn;
+  private boolean storesGoFirst;
   private @Nullable Firing firing;
   private long fired;
 
@@ -234,6 +235,11 @@ public final class DeltaScheduler {
     windowedQueues.forEach(FiringQueue::orderByAge);
   }
 
+  /** From now on input waits for the stores, which keeps their pending facts few. */
+  public void fireStoresFirst() {
+    storesGoFirst = true;
+  }
+
   /** Facts fired in this epoch, and marks left. */
   public long fired() {
     return fired;
@@ -261,6 +267,12 @@ public final class DeltaScheduler {
         return true;
       }
     }
+    return storesGoFirst
+        ? beginStore(among) || beginInput(among)
+        : beginInput(among) || beginStore(among);
+  }
+
+  private boolean beginInput(List<Partition> among) {
     for (int tried = 0; tried < inputs.size(); tried++) {
       if (begin(inputs.getFirst(), among)) {
         return true;
@@ -272,6 +284,10 @@ public final class DeltaScheduler {
         idle.chains.clear();
       }
     }
+    return false;
+  }
+
+  private boolean beginStore(List<Partition> among) {
     for (int tried = 0; tried < stores.size(); tried++) {
       turn = (turn + 1) % stores.size();
       if (begin(stores.get(turn), among)) {

@@ -40,7 +40,8 @@ public final class OutOfCoreRecovery {
   /** The same for any partitions' working sets. */
   public static boolean isShort(Pager pager, List<WorkingSet> sets) {
     return pager.isUnderPressure()
-        && sets.stream().mapToLong(WorkingSet::bytes).sum() > pager.capacityBytes() / SMALL_STAGES
+        && sets.stream().mapToLong(set -> set.bytes() - set.flushableBytes()).sum()
+            > pager.capacityBytes() / SMALL_STAGES
         && (pager.isThrashing() || hasMuchToWrite(pager, sets));
   }
 
@@ -49,7 +50,7 @@ public final class OutOfCoreRecovery {
    * spills that it sees are those of the stage before, which are being freed.
    */
   private static boolean hasMuchToWrite(Pager pager, List<WorkingSet> sets) {
-    return sets.stream().mapToLong(WorkingSet::storeBytes).sum()
+    return sets.stream().mapToLong(set -> set.storeBytes() - set.flushableBytes()).sum()
         > pager.capacityBytes() / SMALL_STORES;
   }
 

@@ -11,6 +11,8 @@ import org.accrete.core.env.FutureLists;
 import org.accrete.core.memory.Reservation;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Store;
+import org.accrete.core.table.RowMerge;
+import org.accrete.core.table.RunSchema;
 import org.accrete.core.table.RunSorter;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +91,7 @@ public final class Arrangement implements StoreState, RowList {
   public boolean makeRoom() {
     adoptReplacement();
     for (; writtenRuns < runs.size() && runs.get(writtenRuns).isDone(); writtenRuns++) {
-      writtenBytes += resultOf(runs.get(writtenRuns)).part().bytes();
+      writtenBytes += FutureLists.resultOf(runs.get(writtenRuns)).part().bytes();
     }
     room.resize(buffer == null ? 0 : buffer.heldBytes());
     if (buffer == null || (buffer.bytes() < flusher.mostBufferBytes() && !room.isFarOverShare())) {
@@ -157,13 +159,21 @@ public final class Arrangement implements StoreState, RowList {
 
   private void flush() {
     if (buffer != null || recent.facts().size() > 0) {
-      runs.add(flusher.flush(store, takeBuffer(), runs.size()));
+      RunSorter rows = takeBuffer();
+      runs.add(
+          flusher
+              .write(store, runs.size(), schema(), () -> rows.sorted(RowMerge.SET))
+              .whenComplete((_, _) -> rows.close()));
     }
+  }
+
+  private RunSchema schema() {
+    return new RunSchema(store.types(), store.seal().orElseThrow().key());
   }
 
   private RunSorter openBuffer() {
     if (buffer == null) {
-      buffer = flusher.newBuffer(store);
+      buffer = new RunSorter(schema(), flusher.context());
       recent.facts().forEachBlock(0, buffer);
     }
     return buffer;
@@ -181,13 +191,6 @@ public final class Arrangement implements StoreState, RowList {
   private void forgetRecent() {
     recent.close();
     recent = new RowStore(store.types(), Store.Merge.COLLECT, scratch);
-  }
-
-  private static StoredRun resultOf(CompletableFuture<StoredRun> run) {
-    if (run.state() == Future.State.FAILED && run.exceptionNow() instanceof Error error) {
-      throw error;
-    }
-    return run.join();
   }
 
   @Override
@@ -273,7 +276,7 @@ public final class Arrangement implements StoreState, RowList {
   @Override
   public void close() {
     recent.close();
-    Optional.ofNullable(buffer).ifPresent(flusher::release);
+    Optional.ofNullable(buffer).ifPresent(RunSorter::close);
     room.close();
     buffer = null;
   }

@@ -256,7 +256,7 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
       memory.pager().pageOut(last.block);
     }
     int chunkBytes = Math.max(CHUNK_BYTES_PER_VECTOR_ROW * scratch.vectorRows, batchBytes);
-    Chunk fresh = new Chunk(memory.allocate(chunkBytes), size);
+    Chunk fresh = new Chunk(memory.allocateCold(chunkBytes), size);
     chunks.put(size, fresh);
     bytes += chunkBytes;
     return fresh;

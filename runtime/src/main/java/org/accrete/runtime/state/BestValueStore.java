@@ -7,11 +7,12 @@ import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.Type;
+import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Store;
 import org.jspecify.annotations.Nullable;
 
 /** One fact for each key, whose last column only improves. */
-final class BestValueStore extends KeyedStore {
+final class BestValueStore extends KeyedStore implements Memtable {
   private final int valueColumn;
   private final Store.Merge merge;
   private final ValueRanking ranking;
@@ -119,6 +120,21 @@ final class BestValueStore extends KeyedStore {
       }
       values[i] = rise;
     }
+  }
+
+  @Override
+  public long unfired() {
+    return firingQueue.unfired();
+  }
+
+  @Override
+  public long unevictable() {
+    return firingQueue.unevictable();
+  }
+
+  @Override
+  public HashedRows evict(RowList.Sink fired) {
+    return firingQueue.evict(fired);
   }
 
   private boolean isBetter(long value, long present) {

@@ -1,40 +1,39 @@
 package org.accrete.runtime.state;
 
+import java.util.Optional;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A value and a stamp for some of an index's keys, which are given by their numbers.
  *
- * <p>Each fact has a <em>slot</em> of eight bytes, so that one cache miss serves both. A value that
- * needs more than 32 bits has the rest in a second array, which exists only once some value does.
+ * <p>Each fact has a <em>slot</em> in {@link SlotArrays}. Dense ones that have spilled get a {@link
+ * SlotCache}.
  *
  * <p>The slots are <em>dense</em> once a few keys in a hundred have facts: a key's number is then
  * its slot. Until then they are a hash table of those numbers, so that a query which reaches few
- * keys pays nothing for the size of the index. Unless memory is ample, they stay so for as long as
- * that is smaller.
+ * keys pays nothing for the size of the index.
  */
 final class FactSlots implements AutoCloseable {
   private static final int KEYS_PER_HASHED_SLOT = 16;
 
   private final Memory memory;
+  private final Memory cacheMemory;
   private final int keys;
   private final int capacity;
   private final boolean dense;
-  private final NativeArray slots;
+  private final SlotArrays slots;
+  private @Nullable SlotCache cache;
+  private boolean shared;
 
   /** For each hashed slot, its key plus one. */
   private final NativeArray owners;
 
-  /** The bits in which each value differs from its low half with the sign extended. */
-  private final NativeArray highHalves;
-
-  /** The order in which facts were first asked for their {@link #age}, counted from 1. */
-  private final NativeArray ages;
-
+  /** Ages are the order in which facts were first asked for theirs, counted from 1. */
   private int lastAge;
-  private boolean wide;
+
   private int size;
 
   /** Holds the result of reads that only warm the cache, so that they are not elided. */
@@ -42,19 +41,18 @@ final class FactSlots implements AutoCloseable {
   private int touched;
 
   /** It has no slots until it is {@link #grown}. */
-  FactSlots(Memory memory, int keys) {
-    this(memory, keys, 0);
+  FactSlots(Memory memory, Memory cacheMemory, int keys) {
+    this(memory, cacheMemory, keys, 0);
   }
 
-  private FactSlots(Memory memory, int keys, int capacity) {
+  private FactSlots(Memory memory, Memory cacheMemory, int keys, int capacity) {
+    this.cacheMemory = cacheMemory;
     this.memory = memory;
     this.keys = keys;
     this.capacity = capacity;
     dense = capacity == keys;
-    slots = new NativeArray(memory);
+    slots = new SlotArrays(memory, capacity);
     owners = new NativeArray(memory);
-    highHalves = new NativeArray(memory);
-    ages = new NativeArray(memory);
   }
 
   int size() {
@@ -76,23 +74,20 @@ final class FactSlots implements AutoCloseable {
   /** A copy with room for so many more facts. The facts are in other slots there. */
   FactSlots grown(int more) {
     long hashed = Long.highestOneBit(2L * (size + more) - 1) * 2;
-    int keysPerSlot = memory.pager().isAmple() ? KEYS_PER_HASHED_SLOT : 2;
-    FactSlots copy = new FactSlots(memory, keys, hashed > keys / keysPerSlot ? keys : (int) hashed);
+    FactSlots copy =
+        new FactSlots(
+            memory, cacheMemory, keys, hashed > keys / KEYS_PER_HASHED_SLOT ? keys : (int) hashed);
     try {
-      copy.slots.reserve(copy.capacity);
+
       copy.owners.reserveInts(copy.dense ? 0 : copy.capacity);
-      copy.ages.reserveInts(lastAge > 0 ? copy.capacity : 0);
+
       copy.lastAge = lastAge;
       for (int slot = 0; slot < capacity; slot++) {
         if (isUsed(slot)) {
           int key = keyOf(slot);
           copy.add(key);
           int moved = copy.slotOf(key);
-          copy.setValue(moved, value(slot));
-          copy.setStamp(moved, stamp(slot));
-          if (lastAge > 0) {
-            copy.ages.setInt(moved, ages.getInt(slot));
-          }
+          slots.copy(slot, copy.slots, moved);
         }
       }
     } catch (RuntimeException e) {
@@ -127,21 +122,29 @@ final class FactSlots implements AutoCloseable {
 
   /** Overlaps the cache misses of these keys' slots. */
   void prefetch(int[] wanted, int count) {
-    int sum = 0;
-    for (int i = 0; dense && capacity > 0 && i < count; i++) {
-      sum += slots.touch(wanted[i]);
+    if (cache == null && dense && !shared && slots.isSpilled()) {
+      cache = new SlotCache(slots, capacity, cacheMemory);
     }
-    for (int i = 0; dense && wide && i < count; i++) {
-      sum += highHalves.touchInt(wanted[i]);
+    if (cache != null) {
+      cache.load(wanted, count);
+      return;
     }
-    for (int i = 0; dense && lastAge > 0 && i < count; i++) {
-      sum += ages.touchInt(wanted[i]);
-    }
+    int sum = dense && capacity > 0 ? slots.touch(wanted, count) : 0;
     for (int i = 0; !dense && i < count; i++) {
       int slot = home(wanted[i]);
       sum += slots.touch(slot) + owners.touchInt(slot);
     }
     touched = sum;
+  }
+
+  /** From now on other threads may read the slots, so they must not move. */
+  void share() {
+    shared = true;
+    if (cache != null) {
+      cache.writeBackAll();
+      cache.close();
+      cache = null;
+    }
   }
 
   boolean isUsed(int slot) {
@@ -188,46 +191,49 @@ final class FactSlots implements AutoCloseable {
   }
 
   long value(int slot) {
-    long low = slots.getInt(2 * slot);
-    return wide ? low ^ (long) highHalves.getInt(slot) << Integer.SIZE : low;
+    return cache == null ? slots.value(slot) : cache.value(slot);
   }
 
   void setValue(int slot, long value) {
-    if (!wide && value != (int) value) {
-      highHalves.reserveInts(capacity);
-      wide = true;
-    }
-    slots.setInt(2 * slot, (int) value);
-    if (wide) {
-      highHalves.setInt(slot, (int) ((value ^ (int) value) >>> Integer.SIZE));
+    if (cache == null) {
+      slots.setValue(slot, value);
+    } else {
+      cache.setValue(slot, value);
     }
   }
 
   int stamp(int slot) {
-    return slots.getInt(2 * slot + 1);
+    return cache == null ? slots.stamp(slot) : cache.stamp(slot);
   }
 
   /** No stamp is 0, which marks a free slot. */
   void setStamp(int slot, int stamp) {
-    slots.setInt(2 * slot + 1, stamp);
+    if (cache == null) {
+      slots.setStamp(slot, stamp);
+    } else {
+      cache.setStamp(slot, stamp);
+    }
   }
 
   /** A number that is lower for the facts that were asked for theirs earlier, and never changes. */
   int age(int slot) {
-    ages.reserveInts(capacity);
-    if (ages.getInt(slot) == 0) {
-      ages.setInt(slot, ++lastAge);
+    int age = cache == null ? slots.age(slot) : cache.age(slot);
+    if (age != 0) {
+      return age;
+    } else if (cache == null) {
+      slots.setAge(slot, ++lastAge);
+    } else {
+      cache.setAge(slot, ++lastAge);
     }
-    return ages.getInt(slot);
+    return lastAge;
   }
 
   /** Appends the keys of the used slots in a range to {@code out}, and returns where they end. */
   int list(int fromSlot, int toSlot, int[] out, int start) {
-    int end = start;
-    for (int slot = fromSlot; slot < toSlot; slot++) {
-      out[end] = slot;
-      end += (int) (-(slots.get(slot) >>> Integer.SIZE) >>> 63);
+    if (cache != null) {
+      cache.writeBack(fromSlot, toSlot);
     }
+    int end = slots.listUsed(fromSlot, toSlot, out, start);
     for (int i = start; !dense && i < end; i++) {
       out[i] = keyOf(out[i]);
     }
@@ -238,7 +244,6 @@ final class FactSlots implements AutoCloseable {
   public void close() {
     slots.close();
     owners.close();
-    highHalves.close();
-    ages.close();
+    Optional.ofNullable(cache).ifPresent(SlotCache::close);
   }
 }

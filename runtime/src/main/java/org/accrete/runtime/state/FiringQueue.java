@@ -1,6 +1,8 @@
 package org.accrete.runtime.state;
 
+import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
+import org.accrete.core.memory.RowList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -259,7 +261,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   /** Only between firings, when a fact that is marked as firing can only have been deferred. */
   public void resume(int fact) {
     synchronized (facts) {
-      if (isFiring(facts.stamp(fact))) {
+      if (facts.exists(fact) && isFiring(facts.stamp(fact))) {
         improved(fact);
       }
     }
@@ -333,6 +335,72 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
       facts.changed(fact);
     }
     return mark != stamp;
+  }
+
+  /** The facts that are pending, being fired or deferred. */
+  long unfired() {
+    return count() + firing;
+  }
+
+  boolean isByAge() {
+    return byAge;
+  }
+
+  /** Ages cannot be kept in a run, so facts that fire by age stay while they are pending. */
+  long unevictable() {
+    boolean keepsAll = byAge || 2 * unfired() <= facts.places();
+    return keepsAll ? unfired() : toSweep + firing + Math.min(pending, facts.places() / 8);
+  }
+
+  /** Whether a fact of this rank would fire before all that are pending. */
+  boolean wouldFireFirst(long rank) {
+    return !byAge && (count() == 0 || rank < priority());
+  }
+
+  /**
+   * As {@link Memtable#evict}, for facts that lie beside no index. The others get new numbers, so
+   * those that were deferred become pending. A firing that is under way goes on.
+   */
+  HashedRows evict(RowList.Sink fired) {
+    long leaving = unfired() - unevictable();
+    if (leaving > 0) {
+      deferAllButWorst(leaving);
+      pending = 0;
+    }
+    int ifPending = leaving > 0 ? Memtable.UNFIRED : -1;
+    HashedRows old =
+        facts.evict(
+            stamp ->
+                stamp == PENDING
+                    ? ifPending
+                    : (stamp & ~FOR_RESTORED) < FIRING ? stamp & ~FOR_RESTORED : -1,
+            fired,
+            taken,
+            takenCount);
+    int[] underWay = Arrays.stream(taken, 0, takenCount).sorted().toArray();
+    queue.close();
+    sweptPlaces = 0;
+    latest = 0;
+    for (int fact = 0; fact < facts.places(); fact++) {
+      if (facts.stamp(fact) == PENDING) {
+        queue.add(byAge ? facts.age(fact) : rank(fact), fact);
+      } else if (Arrays.binarySearch(underWay, fact) < 0) {
+        resume(fact);
+      }
+    }
+    return old;
+  }
+
+  private void deferAllButWorst(long worst) {
+    while (pending > worst) {
+      int entries =
+          queue.take(
+              (int) Math.min(scratch.vectorRows, pending - worst), Long.MAX_VALUE, scratch.values);
+      Arrays.setAll(scratch.rows, i -> (int) scratch.values[i]);
+      int deferred = facts.restamp(scratch.rows, entries, PENDING, FIRING);
+      pending -= deferred;
+      firing += deferred;
+    }
   }
 
   private static boolean isFiring(int stamp) {

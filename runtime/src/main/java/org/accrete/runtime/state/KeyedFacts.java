@@ -3,6 +3,7 @@ package org.accrete.runtime.state;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.RowList;
@@ -10,7 +11,7 @@ import org.accrete.core.memory.Rows;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Facts of a key, a stamp and perhaps a value, each with a number that never changes.
+ * Facts of a key, a stamp and perhaps a value, each with a number that only an eviction changes.
  *
  * <p>If an index has the same key, then that index is the hash table and holds the keys. A fact's
  * number is its key's group in the index, and the rest of it is in {@link FactSlots}. Keys that the
@@ -31,10 +32,10 @@ final class KeyedFacts implements AutoCloseable {
 
   private boolean tracksChanges;
 
-  private final Rows rows;
-  private final RowHashIndex hashIndex;
+  private Rows rows;
+  private RowHashIndex hashIndex;
   private final boolean stamped;
-  private final NativeArray rowStamps;
+  private NativeArray rowStamps;
   private final DirtyBitmap dirtyRows;
 
   private int[] subset = {};
@@ -50,11 +51,11 @@ final class KeyedFacts implements AutoCloseable {
     indexKeys =
         index.filter(keys -> keys.count() > 0 && keys.count() <= Rows.MAX_ROWS).orElse(null);
     indexed = indexKeys == null ? 0 : indexKeys.count();
-    slots = new FactSlots(scratch.memory, indexed);
+    slots = new FactSlots(scratch.factMemory, scratch.memory, indexed);
     dirtySlots = new DirtyBitmap(scratch.memory);
-    rows = new Rows(scratch.memory, width);
+    rows = new Rows(scratch.factMemory, width);
     hashIndex = new RowHashIndex(rows, keyWidth, scratch);
-    rowStamps = new NativeArray(scratch.memory);
+    rowStamps = new NativeArray(scratch.factMemory);
     dirtyRows = new DirtyBitmap(scratch.memory);
   }
 
@@ -156,7 +157,9 @@ final class KeyedFacts implements AutoCloseable {
   }
 
   boolean exists(int fact) {
-    return fact >= indexed || (slots.size() > 0 && slots.isUsed(slots.slotOf(fact)));
+    return fact >= indexed
+        ? fact - indexed < rows.size()
+        : slots.size() > 0 && slots.isUsed(slots.slotOf(fact));
   }
 
   long value(int fact) {
@@ -295,6 +298,11 @@ final class KeyedFacts implements AutoCloseable {
     return listed;
   }
 
+  /** See {@link StoreState#freeze}. */
+  void freeze() {
+    slots.share();
+  }
+
   /** All the facts, for one thread to read while they do not change. */
   RowList all() {
     return indexed == 0
@@ -353,6 +361,52 @@ final class KeyedFacts implements AutoCloseable {
       }
     }
     return count;
+  }
+
+  /**
+   * Keeps only the facts for whose stamp {@code generationOf} is negative, in their order, and
+   * counts them as changed. The sink gets the others, each followed by that generation. Only for
+   * facts that have no index. Returns all the facts as they were.
+   *
+   * @param followed so many numbers of facts that are kept, which are brought up to date
+   */
+  HashedRows evict(IntUnaryOperator generationOf, RowList.Sink sink, int[] followed, int count) {
+    HashedRows old = new HashedRows(rows, hashIndex);
+    rows = new Rows(scratch.factMemory, old.rows().width());
+    hashIndex = new RowHashIndex(rows, keyWidth, scratch);
+    dirtyRows.close();
+    try (NativeArray oldStamps = rowStamps) {
+      rowStamps = new NativeArray(scratch.factMemory);
+      long[][] columns = scratch.columns(width() + 1);
+      int[] evicted = new int[scratch.vectorRows];
+      int[] kept = new int[scratch.vectorRows];
+      for (int row = 0; row < old.rows().size(); ) {
+        int out = 0;
+        int in = 0;
+        for (int end = Math.min(old.rows().size(), row + kept.length); row < end; row++) {
+          int generation = stamped ? generationOf.applyAsInt(oldStamps.getInt(row)) : 0;
+          columns[width()][out] = generation;
+          evicted[out] = row;
+          kept[in] = row;
+          out += ~generation >>> 31;
+          in += generation >>> 31;
+        }
+        sink.add(old.gather(evicted, out, columns), out);
+        keep(old.gather(kept, in, columns), kept, in, oldStamps);
+      }
+      hashIndex.find(old.gather(followed, count, columns), count, followed);
+    } catch (RuntimeException e) {
+      old.close();
+      throw e;
+    }
+    return old;
+  }
+
+  private void keep(long[][] columns, int[] oldNumbers, int count, NativeArray oldStamps) {
+    findOrAddRows(columns, count, scratch.rows);
+    for (int i = 0; i < count; i++) {
+      replace(scratch.rows[i], columns[keyWidth][i], oldStamps.getInt(oldNumbers[i]));
+    }
   }
 
   @Override

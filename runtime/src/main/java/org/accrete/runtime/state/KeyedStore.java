@@ -51,6 +51,11 @@ abstract non-sealed class KeyedStore implements StoreState {
   }
 
   @Override
+  public void freeze() {
+    facts.freeze();
+  }
+
+  @Override
   public PendingFacts pending() {
     return firingQueue;
   }

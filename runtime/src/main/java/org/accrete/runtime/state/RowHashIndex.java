@@ -39,7 +39,7 @@ public final class RowHashIndex implements AutoCloseable {
     this.rows = rows;
     this.keyWidth = keyWidth;
     this.scratch = scratch;
-    this.slots = new NativeArray(scratch.memory);
+    this.slots = new NativeArray(scratch.factMemory);
   }
 
   /**

@@ -15,6 +15,10 @@ import org.accrete.core.memory.Memory;
  */
 public final class ScratchBuffers {
   public final Memory memory;
+
+  /** For facts, which are cold unless they can be flushed. */
+  final Memory factMemory;
+
   final SymbolDictionary symbols;
   final Optional<RunFlusher> flusher;
   final int vectorRows;
@@ -28,6 +32,7 @@ public final class ScratchBuffers {
   public ScratchBuffers(Memory memory, SymbolDictionary symbols, int vectorRows) {
     this.memory = memory;
     this.symbols = symbols;
+    factMemory = memory;
     flusher = Optional.empty();
     this.vectorRows = vectorRows;
     hashes = new long[vectorRows];
@@ -39,7 +44,13 @@ public final class ScratchBuffers {
 
   /** The same arrays, for one partition's stores. */
   public ScratchBuffers(ScratchBuffers shared, Memory memory, RunFlusher flusher) {
-    this.flusher = Optional.of(flusher);
+    this(shared, memory, memory.cold(), Optional.of(flusher));
+  }
+
+  private ScratchBuffers(
+      ScratchBuffers shared, Memory memory, Memory factMemory, Optional<RunFlusher> flusher) {
+    this.flusher = flusher;
+    this.factMemory = factMemory;
     this.memory = memory;
     symbols = shared.symbols;
     vectorRows = shared.vectorRows;
@@ -48,6 +59,10 @@ public final class ScratchBuffers {
     mismatches = shared.mismatches;
     rows = shared.rows;
     chosen = shared.chosen;
+  }
+
+  ScratchBuffers forMemtables() {
+    return new ScratchBuffers(this, memory, memory, flusher);
   }
 
   public int vectorRows() {

@@ -1,6 +1,7 @@
 package org.accrete.runtime.state;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.accrete.runtime.port.Rewind;
 
@@ -114,6 +115,35 @@ public final class SequentialPending implements PendingFacts {
     marks.clear();
     marks.addAll(saved);
     position = markedPosition();
+  }
+
+  /** Counts all the rows as fired before any generation, for a source that no rule reads. */
+  void skipAll() {
+    position = source.size();
+    marks.add(new Mark(Rewind.NOTHING, position));
+  }
+
+  /** How many rows are being fired. */
+  int taken() {
+    return taken;
+  }
+
+  /** Gives a generation by which each of these rows had been fired, or {@link Memtable#UNFIRED}. */
+  void stamps(long first, int count, long[] stamps) {
+    int done = 0;
+    for (Mark mark : marks) {
+      int end = Math.clamp(mark.position() - first, done, count);
+      Arrays.fill(stamps, done, end, mark.generation());
+      done = end;
+    }
+    Arrays.fill(stamps, done, count, Memtable.UNFIRED);
+  }
+
+  /** The source has kept only so many of the first pending rows, and numbers them from 0. */
+  void keepPending(int rows) {
+    knownAhead = Math.clamp(knownAhead - position, 0, rows);
+    position = 0;
+    marks.clear();
   }
 
   private long markedPosition() {

@@ -24,9 +24,9 @@ public final class StoreIndex implements AutoCloseable {
     this.facts = facts;
     this.columns = columns;
     this.scratch = scratch;
-    heads = new Rows(scratch.memory, columns.size() + 1);
+    heads = new Rows(scratch.factMemory, columns.size() + 1);
     index = new RowHashIndex(heads, columns.size(), scratch);
-    older = new NativeArray(scratch.memory);
+    older = new NativeArray(scratch.factMemory);
   }
 
   /** Gives the newest fact with each key, or {@link #END}. */

@@ -11,7 +11,13 @@ import org.accrete.core.plan.Store;
  * arrive twice, late or out of order.
  */
 public sealed interface StoreState extends Checkpointed, AutoCloseable
-    permits SuffixStore, Arrangement, UnionFindStore, KeyedStore, DerivedCounts {
+    permits SuffixStore,
+        Arrangement,
+        Memtable,
+        SpillingStore,
+        UnionFindStore,
+        KeyedStore,
+        DerivedCounts {
   /** An empty store. If it {@code fires}, it tracks which of its facts are pending. */
   static StoreState of(Store.Merge merge, List<Type> types, boolean fires, ScratchBuffers scratch) {
     return switch (merge) {
@@ -34,6 +40,12 @@ public sealed interface StoreState extends Checkpointed, AutoCloseable
           ? new KeySetStore(store.types(), index.get(), scratch)
           : new BestValueStore(store.types(), store.merge(), fires, index, scratch);
     }
+    Optional<FactSchema> spills =
+        FactSchema.of(store.merge(), store.types())
+            .filter(_ -> store.merge() != Store.Merge.COLLECT && store.lookups().isEmpty());
+    if (spills.isPresent() && scratch.flusher.isPresent()) {
+      return new SpillingStore(store, spills.get(), fires, scratch, scratch.flusher.get());
+    }
     boolean onlySealed = !fires && store.lookups().isEmpty() && store.seal().isPresent();
     return store.merge() == Store.Merge.COLLECT && onlySealed && scratch.flusher.isPresent()
         ? new Arrangement(store, scratch, scratch.flusher.get())
@@ -45,6 +57,9 @@ public sealed interface StoreState extends Checkpointed, AutoCloseable
 
   /** What sealing reads. A store that is fired or probed has numbered {@code Rows}. */
   RowList facts();
+
+  /** Its facts are final, and another thread is about to read them. */
+  default void freeze() {}
 
   PendingFacts pending();
 

@@ -54,11 +54,11 @@ final class UnionFindStore implements StoreState {
     parent = types.size() - 1;
     vertex = parent - 1;
     order = new EliminationOrder(types.getLast(), scratch.symbols);
-    parents = new Rows(scratch.memory, types.size());
+    parents = new Rows(scratch.factMemory, types.size());
     dirty = new DirtyBitmap(scratch.memory);
     pairs = new RowStore(types, Store.Merge.SET, scratch);
     index = new RowHashIndex(parents, parent, scratch);
-    replacements = new Rows(scratch.memory, 2);
+    replacements = new Rows(scratch.factMemory, 2);
   }
 
   @Override

@@ -9,6 +9,7 @@ import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.plan.Store;
 import org.accrete.core.table.Part;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
@@ -37,6 +38,7 @@ import org.accrete.runtime.schedule.DeltaScheduler;
 import org.accrete.runtime.schedule.FlushPolicy;
 import org.accrete.runtime.schedule.SliceAggregator;
 import org.accrete.runtime.schedule.VectorBackoff;
+import org.accrete.runtime.spill.FlushScheduler;
 import org.accrete.runtime.spill.SpillScheduler;
 import org.accrete.runtime.state.FrontierStats;
 import org.accrete.runtime.state.ScratchBuffers;
@@ -74,6 +76,8 @@ final class EpochEvaluation implements AutoCloseable {
   private final Inbox inbox;
   private final Outbox outbox;
   private final SpillScheduler spillScheduler;
+  private final FlushScheduler flushScheduler;
+  private final boolean firesInAnyOrder;
   private final DeltaScheduler deltaScheduler;
   private final List<SliceAggregator> aggregators;
   private final BatchCoalescer coalescer;
@@ -143,6 +147,11 @@ final class EpochEvaluation implements AutoCloseable {
     }
     spillScheduler =
         new SpillScheduler(context, assignment.fragmentedPlan, ownedPartitions, outbox, counters);
+    flushScheduler = new FlushScheduler(ownedPartitions, memory);
+    firesInAnyOrder =
+        channels.stream()
+            .map(Channel::merge)
+            .allMatch(merge -> merge == Store.Merge.SET || merge == Store.Merge.COLLECT);
     Function<PlanFragment, OperatorChain> chains =
         fragment ->
             new OperatorChain(
@@ -219,6 +228,7 @@ final class EpochEvaluation implements AutoCloseable {
     for (Partition partition : spillScheduler.active()) {
       work += mergeBacklog(partition, budgetRows - work / 2);
     }
+    work += flushScheduler.scanRuns((budgetRows - work) / 2, spillScheduler.active());
     work += relay(budgetRows - work);
     work += runExchanges(budgetRows - work);
     work += mayFire ? deltaScheduler.fireBest(budgetRows - work, spillScheduler.active()) : 0;
@@ -247,12 +257,15 @@ final class EpochEvaluation implements AutoCloseable {
   }
 
   private void makeRoom() {
-    awaitsFlush = false;
+    awaitsFlush = !flushScheduler.makeRoom();
+    if (firesInAnyOrder && flushScheduler.hasFlushed()) {
+      deltaScheduler.fireStoresFirst();
+    }
     for (Partition partition : partitions) {
       awaitsFlush |= !partition.makeRoom();
     }
     // Waiting for a run to be written must not look like a lost message.
-    counters.effort += awaitsFlush ? 1 : 0;
+    counters.effort += awaitsFlush || flushScheduler.isScanWaiting() ? 1 : 0;
   }
 
   private int merge(int budgetRows) {

@@ -24,6 +24,7 @@ import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.WaveReport;
 import org.accrete.runtime.progress.WaveReport.PartitionCounts;
 import org.accrete.runtime.progress.termination.WorkerActivity;
+import org.accrete.runtime.state.SpillingStore;
 
 /** Answers a wave for one {@link StageTask}. It only reads: {@link WaveHandler} has acted first. */
 final class WaveReporter {
@@ -98,7 +99,10 @@ final class WaveReporter {
             status.frontier(),
             status.holdsBatches(),
             status.pending() > 0 ? 1 : 0,
-            status.pending() > 0 ? counters.copying.percent() : 0);
+            status.pending() > 0 ? counters.copying.percent() : 0,
+            partitions.stream()
+                .flatMap(owned -> owned.partition.spillingStores().stream())
+                .anyMatch(SpillingStore::hasSpilled));
     Map<NodeId, WaveReport.NodeUsage> usage =
         wave.gather() == Gather.NOTHING
             ? Map.of()

@@ -21,12 +21,16 @@ final class SlowSpillsTest {
   private static final int PARTITIONS = 4;
   private static final long SECOND_NANOS = 1_000_000_000;
 
-  /** Each fact is derived so often that one turn fills the other partitions' backlogs. */
+  /**
+   * Each fact is derived so often that one turn fills the other partitions' backlogs. The last rule
+   * derives nothing, but probes the store, which therefore pages and cannot flush.
+   */
   private static final String PROGRAM =
       """
       .decl r(x: number) .output r
       r(x) :- x = range(0, 50).
       r(y) :- r(x), k = range(0, 200), y = (x * 7 + k * 13) % 1500.
+      r(x + y) :- r(x), y = x + 1500, r(y).
       """;
 
   @Test

@@ -15,7 +15,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.ByteSink;
@@ -28,6 +30,7 @@ import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.HashRange;
+import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RowMerge;
 import org.accrete.core.table.RunContext;
 import org.accrete.core.table.RunLimits;
@@ -99,12 +102,15 @@ final class ArrangementTest implements RunFlusher {
     save(Integer.MAX_VALUE);
     mergeSome(2 * BUFFER_ROWS);
 
-    RunSorter all = newBuffer(STORE);
+    RunSorter all = new RunSorter(SCHEMA, context);
     store.flushAll().join().forEach(run -> run.open(symbols).cursor(HashRange.ALL).drainTo(all));
     CompletableFuture<StoredRun> part = new CompletableFuture<>();
     store.replaceRunsBy(part);
     mergeSome(BUFFER_ROWS);
-    part.complete(flush(STORE, all, 0).join());
+    part.complete(
+        write(STORE, 0, SCHEMA, () -> all.sorted(RowMerge.SET))
+            .whenComplete((_, _) -> all.close())
+            .join());
     store.makeRoom();
     assertEquals(2, store.flushAll().join().size());
 
@@ -184,8 +190,13 @@ final class ArrangementTest implements RunFlusher {
   }
 
   @Override
-  public RunSorter newBuffer(Store planned) {
-    return new RunSorter(SCHEMA, context);
+  public RunContext context() {
+    return context;
+  }
+
+  @Override
+  public Executor compute() {
+    return Runnable::run;
   }
 
   @Override
@@ -194,10 +205,10 @@ final class ArrangementTest implements RunFlusher {
   }
 
   @Override
-  public CompletableFuture<StoredRun> flush(Store planned, RunSorter buffer, int runNumber) {
+  public CompletableFuture<StoredRun> write(
+      Store planned, int runNumber, RunSchema schema, Supplier<RowCursor> rows) {
     flushes++;
-    try (buffer;
-        TableImage image = TableImage.ordered(buffer.sorted(RowMerge.SET), SCHEMA, context)) {
+    try (TableImage image = TableImage.ordered(rows.get(), schema, context)) {
       StoredRun run =
           new StoredRun(
               image.part(1, 0, runNumber),
@@ -206,10 +217,5 @@ final class ArrangementTest implements RunFlusher {
                   .copyFrom(image.bytes()));
       return disk.thenApply(_ -> run);
     }
-  }
-
-  @Override
-  public void release(RunSorter buffer) {
-    buffer.close();
   }
 }

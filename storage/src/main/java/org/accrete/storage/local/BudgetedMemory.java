@@ -3,8 +3,9 @@ package org.accrete.storage.local;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongFunction;
 import org.accrete.core.memory.CorruptSpill;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryBlock;
@@ -17,8 +18,8 @@ import org.accrete.core.memory.Pager;
  * budget; past it, blocks are in a file, which the system caches as far as it can.
  *
  * <p>Invariant: a block has checksums from before it is in the file until it has been read back and
- * verified. They take 1/32 of its size, and past their share they are spilled too. Only their own
- * checksums always stay in memory.
+ * verified. They take 1/16 of its size, and past their share they are spilled too, under checksums
+ * of their own. The third level always stays in memory.
  *
  * <p>Blocks too small to be worth a mapping come from the C library, and the others leave them a
  * sixteenth of the budget. When that is spent and the rest is too, they come from {@link
@@ -26,6 +27,7 @@ import org.accrete.core.memory.Pager;
  */
 public final class BudgetedMemory implements Memory, Pager {
   private static final long SMALL_BYTES = 2 * RegionBacking.UNIT_BYTES;
+  private static final int UNSPILLED_BYTES = 256;
   private static final int SMALL_SHARE_DIVISOR = 16;
 
   /** Caches leave this share free, so that a loan is seldom recalled as soon as it is made. */
@@ -41,6 +43,11 @@ public final class BudgetedMemory implements Memory, Pager {
   private final AtomicLong libraryBytes = new AtomicLong();
   private final MemoryLoans loans = new MemoryLoans();
   private final AtomicLong peakBytes = new AtomicLong();
+
+  /** The cold blocks that were given memory, and their size. */
+  private final Set<MemoryBlock> coldBlocks = ConcurrentHashMap.newKeySet();
+
+  private final AtomicLong coldBytes = new AtomicLong();
 
   public BudgetedMemory(long budgetBytes, FileDisk disk) throws IOException {
     this.budgetBytes = budgetBytes;
@@ -72,8 +79,34 @@ public final class BudgetedMemory implements Memory, Pager {
       address =
           bytes < SMALL_BYTES ? fromLibraryIfRoom(bytes) : region.allocate(bytes, capacityBytes());
     } while (address == 0 && loans.recallOne());
-    MemoryBlock block =
-        address == 0 ? spill(bytes, this::allocateChecksums) : block(address, bytes);
+    return notePeak(address == 0 ? spill(bytes, 0) : block(address, bytes));
+  }
+
+  /**
+   * Cold blocks may fill three quarters of the memory. Once some are in the file, more memory would
+   * gain them little, so they then leave half.
+   */
+  @Override
+  public MemoryBlock allocateCold(long bytes) {
+    long room = capacityBytes() - capacityBytes() / (spilledBytes() > 0 ? 2 : 4);
+    if (bytes < SMALL_BYTES) {
+      return allocate(bytes);
+    } else if (coldBytes.get() + bytes <= room) {
+      MemoryBlock block = allocate(bytes);
+      if (!block.hasChecksums()) {
+        coldBlocks.add(block);
+        coldBytes.addAndGet(bytes);
+      }
+      return block;
+    }
+    try {
+      return notePeak(spill(bytes, 0));
+    } catch (MemoryExhausted diskIsFull) {
+      return allocate(bytes);
+    }
+  }
+
+  private MemoryBlock notePeak(MemoryBlock block) {
     peakBytes.accumulateAndGet(usedBytes() + spilledBytes(), Math::max);
     return block;
   }
@@ -83,6 +116,7 @@ public final class BudgetedMemory implements Memory, Pager {
     block.removeChecksums().ifPresent(this::free);
     MemorySegment segment = block.unverified();
     if (isPageable(block)) {
+      coldBytes.addAndGet(coldBlocks.remove(block) ? -block.size() : 0);
       region.free(segment);
     } else if (region.holds(segment)) {
       slabs.free(segment);
@@ -152,7 +186,7 @@ public final class BudgetedMemory implements Memory, Pager {
       return;
     }
     try {
-      block.addChecksums(allocateChecksums(block.checksumBytes()), false);
+      block.addChecksums(allocateChecksums(block.checksumBytes(), 0), false);
     } catch (MemoryExhausted noRoom) {
       return;
     }
@@ -188,29 +222,30 @@ public final class BudgetedMemory implements Memory, Pager {
   }
 
   /**
-   * Leaves some room for blocks of one line, which never spill. They are hardly larger than what
-   * the heap holds for them, so the heap bounds them.
+   * Leaves some room for tiny blocks, which never spill. They are hardly larger than what the heap
+   * holds for them, so the heap bounds them.
    */
   private long fromLibraryIfRoom(long bytes) {
     long wanted = libraryBytes.get() + bytes;
     boolean fits =
-        bytes <= MemoryBlock.LINE_BYTES
+        bytes <= UNSPILLED_BYTES
             || wanted <= smallShareBytes()
             || region.fitInto(budgetBytes - wanted - smallShareBytes() / 2);
     return fits ? fromLibrary(bytes) : 0;
   }
 
-  private MemoryBlock allocateChecksums(long bytes) {
-    LongFunction<MemoryBlock> inMemory = size -> block(fromLibrary(size), size);
-    return bytes <= MemoryBlock.LINE_BYTES || libraryBytes.get() + bytes <= smallShareBytes() / 2
-        ? inMemory.apply(bytes)
-        : spill(bytes, inMemory);
+  /** Level 0 are the checksums of data, level 1 are theirs, and so on. */
+  private MemoryBlock allocateChecksums(long bytes, int level) {
+    long share = level == 0 ? smallShareBytes() / 2 : 2 * smallShareBytes();
+    return level == 2 || bytes <= UNSPILLED_BYTES || libraryBytes.get() + bytes <= share
+        ? block(fromLibrary(bytes), bytes)
+        : spill(bytes, level + 1);
   }
 
-  private MemoryBlock spill(long bytes, LongFunction<MemoryBlock> allocateChecksums) {
+  private MemoryBlock spill(long bytes, int checksumLevel) {
     MemoryBlock block = block(fromFile(bytes), bytes);
     try {
-      block.addChecksums(allocateChecksums.apply(block.checksumBytes()), true);
+      block.addChecksums(allocateChecksums(block.checksumBytes(), checksumLevel), true);
     } catch (MemoryExhausted e) {
       free(block);
       throw e;

@@ -78,6 +78,19 @@ class BudgetedMemoryTest {
   }
 
   @Test
+  void coldBlocksLeaveRoomForOthersAndGetTheirsBackOnceFreed() throws IOException {
+    BudgetedMemory memory = new BudgetedMemory(BUDGET, new FileDisk(folder));
+    List<MemoryBlock> cold = new ArrayList<>();
+    while (memory.spilledBytes() < BUDGET) {
+      cold.add(memory.allocateCold(BUDGET / 64));
+    }
+    assertFalse(memory.allocate(BUDGET / 8).hasChecksums());
+
+    cold.forEach(memory::free);
+    assertFalse(memory.allocateCold(BUDGET / 2).hasChecksums());
+  }
+
+  @Test
   void memoryIsShortAfterLastingRefaultsOrWhenSpillsOutgrowTheCache() {
     PageCachePressure pressure = new PageCachePressure(() -> 0);
     assertFalse(pressure.judge(1000, 0, 0, BUDGET));
@@ -125,7 +138,7 @@ class BudgetedMemoryTest {
       assertEquals(BUDGET / 2, memory.spilledBytes());
 
       slots.pageInInsteadOf(rows);
-      long checksumBytes = rows.bytes() / 32;
+      long checksumBytes = rows.bytes() / 16;
       assertTrue(
           Math.abs(BUDGET / 2 + checksumBytes / 2 - memory.usedBytes()) <= checksumBytes / 2);
       assertEquals(42, rows.get(7, 0));

@@ -54,6 +54,13 @@ public final class PartCopies {
     }
   }
 
+  /** Whether any disk has the file of such a part. */
+  public boolean anyMatch(Predicate<Part> chosen) {
+    return cluster.alive().stream()
+        .flatMap(machine -> machine.disk.names().stream())
+        .anyMatch(name -> PartFiles.partNamed(name).filter(chosen).isPresent());
+  }
+
   /** Deletes the files of the chosen parts from every disk, and tells no node. */
   public void delete(Predicate<Part> chosen) {
     for (SimulatedMachine machine : cluster.alive()) {

@@ -24,6 +24,7 @@ record Flaw(String name, Catcher catcher, List<SourceEdit> edits) {
             RecoveryFlaws.ALL,
             RunFlaws.ALL,
             SmallQueryFlaws.ALL,
+            SpillFlaws.ALL,
             StateFlaws.ALL,
             RewriteFlaws.ALL,
             StorageFlaws.ALL,

@@ -35,10 +35,7 @@ final class StateFlaws {
           new Flaw(
               "SNAPSHOT_IGNORES_ITS_PREDECESSOR",
               drill("SNAPSHOT_AFTER_A_REWIND"),
-              edit(
-                  "PartBuilder",
-                  "for (TableFile file : previous)",
-                  "for (TableFile file : List.<TableFile>of())")),
+              edit("PartBuilder", "previous.forEach(", "List.<TableFile>of().forEach(")),
           new Flaw(
               "A_RESUMED_SUM_STARTS_FROM_NOTHING",
               drill("RESUMED_FIRINGS"),

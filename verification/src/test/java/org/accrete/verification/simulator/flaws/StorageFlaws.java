@@ -26,7 +26,10 @@ final class StorageFlaws {
           new Flaw(
               "DAMAGED_SPILLS_ARE_READ",
               Catcher.test("MemoryBlockTest", "noWayOfReadingPassesAFlippedBit"),
-              edit("LineChecksums", "sums.getLong(line * Long.BYTES) != sum", "false")));
+              edit(
+                  "LineChecksums",
+                  "(int) (word >>> shiftOf(line * Integer.BYTES)) != sum",
+                  "false")));
 
   private StorageFlaws() {}
 }

@@ -1,0 +1,141 @@
+package org.accrete.runtime.state;
+
+import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.NativeArray;
+
+/**
+ * A value, a stamp and perhaps an age for each slot. A slot is eight bytes, so that one cache miss
+ * serves the first two. A value that needs more than 32 bits has the rest in a second array, which
+ * exists only once some value does.
+ */
+final class SlotArrays implements AutoCloseable {
+  private final int capacity;
+  private final NativeArray slots;
+
+  /** The bits in which each value differs from its low half with the sign extended. */
+  private final NativeArray highHalves;
+
+  private final NativeArray ages;
+  private boolean wide;
+  private boolean aged;
+
+  SlotArrays(Memory memory, int capacity) {
+    this.capacity = capacity;
+    slots = new NativeArray(memory);
+    highHalves = new NativeArray(memory);
+    ages = new NativeArray(memory);
+    slots.reserve(capacity);
+  }
+
+  boolean isSpilled() {
+    return slots.isSpilled() || highHalves.isSpilled() || ages.isSpilled();
+  }
+
+  /** Overlaps the cache misses of these slots. The result means nothing, but must be kept. */
+  int touch(int[] wanted, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += slots.touch(wanted[i]);
+    }
+    for (int i = 0; wide && i < count; i++) {
+      sum += highHalves.touchInt(wanted[i]);
+    }
+    for (int i = 0; aged && i < count; i++) {
+      sum += ages.touchInt(wanted[i]);
+    }
+    return sum;
+  }
+
+  /** The same for one slot's stamp. */
+  int touch(int slot) {
+    return slots.touch(slot);
+  }
+
+  long value(int slot) {
+    long low = slots.getInt(2 * slot);
+    return wide ? low ^ (long) highHalves.getInt(slot) << Integer.SIZE : low;
+  }
+
+  void setValue(int slot, long value) {
+    setHighHalf(slot, (int) ((value ^ (int) value) >>> Integer.SIZE));
+    slots.setInt(2 * slot, (int) value);
+  }
+
+  private void setHighHalf(int slot, int bits) {
+    if (!wide && bits != 0) {
+      highHalves.reserveInts(capacity);
+      wide = true;
+    }
+    if (wide) {
+      highHalves.setInt(slot, bits);
+    }
+  }
+
+  int stamp(int slot) {
+    return slots.getInt(2 * slot + 1);
+  }
+
+  void setStamp(int slot, int stamp) {
+    slots.setInt(2 * slot + 1, stamp);
+  }
+
+  /** It is 0 until it is set. */
+  int age(int slot) {
+    return aged ? ages.getInt(slot) : 0;
+  }
+
+  void setAge(int slot, int age) {
+    if (!aged && age != 0) {
+      ages.reserveInts(capacity);
+      aged = true;
+    }
+    if (aged) {
+      ages.setInt(slot, age);
+    }
+  }
+
+  void copy(int slot, SlotArrays to, int toSlot) {
+    to.setHighHalf(toSlot, wide ? highHalves.getInt(slot) : 0);
+    to.setAge(toSlot, age(slot));
+    to.slots.set(toSlot, slots.get(slot));
+  }
+
+  void clear(int slot) {
+    setHighHalf(slot, 0);
+    setAge(slot, 0);
+    slots.set(slot, 0);
+  }
+
+  /**
+   * Appends the slots of a range whose stamps are not 0 to {@code out}, and returns where they end.
+   */
+  int listUsed(int fromSlot, int toSlot, int[] out, int start) {
+    int end = start;
+    if (slots.isSpilled() && fromSlot < toSlot) {
+      // This verifies each line once, and not for each slot.
+      long[] words = new long[toSlot - fromSlot];
+      slots.read(fromSlot, words.length, words, 0);
+      for (int i = 0; i < words.length; i++) {
+        out[end] = fromSlot + i;
+        end += hasStamp(words[i]);
+      }
+      return end;
+    }
+    for (int slot = fromSlot; slot < toSlot; slot++) {
+      out[end] = slot;
+      end += hasStamp(slots.get(slot));
+    }
+    return end;
+  }
+
+  private static int hasStamp(long word) {
+    return (int) (-(word >>> Integer.SIZE) >>> 63);
+  }
+
+  @Override
+  public void close() {
+    slots.close();
+    highHalves.close();
+    ages.close();
+  }
+}

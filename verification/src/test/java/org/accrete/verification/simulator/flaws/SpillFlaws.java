@@ -1,0 +1,41 @@
+package org.accrete.verification.simulator.flaws;
+
+import static org.accrete.verification.simulator.flaws.Catcher.drill;
+import static org.accrete.verification.simulator.flaws.SourceEdit.edit;
+
+import java.util.List;
+
+/** Flaws in stores that flush their facts as runs. */
+final class SpillFlaws {
+  private static final Catcher CRASHES = drill("CRASHES_WHILE_STORES_FLUSH");
+
+  static final List<Flaw> ALL =
+      List.of(
+          new Flaw(
+              "REWINDS_SPARE_FLUSHED_FACTS",
+              CRASHES,
+              edit("SpilledRun", "point >= scan.validUpTo()", "true")),
+          new Flaw(
+              "FLUSH_WITHIN_A_CHECKPOINT",
+              CRASHES,
+              edit("FlushScheduler", "!owned.checkpointSender.isWritingSections()", "true")),
+          new Flaw(
+              "COMPACTION_DROPS_PENDING_FACTS",
+              CRASHES,
+              edit("LiveFacts", "isLive ? 1 : 0", "isVoid ? 0 : 1")),
+          // This one was made: new facts took the places of some that only restored partitions
+          // needed.
+          new Flaw(
+              "NEW_FACTS_FIRE_ONLY_FOR_THE_RESTORED",
+              drill("FULL_DISK_WHILE_STORES_FLUSH"),
+              edit(
+                  "SequentialPending",
+                  "knownAhead - position, 0, rows",
+                  "knownAhead - position, 0, Integer.MAX_VALUE")),
+          new Flaw(
+              "FLUSHED_FACTS_ARE_NOT_PENDING",
+              CRASHES,
+              edit("Partition", "pending += store.unscanned();", "")));
+
+  private SpillFlaws() {}
+}
