@@ -10,13 +10,16 @@
  * every vertex has a cell, and the contacts connect two vertices' cells just if the edges connect
  * the vertices.
  *
+ * A cell is named after its centre here. In the engine a centre that is offered again after a fault
+ * gets a new number, so one such centre may take the name of a vertex that has no edge of its own.
+ *
  * Left out: waves and generations, which recovery.pml covers. Here the fixpoint is seen at once.
  *
  *     spin -run -DSAFETY -m100000 flood.pml
  *
  * Defined before -run, each of these must break the claim:
  *     -DDROPS_ROWS       a sealed partition takes itself to have every row already
- *     -DCOUNTED_CELLS    a partition numbers its cells as it makes them, so a fault reuses numbers
+ *     -DCOUNTED_CELLS    a partition counts its cells from the same start again after a fault
  *     -DOFFERS_ONCE      a centre whose offer was lost on its way is not offered again
  *     -DNEVER_FINISHES   claims that the stage cannot finish after the last fault, to show that it can
  */
@@ -58,13 +61,19 @@ inline listCandidates() {
   for (v : 0 .. N - 1) { candidates = candidates | (ROW(graph, v) && !cell[v] -> 1 << v : 0) }
 }
 
-inline offer(vertex) {
+inline offer(vertex, renames) {
   candidates = candidates & ~(1 << vertex);
 #ifdef COUNTED_CELLS
   c = (HOME(vertex) -> made[1] : N - 1 - made[0] % (N - failing));
   made[HOME(vertex)]++;
 #else
   c = vertex;
+  if
+  :: renames && faults > 0 && !made[0] ->
+     made[0] = 1;
+     for (v : 0 .. N - 1) { c = (ROW(graph, v) -> c : v) }
+  :: else
+  fi;
 #endif
   moving = moving | BIT(vertex, c)
 }
@@ -144,7 +153,8 @@ inline judge() {
 #define ARRIVAL(vertex, offered) :: d_step { moving & BIT(vertex, offered) -> arrive(vertex, offered) }
 #define AT(vertex) \
   ARRIVAL(vertex, 0) ARRIVAL(vertex, 1) ARRIVAL(vertex, 2) ARRIVAL(vertex, 3) \
-  :: d_step { candidates & (1 << vertex) -> offer(vertex) }
+  :: d_step { candidates & (1 << vertex) -> offer(vertex, false) } \
+  :: d_step { candidates & (1 << vertex) -> offer(vertex, true) }
 #define FAULT(kept) :: d_step { faults < FAULTS && kept < (1 << failing) -> lose(kept) }
 #define AT_FIXPOINT (moving == 0 && candidates == 0)
 

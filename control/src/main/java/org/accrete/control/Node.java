@@ -164,6 +164,7 @@ public final class Node implements Network.Receiver {
                 decision -> mailbox.execute(() -> ifLeading(leader -> leader.decide(decision)))),
             meter);
 
+    storage.useRecipes(engine::recipeFor);
     fusedEngine =
         new FusedEngine(
             self.id(),

@@ -17,11 +17,15 @@ import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryPool;
 import org.accrete.core.storage.CheckpointStorage;
+import org.accrete.core.storage.PartRecipe;
 import org.accrete.core.storage.PartStorage;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.RunLimits;
 import org.accrete.core.usage.UsageMeter;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
+import org.accrete.runtime.components.RecentComponents;
 import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.memory.MemoryAdmission;
 import org.accrete.runtime.output.SealQueue;
@@ -69,6 +73,8 @@ public final class Engine implements Network.Receiver {
   private final Scheduler scheduler;
   private final HeapBudget heapBudget;
   private final MemoryPool memory;
+  private final RunLimits runLimits;
+  private final RecentComponents recentComponents;
   private final long mostEarlyBytes;
   private final List<Worker> workers = new ArrayList<>();
   private final List<Runnable> workerWakers = new ArrayList<>();
@@ -106,6 +112,7 @@ public final class Engine implements Network.Receiver {
     this.scheduler = scheduler;
     this.heapBudget = heapBudget;
     memory = MemoryPool.of(offHeap);
+    runLimits = RunLimits.forVectorsOf(limits.vectorRows());
     mostEarlyBytes = limits.heapBytes() / ARRIVALS_PER_HEAP;
     WorkerContext context =
         new WorkerContext(
@@ -152,6 +159,8 @@ public final class Engine implements Network.Receiver {
                 network.send(
                     to, Traffic.CHECKPOINTS, Codec.encode(CheckpointMessage.class, reply)));
     receiverWaker = scheduler.start("checkpoint-receiver", checkpointReceiver);
+    recentComponents = new RecentComponents(scheduler::nanos);
+    var _ = scheduler.start("recent-components", recentComponents);
   }
 
   /** Takes the latest orders, which must come in the order in which they were committed. */
@@ -162,7 +171,8 @@ public final class Engine implements Network.Receiver {
         StageAssignment before = assignments.get(stage.id());
         next.put(
             stage.id(),
-            new StageAssignment(self, orders, stage, workerWakers, heapBudget, memory, before));
+            new StageAssignment(
+                self, orders, stage, workerWakers, heapBudget, memory, recentComponents, before));
       }
     }
     workers.forEach(worker -> worker.update(next));
@@ -204,6 +214,13 @@ public final class Engine implements Network.Receiver {
       case CHECKPOINTS -> receive(from, Codec.decode(CheckpointMessage.class, frame));
       default -> throw new IllegalArgumentException(traffic + " is not for the engine");
     }
+  }
+
+  /** How this node could make its own copy of a part that a running stage seals. */
+  public Optional<PartRecipe> recipeFor(Part part) {
+    return assignments.values().stream()
+        .flatMap(each -> each.recipeFor(part, memory, runLimits).stream())
+        .findFirst();
   }
 
   /** On the leader, how a running stage is doing. */

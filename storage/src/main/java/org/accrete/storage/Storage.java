@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.accrete.core.env.Disk;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
@@ -20,6 +21,7 @@ import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartDraft;
+import org.accrete.core.storage.PartRecipe;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
@@ -94,6 +96,11 @@ public final class Storage implements PartStorage {
    */
   public void identifyStages(Map<Long, Long> terms) {
     checkpoints.identifyStages(terms);
+  }
+
+  /** They are asked on the agent's thread, whenever a part is offered that this node lacks. */
+  public void useRecipes(Function<Part, Optional<PartRecipe>> recipes) {
+    agent.useRecipes(recipes);
   }
 
   /** The checkpoints that are kept on the same disk. */

@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.storage.DurablePart;
+import org.accrete.core.storage.PartRecipe;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.RunLimits;
 import org.accrete.storage.download.DownloadScheduler;
@@ -127,6 +129,11 @@ final class StorageAgent implements Agent {
   /** Safe for any thread. */
   ReplicaReport report() {
     return report;
+  }
+
+  /** Safe for any thread. */
+  void useRecipes(Function<Part, Optional<PartRecipe>> recipes) {
+    fetcher.useRecipes(recipes);
   }
 
   void update(Manifest next) {

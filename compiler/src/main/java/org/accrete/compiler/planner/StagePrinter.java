@@ -102,6 +102,17 @@ final class StagePrinter {
           (keysOnly ? "scan the keys of " : "scan ") + scanned + bound;
       case Source.Fired(int store, _) -> "fire " + storeName(store) + bound;
       case Source.Centres _ -> "choose centres among the keys of " + scanned + ", giving " + bound;
+      case Source.Cells cells ->
+          "scan "
+              + scanned
+              + bound
+              + cells
+                  .relabelling()
+                  .map(each ->
+                      each.labels().isPresent()
+                          ? ", with broadcast labels"
+                          : ", with broadcast contacts")
+                  .orElse("");
       case Source.Literal _ -> source.bindings().isEmpty() ? "once" : "read facts" + bound;
     };
   }

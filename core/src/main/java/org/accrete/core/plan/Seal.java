@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param reduction if present, the table holds one of these for each group, and {@code key} is
  *     among the group's columns
  * @param window never beside a reduction; {@code key} is then its group's columns
+ * @param method how the table's parts are written
  */
 public record Seal(
     String name,
@@ -19,7 +20,28 @@ public record Seal(
     Role role,
     Optional<Reduction> reduction,
     Optional<Window> window,
-    Derivation derivation) {
+    Derivation derivation,
+    Method method) {
+  /** How a partition's rows become a part. */
+  public enum Method {
+    /** They are sorted by the key. */
+    SORTED,
+
+    /**
+     * They lie beside an index, and are written without the keys that it holds. The table has no
+     * key and one more column: each row's ordinal in the index, or -1 if the index lacks its key.
+     * Only a {@link Source.Cells} can read it.
+     */
+    BESIDE_INDEX,
+
+    /**
+     * They go from their sources straight to the file, and are never held. Each pipeline that emits
+     * to the store only copies a {@link Source.Cells}, and no row may come twice. If the table has
+     * a key, it is that of the sources or their index, and only one source has an index.
+     */
+    STREAMED
+  }
+
   /** With no window. */
   public Seal(
       String name,
@@ -28,6 +50,20 @@ public record Seal(
       Optional<Reduction> reduction,
       Derivation derivation) {
     this(name, key, role, reduction, Optional.empty(), derivation);
+  }
+
+  public Seal(
+      String name,
+      List<Integer> key,
+      Role role,
+      Optional<Reduction> reduction,
+      Optional<Window> window,
+      Derivation derivation) {
+    this(name, key, role, reduction, window, derivation, Method.SORTED);
+  }
+
+  public Seal by(Method other) {
+    return new Seal(name, key, role, reduction, window, derivation, other);
   }
 
   /** Seals the relation of this name. */

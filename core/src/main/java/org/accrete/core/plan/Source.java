@@ -1,6 +1,7 @@
 package org.accrete.core.plan;
 
 import java.util.List;
+import java.util.Optional;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 
@@ -41,6 +42,33 @@ public sealed interface Source {
     @Override
     public Source underlying() {
       return new Scan(table, true, key.stream().map(each -> new Binding(each, each)).toList());
+    }
+  }
+
+  /**
+   * Every row of a table that has to do with a flood's cells, in the partition that holds it. Every
+   * column is bound.
+   *
+   * @param index present if the table was sealed {@linkplain Seal.Method#BESIDE_INDEX beside} it
+   * @param relabelling if present, it replaces the cells
+   * @param labelsOfCells if present, a table of cells and labels that is routed by cell, as this
+   *     one is. Each cell is replaced by its label, or else its rows are dropped
+   */
+  record Cells(
+      long table,
+      Optional<Long> index,
+      Optional<Relabelling> relabelling,
+      Optional<Long> labelsOfCells,
+      List<Binding> bindings)
+      implements Source {
+    /** If so, it can only be {@linkplain Seal.Method#STREAMED streamed}. */
+    public boolean hasLabels() {
+      return labelsOfCells.isPresent() || relabelling.flatMap(Relabelling::labels).isPresent();
+    }
+
+    @Override
+    public Source underlying() {
+      return new Scan(table, false, bindings);
     }
   }
 

@@ -67,6 +67,34 @@ public record StagePlan(
                     .isPresent());
   }
 
+  /**
+   * Whether the pipeline does not run, since its store is {@linkplain Seal.Method#STREAMED
+   * streamed}.
+   */
+  public boolean isStreamed(Pipeline pipeline) {
+    return pipeline.steps().size() == 1
+        && pipeline.steps().getFirst() instanceof Step.Emit emit
+        && stores.get(emit.store()).isSealedBy(Seal.Method.STREAMED);
+  }
+
+  /** The sources of a store, if it is streamed. */
+  public List<Source.Cells> streamedTo(int store) {
+    return pipelines.stream()
+        .filter(each -> isStreamed(each) && ((Step.Emit) each.steps().getFirst()).store() == store)
+        .map(each -> (Source.Cells) each.source())
+        .toList();
+  }
+
+  public List<Relabelling> relabellings() {
+    return pipelines.stream()
+        .flatMap(each ->
+            each.source() instanceof Source.Cells cells
+                ? cells.relabelling().stream()
+                : Stream.empty())
+        .distinct()
+        .toList();
+  }
+
   public boolean recursive() {
     return pipelines.stream().anyMatch(pipeline -> pipeline.source() instanceof Source.Fired);
   }

@@ -2,6 +2,7 @@ package org.accrete.core.plan;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 
 /**
@@ -69,8 +70,15 @@ public record Store(
             .isPresent();
   }
 
+  public boolean isSealedBy(Seal.Method method) {
+    return seal.isPresent() && seal.get().method() == method;
+  }
+
   /** The types of the table that it becomes. */
   public List<Type> sealedTypes() {
+    if (isSealedBy(Seal.Method.BESIDE_INDEX)) {
+      return Stream.concat(types.stream(), Stream.of(Type.NUMBER)).toList();
+    }
     return seal.flatMap(each -> each.reduction().map(reduction -> reduction.reducedTypes(types)))
         .orElse(readTypes());
   }

@@ -138,6 +138,21 @@ public final class RunList {
     runs.get(run).find(room.columns, room.hashes, count, found);
   }
 
+  /**
+   * As {@link #gatherKey} for the key's k-th column, but quicker if the ordinals are consecutive.
+   */
+  public void readKey(int k, int[] groups, int count, long[] out) {
+    int gaps = runs.size() - 1;
+    for (int i = 0; i < count; i++) {
+      gaps |= groups[i] - groups[0] - i;
+    }
+    if (gaps == 0) {
+      runs.getFirst().readStored(schema().key().get(k), groups[0], count, out, 0);
+    } else {
+      gatherKey(schema().key().get(k), groups, count, out);
+    }
+  }
+
   /** Reads a key column by ordinal. */
   public void gatherKey(int column, int[] groups, int count, long[] out) {
     if (runs.size() == 1) {

@@ -98,6 +98,15 @@ public final class RunWriter implements RowList.Sink, AutoCloseable {
     return new RunWriter(new RunSchema(types, List.of()), false, context, output);
   }
 
+  /**
+   * For an unordered run that mostly comes in order of its first column's hashes, which then pack
+   * better than the values.
+   */
+  public RunWriter mostlyInHashOrder() {
+    series.getFirst().mayHash();
+    return this;
+  }
+
   /** Only counts the rows, which is quicker. */
   public RunWriter withoutStatistics() {
     collector = null;

@@ -35,6 +35,7 @@ final class SeriesWriter implements AutoCloseable {
   private final Shared shared;
   private final Type type;
   private final Role role;
+  private boolean mayHash;
   private final List<Waiting> waiting = new ArrayList<>();
   private long waitingBytes;
   private long[] values = new long[0];
@@ -51,6 +52,12 @@ final class SeriesWriter implements AutoCloseable {
     this.shared = shared;
     this.type = type;
     this.role = role;
+    mayHash = role == Role.WHOLE_KEYS;
+  }
+
+  /** Lets hashes stand for the values, as for {@link Role#WHOLE_KEYS}. */
+  void mayHash() {
+    mayHash = type != Type.SYMBOL;
   }
 
   long size() {
@@ -108,9 +115,9 @@ final class SeriesWriter implements AutoCloseable {
     ValueRange range = ValueRange.of(values, filled);
     Statistics.ColumnBounds bounds = bounds(range);
     BlockEncoder.Fit fit = encoder.fit(values, filled, range);
-    Optional<BlockEncoder.Fit> hashed =
-        role == Role.WHOLE_KEYS ? hashIfNarrower(fit.width()) : Optional.empty();
-    fit = encoder.encode(values, filled, hashed.orElse(fit), role == Role.VALUES);
+    Optional<BlockEncoder.Fit> hashed = mayHash ? hashIfNarrower(fit.width()) : Optional.empty();
+    fit =
+        encoder.encode(values, filled, hashed.orElse(fit), role == Role.VALUES && hashed.isEmpty());
     descriptors[at + BlockDescriptor.LAYOUT] =
         fit.width() | fit.flags() | (hashed.isPresent() ? BlockDescriptor.HASHED : 0);
     descriptors[at + BlockDescriptor.BASE] = fit.base();

@@ -79,7 +79,7 @@ public record Statistics(
       return Math.max(least, other.least) <= Math.min(greatest, other.greatest);
     }
 
-    ColumnBounds union(ColumnBounds other) {
+    public ColumnBounds union(ColumnBounds other) {
       return new ColumnBounds(Math.min(least, other.least), Math.max(greatest, other.greatest));
     }
   }

@@ -133,10 +133,25 @@ public final class OwnedPartition implements AutoCloseable {
             workingSet.probes(bytes);
           }
         };
+    boolean hasBroadcast =
+        assignment.broadcast.prepare(context.parts(), context.scheduler()::compute);
     return openAll(context, assignment, assignment.order.inputs(), number, noteIfProbed)
-        .map(files ->
-            new Partition(
-                number, assignment.fragmentedPlan, files, scratch, memory, assignment.symbols))
+        .filter(_ -> hasBroadcast && assignment.broadcast.hold())
+        .map(files -> {
+          try {
+            return new Partition(
+                number,
+                assignment.fragmentedPlan,
+                files,
+                Optional.of(assignment.broadcast),
+                scratch,
+                memory,
+                assignment.symbols);
+          } catch (RuntimeException e) {
+            assignment.broadcast.release();
+            throw e;
+          }
+        })
         .map(partition -> {
           workingSet.setStoresFlush(partition::flushesAllFacts);
           return new Empty(partition, writer);

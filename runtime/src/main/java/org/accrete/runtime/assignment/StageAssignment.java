@@ -11,13 +11,24 @@ import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryPool;
+import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.Store;
+import org.accrete.core.storage.PartRecipe;
 import org.accrete.core.storage.Replicas;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.RunContext;
+import org.accrete.core.table.RunLimits;
+import org.accrete.runtime.components.BroadcastTables;
+import org.accrete.runtime.components.RecentComponents;
 import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.exchange.Inbox;
 import org.accrete.runtime.operator.FragmentedPlan;
+import org.accrete.runtime.output.StreamedPart;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.StageOrder;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +50,7 @@ public final class StageAssignment {
   public final HeapBudget.Account heap;
   public final SymbolDictionary symbols;
   public final List<Inbox> inboxes;
+  final BroadcastTables broadcast;
   private final StageSymbols stageSymbols;
   private final int[] workerOf;
 
@@ -62,12 +74,15 @@ public final class StageAssignment {
       List<Runnable> wakers,
       HeapBudget heapBudget,
       MemoryPool pool,
+      RecentComponents recentComponents,
       @Nullable StageAssignment before) {
     this.orders = orders;
     this.order = order;
     orders.members().forEach(member -> places.put(member, places.size()));
     fragmentedPlan = before == null ? new FragmentedPlan(order.plan()) : before.fragmentedPlan;
     memory = before == null ? pool.ofAnalyst(order.analyst()).child() : before.memory;
+    broadcast =
+        before == null ? new BroadcastTables(order, memory, recentComponents) : before.broadcast;
     warm = before == null ? ConcurrentHashMap.newKeySet() : before.warm;
 
     stageSymbols =
@@ -122,6 +137,27 @@ public final class StageAssignment {
     if (!isContinuedBy(next)) {
       stageSymbols.close(freeing);
     }
+    if (next == null) {
+      broadcast.release();
+    }
+  }
+
+  /** Present if the part is one that this stage streams, and has no symbols to crowd the heap. */
+  public Optional<PartRecipe> recipeFor(Part part, Memory memory, RunLimits limits) {
+    List<Store> stores = order.plan().stores();
+    return IntStream.range(0, stores.size())
+        .filter(store -> order.firstTable() + store == part.table())
+        .filter(store -> stores.get(store).isSealedBy(Seal.Method.STREAMED))
+        .filter(store -> !stores.get(store).types().contains(Type.SYMBOL))
+        .<PartRecipe>mapToObj(store ->
+            new StreamedPart(
+                order,
+                store,
+                part.partition(),
+                owners.length,
+                broadcast,
+                new RunContext(memory, symbols, limits)))
+        .findFirst();
   }
 
   public long epoch() {

@@ -88,11 +88,8 @@ final class SenderCombiner implements AutoCloseable {
     slotBits = bits;
     passed = 0;
     placeOfZerosUsed = false;
-    long hashOfZeros = Hashing.SEED;
-    for (int column = 0; column < keyWidth; column++) {
-      hashOfZeros = Hashing.extend(hashOfZeros, 0);
-    }
-    placeOfZeros = place(hashOfZeros);
+    findPlaces(new long[keyWidth][1], 1);
+    placeOfZeros = places[0];
   }
 
   /** Is never bypassed, for rows that cost far more to send than to filter. */
@@ -112,10 +109,7 @@ final class SenderCombiner implements AutoCloseable {
       empty(Math.min(slotBits + GROWTH_BITS, mostSlotBits));
     }
     slots.reserve(width << slotBits);
-    key.hashAll(columns, count, hashes);
-    for (int i = 0; i < count; i++) {
-      places[i] = place(hashes[i]);
-    }
+    findPlaces(columns, count);
     compare(columns, count);
     int kept = SelectionVectors.nonZero(differences, count, chosen);
     for (int column = 0; column < width; column++) {
@@ -181,8 +175,20 @@ final class SenderCombiner implements AutoCloseable {
     }
   }
 
-  private int place(long hash) {
-    return KeyColumns.bucket(hash, slotBits) * width;
+  /**
+   * Fibonacci hashing gives consecutive numbers, such as those of components, slots of their own.
+   */
+  private void findPlaces(long[][] columns, int count) {
+    if (keyWidth == 1 && slotBits > 0) {
+      for (int i = 0; i < count; i++) {
+        places[i] = Hashing.slot(columns[0][i], slotBits) * width;
+      }
+      return;
+    }
+    key.hashAll(columns, count, hashes);
+    for (int i = 0; i < count; i++) {
+      places[i] = KeyColumns.bucket(hashes[i], slotBits) * width;
+    }
   }
 
   private void recordHitRate(int rows, int hits) {

@@ -55,7 +55,9 @@ public final class FragmentedPlan {
     Map<Integer, List<PlanFragment>> accumulating = new TreeMap<>();
     for (int number = 0; number < plan.pipelines().size(); number++) {
       Pipeline pipeline = plan.pipelines().get(number);
-      if (!pipeline.steps().isEmpty()
+      if (plan.isStreamed(pipeline)) {
+        continue;
+      } else if (!pipeline.steps().isEmpty()
           && pipeline.steps().getLast() instanceof Step.Accumulate last) {
         accumulating
             .computeIfAbsent(last.store(), _ -> new ArrayList<>())

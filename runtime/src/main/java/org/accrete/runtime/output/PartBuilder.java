@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
@@ -21,7 +22,9 @@ import org.accrete.core.table.RunSchema;
 import org.accrete.core.table.RunWriter;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.table.WrittenRun;
+import org.accrete.runtime.components.CellScan;
 import org.accrete.runtime.state.FactSchema;
+import org.accrete.runtime.state.FactsByOrdinal;
 import org.accrete.runtime.state.IndexedFactList;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.accrete.runtime.state.StoreState;
@@ -35,6 +38,11 @@ public record PartBuilder(RunContext context) {
    */
   WrittenRun seal(Store store, RowList facts, int partition, Consumer<MemorySegment> output) {
     Seal seal = store.seal().orElseThrow();
+    if (seal.method() == Seal.Method.BESIDE_INDEX) {
+      return write(
+          RowCursor.of(new FactsByOrdinal(facts)),
+          RunWriter.unordered(store.sealedTypes(), context, output));
+    }
     boolean distinct = store.merge() != Store.Merge.COLLECT;
 
     if (distinct && mayBeUnordered(seal)) {
@@ -85,6 +93,35 @@ public record PartBuilder(RunContext context) {
       cursors.add(RunList.of(List.of(run.open(context.symbols()))).cursor(columns, HashRange.ALL));
     }
     return RunMerger.merge(cursors, schema.unstamped(), schema.merge(), context);
+  }
+
+  /** Writes a store that is {@linkplain Seal.Method#STREAMED streamed} from these scans. */
+  WrittenRun stream(
+      Store store,
+      List<CellScan> scans,
+      UnaryOperator<RunWriter> options,
+      Consumer<MemorySegment> output) {
+    RunSchema schema = new RunSchema(store.types(), store.seal().orElseThrow().key());
+    if (schema.key().isEmpty()) {
+      try (RunWriter writer =
+          options.apply(RunWriter.unordered(store.types(), context, output).mostlyInHashOrder())) {
+        scans.forEach(scan -> scan.cursor(0, scan.size()).drainTo(writer));
+        return writer.finish();
+      }
+    }
+    try (ExternalSort sort = new ExternalSort(schema, context)) {
+      List<RowCursor> cursors = new ArrayList<>();
+      for (CellScan scan : scans) {
+        long unordered = scan.rowsOutOfOrder();
+        if (unordered > 0) {
+          cursors.add(sort.of(scan.cursor(0, unordered), RowMerge.ALL));
+        }
+        cursors.add(scan.cursor(unordered, scan.size()));
+      }
+      return write(
+          RunMerger.merge(cursors, schema, RowMerge.ALL, context),
+          options.apply(new RunWriter(schema, context, output)));
+    }
   }
 
   /** Facts that lie beside an index are in its order, so only the others need be sorted. */

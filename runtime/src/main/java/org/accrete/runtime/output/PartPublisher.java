@@ -122,7 +122,11 @@ public final class PartPublisher implements AutoCloseable {
     try (PartDraft draft = parts.newDraft()) {
       WrittenRun run = Cancellation.run(this::requireOpen, () -> contents.writeTo(draft::append));
       Part part = run.part(table, partition, ordinal);
-      if (!TemporaryRuns.contains(part) && !lostParts.isEmpty() && !lostParts.contains(part)) {
+      if (part.rows() == 0) {
+        return new Upload(part, NOTHING);
+      } else if (!TemporaryRuns.contains(part)
+          && !lostParts.isEmpty()
+          && !lostParts.contains(part)) {
         throw new IllegalStateException(part + " differs from the part that was lost");
       }
       CompletableFuture<DurablePart> stored =

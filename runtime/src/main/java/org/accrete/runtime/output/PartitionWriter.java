@@ -6,8 +6,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
+import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.HashRange;
 import org.accrete.core.table.RowCursor;
@@ -18,6 +20,7 @@ import org.accrete.core.table.RunSchema;
 import org.accrete.core.table.RunSorter;
 import org.accrete.core.table.RunWriter;
 import org.accrete.core.table.TableFile;
+import org.accrete.runtime.components.CellScan;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageDecisions.WrittenTable;
 import org.accrete.runtime.port.StageOrder;
@@ -122,8 +125,19 @@ public final class PartitionWriter implements RunFlusher {
         tableOf(store),
         partition,
         facts.size(),
-        facts.bytes(),
+        store.isSealedBy(Seal.Method.SORTED) ? facts.bytes() : 0,
         output -> builder.seal(store, facts, partition, output));
+  }
+
+  /** Seals a store that is {@linkplain Seal.Method#STREAMED streamed} from these scans. */
+  CompletableFuture<WrittenTable> stream(Store store, List<CellScan> scans) {
+    int rows = Math.clamp(scans.stream().mapToLong(CellScan::size).sum(), 0, Integer.MAX_VALUE);
+    return publisher.publish(
+        tableOf(store),
+        partition,
+        rows,
+        0,
+        output -> builder.stream(store, scans, UnaryOperator.identity(), output));
   }
 
   /** Takes the facts as they are now, so that the partition can work on. */

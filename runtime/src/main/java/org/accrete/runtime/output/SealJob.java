@@ -17,6 +17,7 @@ import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableFile;
+import org.accrete.runtime.components.CellScan;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.StageDecisions.WrittenTable;
 import org.accrete.runtime.port.StageOrder;
@@ -54,8 +55,12 @@ public final class SealJob {
       RowList facts = from.stores().get(i).facts();
 
       if (order.seals(i, number)) {
+        List<CellScan> scans = order.plan().streamedTo(i).stream().map(from::scan).toList();
         sealJob.start(
-            i, () -> writer.seal(store, facts).thenApply(written -> written.asOneOf(tables)));
+            i,
+            () ->
+                (scans.isEmpty() ? writer.seal(store, facts) : writer.stream(store, scans))
+                    .thenApply(written -> written.asOneOf(tables)));
       }
     }
     return sealJob;

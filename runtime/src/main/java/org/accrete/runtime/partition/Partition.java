@@ -22,6 +22,8 @@ import org.accrete.core.plan.Source;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.RunList;
 import org.accrete.core.table.TableFile;
+import org.accrete.runtime.components.BroadcastTables;
+import org.accrete.runtime.components.CellScan;
 import org.accrete.runtime.operator.Accumulation;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.operator.PartitionContext;
@@ -55,6 +57,7 @@ import org.accrete.runtime.state.StoreState;
 public final class Partition implements PartitionContext, AutoCloseable {
   private final int number;
   private final Map<Long, List<TableFile>> inputs;
+  private final Optional<BroadcastTables> broadcast;
   private final List<StoreState> stores = new ArrayList<>();
 
   private final List<Arrangement> arrangements = new ArrayList<>();
@@ -85,7 +88,23 @@ public final class Partition implements PartitionContext, AutoCloseable {
       ScratchBuffers scratch,
       Memory backlogMemory,
       SymbolDictionary symbols) {
+    this(number, fragmentedPlan, inputs, Optional.empty(), scratch, backlogMemory, symbols);
+  }
+
+  /**
+   * The same for a plan that reads cells. It releases the {@code broadcast} tables when it is
+   * closed.
+   */
+  public Partition(
+      int number,
+      FragmentedPlan fragmentedPlan,
+      Map<Long, List<TableFile>> inputs,
+      Optional<BroadcastTables> broadcast,
+      ScratchBuffers scratch,
+      Memory backlogMemory,
+      SymbolDictionary symbols) {
     this.number = number;
+    this.broadcast = broadcast;
     this.inputs = inputs;
     memory = scratch.memory;
     probedTables = new ProbedTables(memory.pager(), this::parts);
@@ -120,7 +139,10 @@ public final class Partition implements PartitionContext, AutoCloseable {
                 stores.get(store).pending();
             case Source.Centres centres ->
                 new PendingCentres(
-                    (FirstValueStore) stores.get(centres.store()), number, centres.partitions());
+                    (FirstValueStore) stores.get(centres.store()),
+                    number,
+                    centres.partitions(),
+                    () -> attempt);
             default -> new SequentialPending(factSource(firingSource, symbols));
           });
     }
@@ -148,9 +170,16 @@ public final class Partition implements PartitionContext, AutoCloseable {
       case Source.Literal literal when number == 0 ->
           new LiteralRows(RowBlock.decode(literal.block(), symbols));
       case Source.Literal _ -> new LiteralRows(new RowBlock(List.of(), new long[0][], 0, symbols));
+      case Source.Cells cells when cells.hasLabels() ->
+          throw new IllegalArgumentException("labelled cells can only be streamed");
+      case Source.Cells cells -> scan(cells);
       case Source.Centres _ -> throw new IllegalArgumentException("centres have no fixed rows");
       case Source.Fired exchange -> backlogs.byChannel().get(exchange.store());
     };
+  }
+
+  public CellScan scan(Source.Cells source) {
+    return new CellScan(source, this::parts, broadcast.orElseThrow());
   }
 
   @Override
@@ -455,6 +484,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
     firingMarks.close();
     backlogs.close();
     probedTables.close();
+    broadcast.ifPresent(BroadcastTables::release);
     indexes.forEach(each -> each.forEach(StoreIndex::close));
   }
 }

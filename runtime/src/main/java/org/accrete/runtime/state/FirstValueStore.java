@@ -63,6 +63,15 @@ public final class FirstValueStore extends KeyedStore {
     }
   }
 
+  /** Those that the index has are in its order. */
+  @Override
+  public RowList facts() {
+    if (super.facts().size() > 0) {
+      facts.expectAllKeys();
+    }
+    return super.facts();
+  }
+
   @Override
   public PendingFacts pending() {
     return pending;
@@ -92,6 +101,7 @@ public final class FirstValueStore extends KeyedStore {
     int[] found = scratch.rows;
     int[] chosen = scratch.chosen;
     long[] offered = columns[facts.keyWidth()];
+    facts.expectAllKeys();
     int added = facts.findOrAdd(columns, count, found);
     for (int i = 0; i < added; i++) {
       firingQueue.improve(found[chosen[i]], offered[chosen[i]]);

@@ -82,6 +82,32 @@ public final class IndexedFactList implements RowList {
     }
   }
 
+  /** Only for indexed facts. */
+  void readOrdinals(int firstRow, int count, long[] out, int at) {
+    synchronized (stampLock) {
+      seek(firstRow - hashedRows, count);
+    }
+    for (int i = 0; i < count; i++) {
+      out[at + i] = block[i];
+    }
+  }
+
+  /** The last fact must be an indexed one. */
+  void readLastKey(long[][] key) {
+    int[] ordinal = new int[1];
+    synchronized (stampLock) {
+      int slot = slots.capacity() - 1;
+      while (!slots.isUsed(slot)) {
+        slot--;
+      }
+      ordinal[0] = slots.keyOf(slot);
+    }
+    reader = reader == null ? keys.reopen() : reader;
+    for (int column = 0; column < keyWidth; column++) {
+      reader.gather(column, ordinal, 1, key[column]);
+    }
+  }
+
   private void readBlock(int column, long[] out) {
     if (column < keyWidth) {
       reader = reader == null ? keys.reopen() : reader;

@@ -125,6 +125,11 @@ final class KeyedFacts implements AutoCloseable {
     return added;
   }
 
+  /** Most keys of the index will get facts, so their slots may as well be dense from the start. */
+  void expectAllKeys() {
+    makeRoom(indexed);
+  }
+
   /** Growing moves every fact, so a checkpoint that is under way then saves them all. */
   private void makeRoom(int more) {
     if (slots.hasRoomFor(more)) {

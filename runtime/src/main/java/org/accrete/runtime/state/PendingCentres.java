@@ -1,6 +1,8 @@
 package org.accrete.runtime.state;
 
 import java.util.Objects;
+import java.util.function.IntSupplier;
+import org.accrete.core.plan.Relabelling;
 import org.accrete.core.plan.Source;
 import org.jspecify.annotations.Nullable;
 
@@ -8,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * One partition's rows of a {@link Source.Centres}: a cursor over the index's keys, which offers a
  * new cell to each key that has none when the cursor gets there.
  *
- * <p>A cell's number is its centre's place in the index. So it names the same vertex on any node
- * and in any epoch, and no loss can make one number stand for two components.
+ * <p>Cells are numbered as they are made, so that arrays can be indexed by them. Each rewind begins
+ * a new range of numbers. Only one owner of the partition ever fires after a given rewind, and it
+ * passes each key once, so no loss can make one number stand for two components.
  *
  * <p>Nothing here is checkpointed. Every rewind takes the cursor back to the start, which makes
  * again any offer that was lost, and passes quickly over the keys that have cells.
@@ -27,23 +30,27 @@ public final class PendingCentres implements PendingFacts {
 
   private static final int KEYS_PASSED_PER_ROW = 16;
 
-  /** Numbers that fit an int take less memory in the store. */
-  private static final long FIRST_CELL = Integer.MIN_VALUE;
-
   private final @Nullable IndexKeys index;
   private final FirstValueStore cells;
+  private final IntSupplier attempt;
   private final int partition;
   private final int partitions;
   private final int keys;
   private final double firstAdmission;
 
   private int cursor;
+
+  /** Counts the cells of this partition, from the start of the last rewind's range. */
+  private long nextCell;
+
   private int takenUpTo;
   private int taken;
   private int admitted;
   private double nextAdmission;
 
-  public PendingCentres(FirstValueStore cells, int partition, int partitions) {
+  /** The {@code attempt} is the number of the last rewind. */
+  public PendingCentres(FirstValueStore cells, int partition, int partitions, IntSupplier attempt) {
+    this.attempt = attempt;
     index = cells.index.orElse(null);
     this.cells = cells;
     this.partition = Objects.checkIndex(partition, partitions);
@@ -109,7 +116,8 @@ public final class PendingCentres implements PendingFacts {
       for (int column = 0; column < cellColumn; column++) {
         columns[column][taken] = columns[column][i];
       }
-      columns[cellColumn][taken] = FIRST_CELL + (long) centres[i] * partitions + partition;
+      columns[cellColumn][taken] =
+          Relabelling.FIRST_CELL + (nextCell + taken) * partitions + partition;
       taken += used[i] == centres[i] ? 1 : 0;
     }
     return taken;
@@ -129,6 +137,7 @@ public final class PendingCentres implements PendingFacts {
   @Override
   public void fired(int generation) {
     admitted -= taken;
+    nextCell += taken;
     cursor = takenUpTo;
     cells.setExpectsCentres(cursor < keys);
     taken = 0;
@@ -137,6 +146,7 @@ public final class PendingCentres implements PendingFacts {
   @Override
   public long rewind(int point, int ahead) {
     cursor = 0;
+    nextCell = (long) attempt.getAsInt() * keys;
     admitted = 0;
     nextAdmission = firstAdmission;
     putBack();

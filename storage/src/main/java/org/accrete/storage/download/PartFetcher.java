@@ -9,9 +9,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.PartRecipe;
 import org.accrete.core.storage.TemporaryRuns;
 import org.accrete.core.table.Part;
 import org.accrete.storage.download.Download.Priority;
@@ -49,6 +52,8 @@ public final class PartFetcher {
   /** The runs that merges are waiting for. */
   private final Set<Part> wantedRuns = new LinkedHashSet<>();
 
+  private volatile Function<Part, Optional<PartRecipe>> recipes = _ -> Optional.empty();
+
   public PartFetcher(
       StorageIo io,
       ManifestView view,
@@ -62,6 +67,11 @@ public final class PartFetcher {
     this.files = files;
     this.local = local;
     this.downloads = downloads;
+  }
+
+  /** Safe for any thread. */
+  public void useRecipes(Function<Part, Optional<PartRecipe>> known) {
+    recipes = known;
   }
 
   /** Has the part mapped, for a reader. */
@@ -79,8 +89,14 @@ public final class PartFetcher {
     } else if (requests.size() < MAX_REQUESTS_FOR_OFFERS || requests.containsKey(part)) {
       boolean isNews = !requests.containsKey(part);
       FetchRequest request = renew(part, Priority.OFFERED);
-      if (isNews && payload.byteSize() == 0 && mergedFrom.stream().anyMatch(local::isVerified)) {
-        request.runs = mergedFrom;
+      if (isNews && payload.byteSize() == 0) {
+        request.recipe =
+            mergedFrom.stream().anyMatch(local::isVerified)
+                ? merger.merging(mergedFrom)
+                : recipes
+                    .apply(part)
+                    .filter(recipe -> recipe.inputs().stream().allMatch(local::has))
+                    .orElse(null);
       }
       request.offerers.add(from);
       request.failure = null;
@@ -154,8 +170,8 @@ public final class PartFetcher {
     final Set<NodeId> offerers = new LinkedHashSet<>();
     Priority priority = Priority.REPAIR;
 
-    /** While there are any, the part is to be merged from these and not downloaded. */
-    List<Part> runs = List.of();
+    /** While there is one, the part is to be made here and not downloaded. */
+    @Nullable PartRecipe recipe;
 
     @Nullable Download download;
     @Nullable String failure;
@@ -198,8 +214,8 @@ public final class PartFetcher {
       if (download != null) {
         download.raisePriority(priority);
       }
-      if (local.mayClaim(part) && !runs.isEmpty()) {
-        mergeOnceRunsAreHere();
+      if (local.mayClaim(part) && recipe != null) {
+        makeOnceRunsAreHere(recipe);
       } else if (local.mayClaim(part)) {
         if (failure == null || io.nanos() - failedNanos > RETRY_PAUSE_NANOS) {
           local.claim(part);
@@ -213,25 +229,26 @@ public final class PartFetcher {
       }
     }
 
-    private void mergeOnceRunsAreHere() {
+    private void makeOnceRunsAreHere(PartRecipe from) {
+      List<Part> runs = from.inputs();
       Map<Part, MemorySegment> mapped = new LinkedHashMap<>();
       runs.forEach(run ->
           local
               .mapping(run)
               .ifPresentOrElse(bytes -> mapped.put(run, bytes), () -> wantedRuns.add(run)));
       if (mapped.keySet().containsAll(runs)) {
-        runs = List.of();
+        recipe = null;
         local.claim(part);
         Consumer<IOException> downloadInstead = _ -> local.abandon(part);
         io.callComputing(
             () -> {
-              merger.merge(part, mapped);
+              merger.make(part, from, mapped);
               return true;
             },
             _ -> io.runBlocking(this::seal, () -> install(part), downloadInstead),
             downloadInstead);
       } else if (runs.stream().anyMatch(PartFetcher.this::isStuck)) {
-        runs = List.of();
+        recipe = null;
       }
     }
 

@@ -22,11 +22,13 @@ import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
 import org.accrete.core.columns.Type;
+import org.accrete.core.plan.StagePlan;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.GraphShape;
 import org.accrete.verification.programs.SeededRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -195,11 +197,11 @@ class PlannedComponentsTest {
 
   /** The flood that replaces it grows other cells, to which no table of the first one applies. */
   @ParameterizedTest
-  @ValueSource(strings = {".cells", ".contacts"})
-  void eitherTableOfAFloodMayBeLostAfterAnyStage(String table) {
+  @CsvSource({".cells, true, 7", ".contacts, true, 7", ".cells, false, 4", ".contacts, false, 4"})
+  void eitherTableOfAFloodMayBeLostAfterAnyStage(String table, boolean groups, int stages) {
     Example example = GraphShape.PATHS.components(new SeededRandom(1), 600);
-    for (int stage = 2; stage < 7; stage++) {
-      InterpretedQuery query = loaded(example, new Random(stage));
+    for (int stage = 2; stage < stages; stage++) {
+      InterpretedQuery query = loaded(example, groups, new Random(stage));
       int lostAfter = stage;
       query.betweenStages =
           () -> {
@@ -220,14 +222,20 @@ class PlannedComponentsTest {
   void everyShapeIsContractedInFewJoins(GraphShape shape) {
     int vertices = 20_000;
     Example example = shape.components(new SeededRandom(1), vertices);
-    InterpretedQuery query = loaded(example, new Random(1));
-    PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
-    assertTrue(query.joined <= 3L * 2 * vertices, query.joined + " joins");
+    for (boolean groups : List.of(true, false)) {
+      InterpretedQuery query = loaded(example, groups, new Random(1));
+      PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+      assertTrue(query.joined <= 3L * 2 * vertices, query.joined + " joins");
+      assertEquals(
+          groups, query.stages.stream().anyMatch(stage -> stage.title().contains("members")));
+    }
   }
 
-  private static InterpretedQuery loaded(Example example, Random random) {
+  /** It either {@code groups} the vertices by cell, or broadcasts the cells. */
+  private static InterpretedQuery loaded(Example example, boolean groups, Random random) {
+
     InterpretedQuery query =
-        new InterpretedQuery(4, new PlannerThresholds(0, 99, 0, 0, 1, 1), random);
+        new InterpretedQuery(4, new PlannerThresholds(0, 99, 0, 0, 1, groups ? 0 : 99), random);
     example
         .inputs()
         .forEach((name, rows) -> query.load(name, example.program().relation(name).types(), rows));
@@ -251,7 +259,7 @@ class PlannedComponentsTest {
             .toList());
     query.betweenStages =
         () -> {
-          if (query.stages.getLast().title().contains("members")) {
+          if (query.stages.getLast().title().contains("cc.cells")) {
             query.betweenStages = () -> {};
             query.cached().forEach(query::drop);
           }
@@ -293,6 +301,33 @@ class PlannedComponentsTest {
       long joins = joinsToLabel(rules, edges, length + 1, PlannerThresholds.DEFAULT);
       assertTrue(joins <= 3L * 2 * length, joins + " joins");
     }
+  }
+
+  @Test
+  void cellsWithManyContactsAreFloodedBeforeTheyAreBroadcast() {
+    int vertices = 20_000;
+    Random random = new Random(1);
+    List<List<Value>> edges =
+        IntStream.range(0, vertices)
+            .boxed()
+            .flatMap(at ->
+                Stream.of(at + 1, at + 30)
+                    .filter(to -> to < vertices)
+                    .map(to -> List.of(Value.of(at), Value.of(to))))
+            .toList();
+    Program program = Compiler.compile(Example.FILE, text(OWN_IDS + BOTH_WAYS, "number", "min"));
+    InterpretedQuery query =
+        new InterpretedQuery(16, new PlannerThresholds(0, 999, 0, 0, 1, 2), random);
+    query.load("edge", program.relation("edge").types(), edges);
+    query.load("seed", program.relation("edge").types(), List.of());
+    assertEquals(
+        IntStream.range(0, vertices)
+            .mapToObj(at -> List.of(Value.of(at), Value.of(0)))
+            .collect(Collectors.toSet()),
+        query.rows(assertInstanceOf(NextAction.Done.class, query.run(program, 2))).get("cc"));
+    String titles = query.stages.stream().map(StagePlan::title).toList().toString();
+    assertTrue(
+        titles.contains("cc.reduced_by_number.cells") && titles.contains("cc.best_seeds"), titles);
   }
 
   @Test

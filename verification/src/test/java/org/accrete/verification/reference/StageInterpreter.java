@@ -28,6 +28,7 @@ import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Reduction;
+import org.accrete.core.plan.Relabelling;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.ScalarOperator;
 import org.accrete.core.plan.Seal;
@@ -98,7 +99,9 @@ final class StageInterpreter {
   private void addCentres(Pipeline pipeline, Source.Centres source, Place place) {
     for (List<Value> row : table(source.table()).scan(place.partition(), true)) {
       List<Value> key = pick(row, source.key());
-      List<Value> offer = Stream.concat(key.stream(), Stream.of(Value.of(centres.size()))).toList();
+      List<Value> offer =
+          Stream.concat(key.stream(), Stream.of(Value.of(Relabelling.FIRST_CELL + centres.size())))
+              .toList();
       centres.add(() -> {
         if (!facts.getOrDefault(place, Map.of()).containsKey(key)) {
           enter(pipeline, place.partition(), offer);
@@ -112,6 +115,7 @@ final class StageInterpreter {
       case Source.Scan scan -> table(scan.table()).scan(partition, scan.keysOnly());
       case Source.Literal literal when partition == ofLiterals ->
           RowBlocks.rows(RowBlock.decode(literal.block(), symbols));
+      case Source.Cells cells -> InterpretedCells.read(cells, partition, this::table);
       case Source.Literal _, Source.Fired _, Source.Centres _ -> List.of();
     };
   }

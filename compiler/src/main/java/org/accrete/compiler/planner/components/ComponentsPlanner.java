@@ -1,9 +1,11 @@
 package org.accrete.compiler.planner.components;
 
 import java.util.Optional;
+import org.accrete.compiler.planner.components.FloodStages.Placement;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.core.plan.Seal;
 
 /**
  * Plans the propagation of labels over symmetric links as the search for connected components that
@@ -30,7 +32,10 @@ final class ComponentsPlanner {
    * vertex of a link is its own.
    */
   void define(Definition labels, String links, Optional<String> seeds) {
-    solve(new ComponentsProblem(labels, links, seeds), Level.FIRST);
+    solve(
+        new ComponentsProblem(labels, links, seeds),
+        labels.role() instanceof Seal.Output ? Placement.ANYWHERE : Placement.BY_VERTEX,
+        Level.FIRST);
   }
 
   /**
@@ -46,18 +51,19 @@ final class ComponentsPlanner {
     }
   }
 
-  private void solve(ComponentsProblem problem, Level level) {
+  private void solve(ComponentsProblem problem, Placement placement, Level level) {
     worklist.defineLater(
         problem.labels().name(),
         () -> {
           problem.seeds().ifPresent(worklist::need);
           worklist
               .need(problem.links())
-              .ifPresent(links -> reduce(problem.over(links), links, level));
+              .ifPresent(links -> reduce(problem.over(links), links, placement, level));
         });
   }
 
-  private void reduce(ComponentsProblem problem, RelationStats links, Level level) {
+  private void reduce(
+      ComponentsProblem problem, RelationStats links, Placement placement, Level level) {
     long propagatedEdges = worklist.context().thresholds().propagatedEdges();
     long fewLinks = propagatedEdges * (level.isFirst() ? 1 : worklist.context().partitions());
     if (links.rows() <= propagatedEdges / FEW_LINKS_TO_PROPAGATED) {
@@ -77,12 +83,21 @@ final class ComponentsPlanner {
     Optional<Boolean> isLarge =
         afforest.isPresent() ? afforest.get().isLarge() : Optional.of(false);
     if (isLarge.isPresent() && isLarge.get()) {
-      solve(afforest.orElseThrow().setAside(), level.after(links));
+      solve(afforest.orElseThrow().setAside(), Placement.ANYWHERE, level.after(links));
     } else if (isLarge.isPresent()) {
       // Contacts have no direction, so only a flood both ways is sure to shrink them.
       FloodIndex index = new FloodIndex(worklist.indexes(), links);
-      Flood.need(worklist, problem, level.isFirst() ? index::cheapest : index::bothWays)
-          .ifPresent(flood -> solve(flood.contract(), level.after(links)));
+      Flood.need(worklist, problem, level.isFirst() ? index.cheapestFirst() : index.bothWays())
+          .ifPresent(flood -> contract(flood, placement, level.after(links)));
+    }
+  }
+
+  private void contract(Flood flood, Placement placement, Level next) {
+    BroadcastCells broadcast = new BroadcastCells(flood);
+    if (broadcast.pays() && !GroupedCells.hasBegun(flood)) {
+      broadcast.define(placement).ifPresent(cells -> solve(cells, Placement.ANYWHERE, next));
+    } else {
+      solve(GroupedCells.contract(flood, placement), Placement.BY_VERTEX, next);
     }
   }
 }

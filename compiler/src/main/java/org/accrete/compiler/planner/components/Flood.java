@@ -2,40 +2,46 @@ package org.accrete.compiler.planner.components;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
-import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.planner.statistics.Index;
+import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Relabelling;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.Source;
 import org.accrete.core.plan.Store.Merge;
+import org.accrete.core.plan.Table;
 
 /**
  * Contracts a graph by growing <em>cells</em> from a few centres, as a low-diameter decomposition
  * does. Each link is followed once, in one direction. A vertex joins the first cell that reaches
  * it, and each other cell that reaches it makes a <em>contact</em> between the two.
  *
- * <p>The cells and their contacts are a far smaller graph with the same components. Each cell's
- * seed is the best of its vertices' seeds, and each vertex takes its cell's label.
+ * <p>The cells and their contacts are a far smaller graph with the same components. {@link
+ * BroadcastCells} or {@link GroupedCells} takes it from there.
  *
  * <p>Invariant: every vertex is in one cell, a cell lies within one component, and the ends of a
  * link are in one cell or in two that have a contact. Which cells there are depends on the
  * schedule. So the two tables of a flood are used only together, and all that is derived from them
  * is named after their ids.
+ *
+ * @param problem makes up such names
+ * @param beside the index that holds the vertices of the table of cells, unless that has them
+ *     itself
  */
-final class Flood {
+record Flood(
+    Worklist worklist, ComponentsProblem problem, Flood.Tables tables, Optional<Index> beside) {
   /** What is left of a flood that lost a table is soon dropped, which frees its names. */
   private static final int MOST_VERSIONS = 16;
-
-  private final Worklist worklist;
-  private final Tables tables;
-  private final ComponentsProblem problem;
-  private final FloodStages stages;
 
   /**
    * The names of what one flood seals.
@@ -53,39 +59,58 @@ final class Flood {
     }
   }
 
-  private Flood(Worklist worklist, ComponentsProblem problem, Tables tables) {
-    this.worklist = worklist;
-    this.tables = tables;
-    this.problem = problem.named(Long.toString(worklist.context().table(tables.cells()).id()));
-    stages = new FloodStages(this.problem);
-  }
-
-  /** The finished flood, or else sees to it that the stage brings that nearer. */
-  static Optional<Flood> need(Worklist worklist, ComponentsProblem problem, Supplier<Index> along) {
-    Tables tables = tablesOfOneFlood(worklist, problem);
+  /**
+   * A finished flood along any of the indexes, or else sees to it that the stage brings one along
+   * the first nearer.
+   */
+  static Optional<Flood> need(Worklist worklist, ComponentsProblem problem, List<Index> along) {
+    Index index =
+        along.stream()
+            .filter(each ->
+                worklist
+                    .context()
+                    .sealed()
+                    .keySet()
+                    .containsAll(tablesOfOneFlood(worklist, problem, each).both()))
+            .findFirst()
+            .orElse(along.getFirst());
+    Tables tables = tablesOfOneFlood(worklist, problem, index);
     int partitions = worklist.context().partitions();
     worklist.defineLater(tables.contacts(), () -> {});
     worklist.defineLater(
         tables.cells(),
         () -> {
-          Index index = along.get();
-          worklist.indexes().request(index);
-          if (index.isBuilt()) {
+          if (needIndex(worklist, index)) {
             worklist.defineByPlan(
                 tables.cells(),
                 stage -> new FloodStages(problem).flood(stage, index, tables, partitions));
           }
         });
-    return worklist.needAll(tables.both())
-        ? Optional.of(new Flood(worklist, problem, tables))
-        : Optional.empty();
+    if (!worklist.needAll(tables.both())) {
+      return Optional.empty();
+    }
+    String id = Long.toString(worklist.context().table(tables.cells()).id());
+    return Optional.of(
+        new Flood(
+            worklist,
+            problem.named(id),
+            tables,
+            Optional.of(index).filter(_ -> sealsBesideIndex(problem))));
+  }
+
+  /** Seeds must be looked up among the vertices, which takes a table that has them as its key. */
+  static boolean sealsBesideIndex(ComponentsProblem problem) {
+    return problem.seeds().isEmpty();
   }
 
   /** A flood runs only under names that are both free, so two that are taken are of one flood. */
-  private static Tables tablesOfOneFlood(Worklist worklist, ComponentsProblem problem) {
+  private static Tables tablesOfOneFlood(
+      Worklist worklist, ComponentsProblem problem, Index index) {
+    ComponentsProblem along =
+        sealsBesideIndex(problem) ? problem.named(FloodIndex.orderOfKeys(index)) : problem;
     List<Tables> versions =
         IntStream.range(0, MOST_VERSIONS)
-            .mapToObj(version -> Tables.of(problem.named("flood" + version)))
+            .mapToObj(version -> Tables.of(along.named("flood" + version)))
             .toList();
     var sealed = worklist.context().sealed().keySet();
     return versions.stream()
@@ -98,71 +123,66 @@ final class Flood {
         .orElseThrow();
   }
 
-  /** Defines the labels in terms of the cells' labels, and returns the problem of finding those. */
-  ComponentsProblem contract() {
-    String members = problem.name("members");
-    worklist.defineLater(
-        members,
-        () ->
-            worklist.defineByPlan(
-                members,
-                stage ->
-                    stages.groupByCell(
-                        stage, worklist.known(tables.cells()).orElseThrow(), members)));
-    ComponentsProblem cells =
-        problem.smaller(worklist, defineLinksOfCells(), List.of(seedsOfCells(members)));
-    String ofCells = cells.labels().name();
-    Optional<String> unlinked = problem.seeds().map(_ -> defineUnlinked());
-    String labels = problem.labels().name();
-    worklist.defineLater(
-        labels,
-        () -> {
-          if (worklist.needAll(
-              Lists.concat(List.of(members, ofCells), unlinked.stream().toList()))) {
-            worklist.defineByPlan(
-                labels,
-                stage ->
-                    stages.label(
-                        stage,
-                        worklist.known(ofCells).orElseThrow(),
-                        worklist.known(members).orElseThrow(),
-                        unlinked.flatMap(worklist::known)));
-          }
-        });
-    return cells;
+  RelationStats cells() {
+    return worklist.known(tables.cells()).orElseThrow();
   }
 
-  private String defineLinksOfCells() {
+  /** By which the vertices lie. */
+  Route.Hashed route() {
+    return (Route.Hashed) worklist.context().table(tables.cells()).route();
+  }
+
+  RelationStats contacts() {
+    return worklist.known(tables.contacts()).orElseThrow();
+  }
+
+  /** Says whether the cells can be read, and keeps or builds the index that this takes. */
+  boolean needVertices() {
+    return beside.map(index -> needIndex(worklist, index)).orElse(true);
+  }
+
+  static boolean needIndex(Worklist worklist, Index index) {
+    worklist.give(index.stats());
+    worklist.indexes().request(index);
+    return index.isBuilt();
+  }
+
+  /** Only once it has its {@linkplain #needVertices vertices}. */
+  Source scan(StageBuilder stage, Optional<Relabelling> relabelling, List<Binding> bindings) {
+    Table table = worklist.context().table(tables.cells());
+    stage.read(table, tables.cells());
+    beside.ifPresent(index -> stage.read(index.table(), index.stats().name()));
+    return new Source.Cells(
+        table.id(),
+        beside.map(index -> index.table().id()),
+        relabelling,
+        Optional.empty(),
+        bindings);
+  }
+
+  /** Defines the contacts in both directions, and returns their name. */
+  String defineLinksOfCells() {
     String name = problem.name("cell_links");
     Clause forth = Clause.copying(name, tables.contacts(), List.of(Type.NUMBER, Type.NUMBER));
     Clause back = forth.deriving(name, forth.head().variables().reversed());
     return worklist.define(Definition.of(Merge.SET, List.of(forth, back)));
   }
 
-  private Clause seedsOfCells(String members) {
-    List<Register> vertex = Lists.plus(problem.keys().variables(), problem.vertex("vertex"));
-    Register cell = problem.number("cell");
-    Register label = problem.seeds().isPresent() ? problem.label() : vertex.getLast();
-    List<Atom> body =
-        problem
-            .seeds()
-            .map(seeds ->
-                List.of(
-                    Atom.of(seeds, Lists.plus(vertex, label)),
-                    Atom.of(tables.cells(), Lists.plus(vertex, cell))))
-            .orElse(List.of(Atom.of(members, Lists.plus(vertex, cell))));
-    return new Clause(
-        Clause.NO_RULE,
-        problem.variables(),
-        Atom.of(problem.name("cell_seeds"), cell, label),
-        body.stream().<Goal>map(Goal.Match::new).toList());
-  }
-
-  /** The best seeds of the vertices that have no link. */
-  private String defineUnlinked() {
+  /** Defines the best seeds of the vertices that have no link, if there can be any. */
+  Optional<String> defineUnlinked() {
     Register vertex = problem.vertex("vertex");
     Atom head = Atom.of(problem.name("unlinked"), vertex, problem.label());
-    Clause alone = problem.seedsWhere(tables.cells(), head, Goal.absent(tables.cells(), vertex));
-    return worklist.define(Definition.of(problem.labels().merge(), List.of(alone)));
+    return problem
+        .seeds()
+        .map(_ -> problem.seedsWhere(tables.cells(), head, Goal.absent(tables.cells(), vertex)))
+        .map(alone ->
+            worklist.define(
+                Definition.of(problem.labels().merge(), List.of(alone))
+                    .as(
+                        new Definition.Keyed(
+                            new Seal.Temporary(),
+                            problem.labels().types().size() - 1,
+                            route(),
+                            Optional.empty()))));
   }
 }

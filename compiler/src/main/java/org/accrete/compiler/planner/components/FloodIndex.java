@@ -5,10 +5,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.StructuralIdentity;
 import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Table;
 
 /**
  * Chooses the index along which a {@link Flood} runs: the links as they are stored, reversed, or
@@ -27,17 +30,31 @@ record FloodIndex(IndexCatalogue indexes, RelationStats links) {
   /** Other queries are likelier to want the stored direction, and sketches are a little off. */
   private static final double STORED_DIRECTION_DISCOUNT = 0.5;
 
-  Index cheapest() {
+  List<Index> cheapestFirst() {
     RelationStats stored = links.oneWay();
     double discount = STORED_DIRECTION_DISCOUNT * (double) stored.rows();
-    return of(
-        Stream.of(stored, stored.mirrored(), links)
-            .min(Comparator.comparingDouble(way -> cost(way) - (way == stored ? discount : 0)))
-            .orElseThrow());
+    return Stream.of(stored, stored.mirrored(), links)
+        .sorted(Comparator.comparingDouble(way -> cost(way) - (way == stored ? discount : 0)))
+        .map(this::of)
+        .toList();
   }
 
-  Index bothWays() {
-    return of(links);
+  List<Index> bothWays() {
+    return List.of(of(links));
+  }
+
+  /**
+   * A name that two indexes share only if each partition of them has the same keys in the same
+   * order. An index that is built in one piece has that again whenever it is built again.
+   */
+  static String orderOfKeys(Index index) {
+    Table table = index.table();
+    boolean isBuiltByQuery =
+        !index.isBuilt()
+            || index.base().isPresent()
+            || table.derivation().filter(Derivation.ByIndexing.class::isInstance).isPresent();
+    return StructuralIdentity.digest(
+        isBuiltByQuery ? index.name() + table.route() : Long.toString(table.id()));
   }
 
   private double cost(RelationStats directed) {

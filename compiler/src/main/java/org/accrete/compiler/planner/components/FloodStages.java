@@ -13,6 +13,7 @@ import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Relabelling;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Source;
@@ -21,7 +22,7 @@ import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.plan.Table;
 
-/** Lays out the three stages of a {@link Flood} that handle every vertex. */
+/** Lays out the stages of a {@link Flood} that handle every vertex. */
 record FloodStages(ComponentsProblem problem) {
   private static final int CELL = 0;
   private static final int LABEL = 1;
@@ -31,6 +32,14 @@ record FloodStages(ComponentsProblem problem) {
 
   /** Only for estimates. */
   private static final double LINKS_PER_CONTACT = 32;
+
+  /** Where the labels are to lie. */
+  enum Placement {
+    /** Rules may look their vertices up. */
+    BY_VERTEX,
+    /** They are likely to be only scanned, as an answer is. */
+    ANYWHERE
+  }
 
   /** Grows cells along the index. */
   void flood(StageBuilder stage, Index index, Flood.Tables tables, int partitions) {
@@ -49,7 +58,9 @@ record FloodStages(ComponentsProblem problem) {
     int cells =
         stage.add(
             store(
-                temporary(tables.cells(), vertexColumns()),
+                Flood.sealsBesideIndex(problem)
+                    ? temporary(tables.cells(), List.of()).by(Seal.Method.BESIDE_INDEX)
+                    : temporary(tables.cells(), vertexColumns()),
                 keyed(VERTEX, CELL),
                 Merge.FIRST,
                 new Route.Hashed(routedBy)),
@@ -77,41 +88,136 @@ record FloodStages(ComponentsProblem problem) {
    * Moves each vertex to its cell's partition, where both the cell's seed and the vertex's label
    * are then found without an exchange. The vertices of a very large cell stay where they are.
    */
-  void groupByCell(StageBuilder stage, RelationStats cells, String members) {
+  void groupByCell(StageBuilder stage, Flood flood, String members) {
+    RelationStats cells = flood.cells();
     List<Integer> byCell = List.of(lastColumn());
     List<Long> hubs = cells.hubs(byCell);
     Route route =
         hubs.isEmpty() ? new Route.Hashed(byCell) : new Route.Sliced(byCell, hubs, vertexColumns());
     List<Integer> row = keyed(VERTEX, CELL);
     Store store = store(temporary(members, byCell), row, Merge.COLLECT, route);
-    copy(stage, cells, row, stage.add(store, (double) cells.rows()));
+    pipe(
+        stage,
+        flood.scan(stage, Optional.empty(), into(row)),
+        List.of(new Step.Emit(stage.add(store, (double) cells.rows()), row)));
+  }
+
+  /**
+   * Finds the best seed of each component, among the seeds in an index or else the vertices
+   * themselves.
+   */
+  void findBestSeeds(
+      StageBuilder stage, Flood flood, RelationStats contacts, Optional<Index> seeds, String best) {
+    Optional<Relabelling> toComponents =
+        Optional.of(new Relabelling(read(stage, contacts), Optional.empty()));
+
+    int store =
+        stage.add(
+            store(
+                temporary(best, List.of()),
+                List.of(CELL, LABEL),
+                problem.labels().merge(),
+                new Route.Hashed(List.of(0))),
+            (double) flood.cells().rows() / LINKS_PER_CONTACT);
+    List<Step> steps = new ArrayList<>();
+    boolean hasLabels = seeds.filter(index -> index.columns().contains(lastColumn())).isPresent();
+    seeds.ifPresent(index -> {
+      stage.read(index.table(), index.stats().name());
+      List<Binding> label = hasLabels ? List.of(new Binding(lastColumn(), LABEL)) : List.of();
+      steps.add(new Step.Probe(index.table().id(), keyed(VERTEX), index.translate(label)));
+    });
+    steps.add(new Step.Emit(store, List.of(CELL, hasLabels ? LABEL : VERTEX)));
+    pipe(stage, flood.scan(stage, toComponents, into(keyed(VERTEX, CELL))), steps);
+  }
+
+  /** Gives each vertex the best seed of its component. */
+  void labelInPlace(
+      StageBuilder stage,
+      Flood flood,
+      RelationStats contacts,
+      RelationStats best,
+      Optional<RelationStats> unlinked,
+      Placement placement) {
+    List<Source> sources = new ArrayList<>();
+    if (best.rows() > 0) {
+      Relabelling toLabels = new Relabelling(read(stage, contacts), read(stage, best));
+      sources.add(flood.scan(stage, Optional.of(toLabels), into(keyed(VERTEX, LABEL))));
+    }
+    stream(
+        stage,
+        sources,
+        unlinked,
+        placement == Placement.ANYWHERE ? new Route.Anywhere() : flood.route(),
+        flood.cells().rows());
+  }
+
+  /** Has the labels written straight from their sources, which must lie as the route says. */
+  private void stream(
+      StageBuilder stage,
+      List<Source> sources,
+      Optional<RelationStats> unlinked,
+      Route route,
+      long rows) {
+    List<Integer> row = keyed(VERTEX, LABEL);
+    List<Integer> key = route instanceof Route.Hashed ? vertexColumns() : List.of();
+    Seal seal =
+        new Seal(problem.labels().name(), key, problem.labels().role(), Optional.empty())
+            .by(Seal.Method.STREAMED);
+    List<Step> steps =
+        List.of(
+            new Step.Emit(stage.add(store(seal, row, Merge.COLLECT, route), (double) rows), row));
+    sources.forEach(source -> pipe(stage, source, steps));
+    unlinked
+        .flatMap(each -> read(stage, each))
+        .ifPresent(table -> pipe(stage, labelled(table, Optional.empty()), steps));
+  }
+
+  private Source labelled(long table, Optional<Long> labelsOfCells) {
+    return new Source.Cells(
+        table, Optional.empty(), Optional.empty(), labelsOfCells, into(keyed(VERTEX, LABEL)));
+  }
+
+  /** Makes a relation's one table an input and gives its id, unless it is empty. */
+  private static Optional<Long> read(StageBuilder stage, RelationStats relation) {
+    Optional<Table> table = relation.tables().stream().findFirst();
+    table.ifPresent(each -> stage.read(each, relation.name()));
+    return table.map(Table::id);
+  }
+
+  /** Rows that may lie anywhere are grouped by label, which is then stored once for each group. */
+  private Store sortedLabels(Placement placement) {
+    boolean stays = placement == Placement.ANYWHERE;
+    List<Integer> key = stays ? List.of(lastColumn()) : vertexColumns();
+    return store(
+        new Seal(problem.labels().name(), key, problem.labels().role(), Optional.empty()),
+        keyed(VERTEX, LABEL),
+        Merge.COLLECT,
+        stays ? new Route.Anywhere() : new Route.Hashed(key));
   }
 
   /** Gives each vertex the label of its cell. */
-  void label(
+  void labelMembers(
       StageBuilder stage,
       RelationStats labelsOfCells,
       RelationStats members,
-      Optional<RelationStats> unlinked) {
-    // An answer is spared the exchange that would let other rules look its vertices up. Its rows
-    // are grouped by label, which is then stored once for each group.
-    Seal.Role role = problem.labels().role();
-    boolean stays = role instanceof Seal.Output;
-    List<Integer> key = stays ? List.of(lastColumn()) : vertexColumns();
-    List<Integer> row = keyed(VERTEX, LABEL);
-    int labels =
-        stage.add(
-            store(
-                new Seal(problem.labels().name(), key, role, Optional.empty()),
-                row,
-                Merge.COLLECT,
-                stays ? new Route.Anywhere() : new Route.Hashed(key)),
-            (double) members.rows());
-
+      Optional<RelationStats> unlinked,
+      Placement placement) {
     Table byCell = members.tables().getFirst();
     stage.read(byCell, members.name());
+    boolean lieTogether = byCell.route() instanceof Route.Hashed && isHashedByCell(labelsOfCells);
+    if (lieTogether && placement == Placement.ANYWHERE) {
+      List<Source> sources =
+          read(stage, labelsOfCells)
+              .map(table -> labelled(byCell.id(), Optional.of(table)))
+              .stream()
+              .toList();
+      stream(stage, sources, unlinked, new Route.Anywhere(), members.rows());
+      return;
+    }
+    List<Integer> row = keyed(VERTEX, LABEL);
+    int labels = stage.add(sortedLabels(placement), (double) members.rows());
     List<Step> steps = new ArrayList<>();
-    if (byCell.route() instanceof Route.Sliced || !isHashedByCell(labelsOfCells)) {
+    if (!lieTogether) {
       steps.add(exchangeToMeet(byCell, List.of(CELL)));
     }
     steps.add(new Step.Probe(byCell.id(), List.of(CELL), into(keyed(VERTEX))));
@@ -121,13 +227,14 @@ record FloodStages(ComponentsProblem problem) {
   }
 
   private static boolean isHashedByCell(RelationStats labelsOfCells) {
-    return labelsOfCells.rowSources().stream()
-        .allMatch(source ->
-            source instanceof RelationSource.OfTable stored
-                && stored
-                    .table()
-                    .route()
-                    .equals(new Route.Hashed(List.of(stored.columns().getFirst()))));
+    List<Integer> cell = List.of(0);
+    return labelsOfCells.rowSources().size() <= 1
+        && labelsOfCells.rowSources().stream()
+            .allMatch(source ->
+                source instanceof RelationSource.OfTable(Table table, var columns, _)
+                    && columns.equals(Lists.upTo(table.types().size()))
+                    && table.key().equals(cell)
+                    && table.route().equals(new Route.Hashed(cell)));
   }
 
   /** Takes a row to every partition in which the table may have rows for its key. */

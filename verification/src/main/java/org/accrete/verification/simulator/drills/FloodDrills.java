@@ -5,7 +5,11 @@ import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.accrete.control.api.QueryReport;
+import org.accrete.control.state.RunningStage;
+import org.accrete.core.env.Network;
 import org.accrete.core.plan.Store;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.GraphShape;
@@ -16,6 +20,7 @@ import org.accrete.verification.simulator.SealDetector;
 
 /** Faults in the floods that find components, on every {@link GraphShape}. */
 final class FloodDrills {
+
   static final List<Drill> ALL =
       List.of(
           new Drill("FLOOD_SEALS", DrillSettings.of(5).withHubRows(20), FloodDrills::asItSeals),
@@ -29,8 +34,17 @@ final class FloodDrills {
               FloodDrills::atAnyTime),
           new Drill(
               "FAULTS_IN_FLOODS_WITH_UNCOPIED_TABLES",
-              DrillSettings.slow(5).withLargeRows(100),
+              DrillSettings.slow(5).withLargeRows(100).withGroupedCells(),
               FloodDrills::afterTheFirstFlood),
+          new Drill(
+              "FAULTS_AS_VERTICES_ARE_GROUPED",
+              DrillSettings.slow(5).withGroupedCells(),
+              FloodDrills::inTheLaterStages),
+          new Drill(
+              "FAULTS_AS_CELLS_ARE_BROADCAST",
+              DrillSettings.slow(5).withLargeRows(100),
+              FloodDrills::inTheLaterStages),
+          new Drill("FLOOD_ALONG_SEVERAL_RUNS", DrillSettings.of(5), FloodDrills::alongSeveralRuns),
           new Drill("FLOOD_AFTER_A_CRASH", DrillSettings.slow(5), FloodDrills::stillContracts));
 
   private FloodDrills() {}
@@ -62,7 +76,7 @@ final class FloodDrills {
   static void atAnyTime(DrillCluster cluster) {
     GraphShape shape = cluster.random().oneOf(GraphShape.values());
     long query = cluster.submit(shape.components(cluster.random(), 3_000));
-    cluster.timeline().runUntil(() -> floods(cluster), 60 * SECOND);
+    awaitState(cluster, () -> floods(cluster));
     for (int faults = 0; faults < 6 && !cluster.status(query).state().ended(); faults++) {
       cluster.advance(cluster.random().logUniform(10 * MILLISECOND, 5 * SECOND));
       cluster.takeSnapshot(query);
@@ -79,12 +93,41 @@ final class FloodDrills {
    */
   static void afterTheFirstFlood(DrillCluster cluster) {
     long query = cluster.submit(GraphShape.PATHS.components(cluster.random(), 3_000));
-    cluster.timeline().runUntil(() -> floods(cluster), 60 * SECOND);
-    cluster.timeline().runUntil(() -> !floods(cluster), 60 * SECOND);
-    cluster.timeline().runUntil(() -> floods(cluster), 60 * SECOND);
+    awaitState(cluster, () -> floods(cluster));
+    awaitState(cluster, () -> !floods(cluster));
+    awaitState(cluster, () -> floods(cluster));
     cluster.advance(cluster.random().between(0, 4_000) * MILLISECOND);
     cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), 600 * SECOND);
     cluster.finish(query);
+  }
+
+  /** Each stage after the first flood meets a fault. */
+  static void inTheLaterStages(DrillCluster cluster) {
+    cluster
+        .network()
+        .delay(frame -> frame.traffic() == Network.Traffic.PARTS ? 10 * MILLISECOND : 0);
+    GraphShape shape = cluster.random().oneOf(GraphShape.values());
+    long query = cluster.submit(shape.components(cluster.random(), 3_000));
+    awaitState(cluster, () -> floods(cluster));
+    for (int faults = 0; faults < 6 && !cluster.status(query).state().ended(); faults++) {
+      List<Long> running = runningStages(cluster);
+      awaitState(cluster, () -> !running.containsAll(runningStages(cluster)));
+      cluster.advance(cluster.random().logUniform(MILLISECOND, 500 * MILLISECOND));
+      FaultType fault =
+          cluster.random().oneOf(FaultType.KILL, FaultType.POWER_CUT, FaultType.PAUSE);
+      cluster.inject(fault, cluster.random().pick(cluster.nodes()), 2 * SECOND);
+    }
+    cluster.finish(query);
+  }
+
+  /** A key that is in two runs has two ordinals, and only one of them has a cell. */
+  static void alongSeveralRuns(DrillCluster cluster) {
+    Example trees = GraphShape.TREES_FROM_THE_ROOT.components(cluster.random(), 2_000);
+    long first = cluster.submit(trees);
+    cluster.finish(first);
+    cluster.appendUnder(
+        first, "edge", Objects.requireNonNull(trees.inputs().get("edge")).subList(0, 50));
+    cluster.finish(cluster.submitAgain(first));
   }
 
   /** Centres wait while the survivors sweep, or most lost vertices would become centres. */
@@ -92,7 +135,7 @@ final class FloodDrills {
     int vertices = 20_000;
     Example paths = GraphShape.PATHS.components(cluster.random(), vertices);
     long query = cluster.submit(paths);
-    cluster.timeline().runUntil(() -> floods(cluster), 120 * SECOND);
+    awaitState(cluster, () -> floods(cluster));
     cluster.advance(cluster.random().logUniform(SECOND, 15 * SECOND));
     cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), 5 * SECOND);
     long contacts =
@@ -103,6 +146,20 @@ final class FloodDrills {
             .max()
             .orElseThrow();
     cluster.assertAtMost("contacts for each vertex", (double) contacts / vertices, 0.25);
+  }
+
+  /**
+   * Waits for at most a minute. Reading the state replays the log, so it looks only after a commit.
+   */
+  private static void awaitState(DrillCluster cluster, BooleanSupplier condition) {
+    long endNanos = cluster.timeline().now() + 60 * SECOND;
+    for (boolean changed = true; changed && !condition.getAsBoolean(); ) {
+      changed = cluster.awaitCommit(endNanos - cluster.timeline().now());
+    }
+  }
+
+  private static List<Long> runningStages(DrillCluster cluster) {
+    return cluster.state().all(RunningStage.class).stream().map(RunningStage::id).toList();
   }
 
   private static boolean floods(DrillCluster cluster) {

@@ -5,7 +5,6 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.accrete.control.api.QueryReport;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
@@ -118,18 +117,6 @@ final class StageKindDrills {
             .count();
   }
 
-  /**
-   * The stages after a flood's vertices have been grouped. Their work depends on which cells grew,
-   * so it differs between any two runs, crash or no crash.
-   */
-  private static Stream<QueryReport.Stage> stagesOnCells(QueryReport query) {
-    return query.stages().stream().dropWhile(stage -> !stage.title().contains(".members")).skip(1);
-  }
-
-  private static double secondsOnCells(QueryReport query) {
-    return stagesOnCells(query).mapToDouble(QueryReport.Stage::seconds).sum();
-  }
-
   /** Both runs load their own input, so they begin with the same stages. */
   private static Cost crashLate(DrillCluster cluster, Example job) {
     QueryReport undisturbed = cluster.finish(cluster.submit(job));
@@ -137,10 +124,7 @@ final class StageKindDrills {
     QueryReport.Stage longest =
         stages.stream().max(Comparator.comparingDouble(QueryReport.Stage::seconds)).orElseThrow();
     cluster.assertAtMost("seconds that the stage is too short", MINUTE - longest.seconds(), 0);
-    cluster.assertAtMost(
-        "crashes in a stage whose time is left out",
-        stagesOnCells(undisturbed).filter(longest::equals).count(),
-        0);
+
     double crashSeconds =
         stages.stream().limit(stages.indexOf(longest)).mapToDouble(QueryReport.Stage::seconds).sum()
             + longest.seconds() * cluster.random().between(60, 99) / 100;
@@ -158,7 +142,6 @@ final class StageKindDrills {
     cluster.assertAtMost("stages run again", repeats(ended) - repeats(undisturbed), 0);
     cluster.assertAtMost("seconds that the crash cost", cost, MINUTE);
     return new Cost(
-        cost - secondsOnCells(ended) + secondsOnCells(undisturbed),
-        ended.recoveries().stream().mapToDouble(QueryReport.Recovery::lostSeconds).sum());
+        cost, ended.recoveries().stream().mapToDouble(QueryReport.Recovery::lostSeconds).sum());
   }
 }

@@ -14,13 +14,9 @@ final class FloodFlaws {
               drill("FLOOD_SEALS"),
               edit("StagePlan", "store.merge() == Store.Merge.FIRST", "false")),
           new Flaw(
-              "CELLS_ARE_NUMBERED_AS_THEY_ARE_MADE",
+              "A_LOST_PARTITION_USES_ITS_CELLS_NUMBERS_AGAIN",
               drill("FAULTS_IN_FLOODS"),
-              edit("PendingCentres", "private int cursor;", "private int cursor, made;"),
-              edit(
-                  "PendingCentres",
-                  "(long) centres[i] * partitions",
-                  "(long) made++ * partitions")),
+              edit("PendingCentres", "nextCell = (long) attempt.getAsInt() * keys;", "")),
           new Flaw(
               "A_LOST_CENTRE_IS_NOT_OFFERED_AGAIN",
               drill("FAULTS_IN_FLOODS"),

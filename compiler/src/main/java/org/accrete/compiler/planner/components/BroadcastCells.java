@@ -1,0 +1,149 @@
+package org.accrete.compiler.planner.components;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.statistics.Index;
+import org.accrete.compiler.planner.statistics.IndexCatalogue;
+import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Store;
+
+/**
+ * Labels the vertices of a {@link Flood} where they lie. Every node reads the graph of cells, and
+ * finds its components in memory. One scan of the vertices then finds each component's best seed,
+ * and another writes the answer.
+ */
+record BroadcastCells(Flood flood) {
+  /**
+   * Grouping a vertex by its cell costs as much as broadcasting a row does for so many partitions.
+   */
+  private static final int PARTITIONS_PER_GROUPED_VERTEX = 12;
+
+  /** The same for a contact that is flooded in its turn. */
+  private static final int PARTITIONS_PER_FLOODED_CONTACT = 40;
+
+  /** Its component, and a label if it is one by itself. */
+  private static final int BYTES_PER_CELL = 2 * Integer.BYTES + Long.BYTES;
+
+  private static final int MEMORY_DIVISOR = 3;
+
+  /** Cells are found by ints, and their count is only an estimate. */
+  private static final double MOST_BYTES = 4e9;
+
+  /** Whether it fits in each node's memory, and costs less than {@link GroupedCells}. */
+  boolean pays() {
+    PlanningContext context = flood.worklist().context();
+
+    double nodeBytes =
+        (double) context.thresholds().partitionBytes() * context.partitions() / context.nodes();
+    return flood.problem().labels().types().getLast() != Type.SYMBOL
+        && BYTES_PER_CELL * cellCount() <= Math.min(MOST_BYTES, nodeBytes / MEMORY_DIVISOR)
+        && cellCount() * context.partitions()
+            <= context.thresholds().requiredRatio(PARTITIONS_PER_GROUPED_VERTEX)
+                * (double) flood.cells().rows();
+  }
+
+  /**
+   * Defines the labels. If the contacts are many more than the cells, only one link for each cell
+   * is broadcast, and this returns the problem of finding those.
+   */
+  Optional<ComponentsProblem> define(FloodStages.Placement placement) {
+    Worklist worklist = flood.worklist();
+    Optional<ComponentsProblem> cells =
+        hasSpareContacts() ? Optional.of(graphOfCells()) : Optional.empty();
+    String contacts = cells.map(each -> each.labels().name()).orElse(flood.tables().contacts());
+    Optional<String> unlinked = flood.defineUnlinked();
+    Optional<String> seeds = flood.problem().seeds();
+    List<String> first =
+        Stream.of(Optional.of(contacts), unlinked, seeds).flatMap(Optional::stream).toList();
+    worklist.defineLater(
+        flood.problem().labels().name(),
+        () -> {
+          boolean hasVertices = flood.needVertices();
+          if (worklist.needAll(first) && hasVertices) {
+            label(
+                worklist.known(contacts).orElseThrow(),
+                seeds.flatMap(worklist::known),
+                unlinked.flatMap(worklist::known),
+                placement);
+          }
+        });
+    return cells;
+  }
+
+  private void label(
+      RelationStats contacts,
+      Optional<RelationStats> seeds,
+      Optional<RelationStats> unlinked,
+      FloodStages.Placement placement) {
+    Worklist worklist = flood.worklist();
+    FloodStages stages = new FloodStages(flood.problem());
+    String best = flood.problem().name("best_seeds");
+    worklist.defineLater(
+        best,
+        () -> {
+          Optional<Index> index = seeds.map(this::indexOf);
+          if (index.map(each -> Flood.needIndex(worklist, each)).orElse(true)) {
+            worklist.defineByPlan(
+                best, stage -> stages.findBestSeeds(stage, flood, contacts, index, best));
+          }
+        });
+    worklist
+        .need(best)
+        .ifPresent(labels ->
+            worklist.defineByPlan(
+                flood.problem().labels().name(),
+                stage -> stages.labelInPlace(stage, flood, contacts, labels, unlinked, placement)));
+  }
+
+  /** It lies as the vertices do. If each seed is its own vertex, it need not have the labels. */
+  private Index indexOf(RelationStats seeds) {
+    List<Integer> key = Lists.upTo(cellColumn());
+    boolean areVertices =
+        seeds.rows() > 0
+            && seeds.rowSources().stream()
+                .allMatch(
+                    each -> each.columns().getLast().equals(each.columns().get(cellColumn() - 1)));
+    List<Integer> columns = areVertices ? key : Lists.plus(key, cellColumn());
+    return flood.worklist().indexes().available(seeds).stream()
+        .filter(index -> index.key().equals(key) && index.columns().containsAll(columns))
+        .filter(index ->
+            index.table().route() instanceof Route.Hashed(var route)
+                && index.inRelation(route).equals(flood.route().key()))
+        .findFirst()
+        .orElseGet(() -> IndexCatalogue.hashed(seeds, columns, key, flood.route().key()));
+  }
+
+  private boolean hasSpareContacts() {
+    PlanningContext context = flood.worklist().context();
+    double contacts = (double) flood.contacts().rows();
+    return contacts > context.thresholds().propagatedEdges() * (double) context.partitions()
+        && (contacts - cellCount()) * context.partitions()
+            > contacts * context.thresholds().requiredRatio(PARTITIONS_PER_FLOODED_CONTACT);
+  }
+
+  private ComponentsProblem graphOfCells() {
+    Definition leastCells =
+        new Definition(
+            flood.problem().name("reduced_by_number"),
+            List.of(Type.NUMBER, Type.NUMBER),
+            Store.Merge.MIN,
+            new Definition.Free(),
+            List.of());
+    return new ComponentsProblem(leastCells, flood.defineLinksOfCells(), Optional.empty());
+  }
+
+  private double cellCount() {
+    return flood.cells().distinct(List.of(cellColumn()));
+  }
+
+  private int cellColumn() {
+    return flood.problem().labels().types().size() - 1;
+  }
+}

@@ -1,0 +1,157 @@
+package org.accrete.runtime.components;
+
+import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.plan.Relabelling;
+import org.accrete.core.query.Cancellation;
+import org.accrete.core.storage.PartStorage;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.TableFile;
+import org.accrete.runtime.port.StageOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one node makes of the tables of one stage's {@link Relabelling}s. All its partitions share
+ * that, and it is freed when the last holder releases it. Safe for any thread.
+ */
+public final class BroadcastTables {
+
+  private final StageOrder order;
+  private final Memory memory;
+  private final RecentComponents recent;
+  private final Map<Optional<Long>, CompletableFuture<CellComponents>> components = new HashMap<>();
+  private final Map<Optional<Long>, CompletableFuture<ComponentLabels>> labels = new HashMap<>();
+
+  /** The parts that wait for the rest of their table. Storage soon deletes its spare copies. */
+  private final Map<Part, MemorySegment> fetched = new HashMap<>();
+
+  private int holders = 1;
+
+  /** The caller is its first holder. */
+  public BroadcastTables(StageOrder order, Memory memory, RecentComponents recent) {
+    this.order = order;
+    this.recent = recent;
+    this.memory = memory;
+  }
+
+  /**
+   * Has the tables fetched and read, and says whether they are ready. Throws whatever made that
+   * fail, and then starts again at the next call.
+   */
+  public synchronized boolean prepare(PartStorage parts, Executor compute) {
+    boolean isReady = holders > 0;
+    for (Relabelling each : holders > 0 ? order.plan().relabellings() : List.<Relabelling>of()) {
+      components.computeIfAbsent(
+          each.contacts(),
+          contacts ->
+              contacts.flatMap(recent::take).map(CompletableFuture::completedFuture).orElse(null));
+      isReady &=
+          prepare(
+              components,
+              each.contacts(),
+              parts,
+              compute,
+              files -> new CellComponents(memory, files));
+      isReady &=
+          prepare(
+              labels, each.labels(), parts, compute, files -> new ComponentLabels(memory, files));
+    }
+    return isReady;
+  }
+
+  private <T> boolean prepare(
+      Map<Optional<Long>, CompletableFuture<T>> all,
+      Optional<Long> table,
+      PartStorage parts,
+      Executor compute,
+      Function<List<TableFile>, T> reader) {
+    if (!all.containsKey(table)) {
+      openAll(table.map(order.inputs()::get).orElse(List.of()), parts)
+          .ifPresent(files ->
+              all.put(
+                  table,
+                  CompletableFuture.supplyAsync(
+                      () -> Cancellation.run(this::requireHolder, () -> reader.apply(files)),
+                      files.isEmpty() ? Runnable::run : compute)));
+    }
+    CompletableFuture<T> result = all.get(table);
+    if (result != null && result.isCompletedExceptionally()) {
+      var _ = all.remove(table);
+      var _ = result.join();
+    }
+    return result != null && result.state() == Future.State.SUCCESS;
+  }
+
+  /** Asks for every part, even after one is found missing, so that all are fetched at once. */
+  private Optional<List<TableFile>> openAll(List<Part> wanted, PartStorage parts) {
+    wanted.forEach(part -> fetched.computeIfAbsent(part, _ -> parts.open(part).orElse(null)));
+    if (!fetched.keySet().containsAll(wanted)) {
+      return Optional.empty();
+    }
+    SymbolDictionary none = new SymbolDictionary();
+    return Optional.of(
+        wanted.stream()
+            .map(part -> TableFile.open(part, Objects.requireNonNull(fetched.remove(part)), none))
+            .toList());
+  }
+
+  private synchronized void requireHolder() {
+    if (holders == 0) {
+      throw new CancellationException();
+    }
+  }
+
+  /** Makes the caller a holder, unless the tables are not ready or have been freed. */
+  public synchronized boolean hold() {
+    boolean isReady =
+        holders > 0
+            && order.plan().relabellings().stream()
+                .allMatch(each ->
+                    isRead(components.get(each.contacts())) && isRead(labels.get(each.labels())));
+    holders += isReady ? 1 : 0;
+    return isReady;
+  }
+
+  private static boolean isRead(@Nullable CompletableFuture<?> table) {
+    return table != null && table.state() == Future.State.SUCCESS;
+  }
+
+  /** Only for a holder. */
+  synchronized CellComponents components(Relabelling relabelling) {
+    return Objects.requireNonNull(components.get(relabelling.contacts())).resultNow();
+  }
+
+  /** Only for a holder. */
+  synchronized Optional<ComponentLabels> labels(Relabelling relabelling) {
+    return relabelling
+        .labels()
+        .map(_ -> Objects.requireNonNull(labels.get(relabelling.labels())).resultNow());
+  }
+
+  public synchronized void release() {
+    if (--holders == 0) {
+      boolean isLastUse = labels.keySet().stream().anyMatch(Optional::isPresent);
+      components.forEach((contacts, each) -> {
+        var _ =
+            each.thenAccept(
+                isLastUse || contacts.isEmpty()
+                    ? CellComponents::close
+                    : found -> recent.keep(contacts.get(), found));
+      });
+      for (CompletableFuture<ComponentLabels> each : labels.values()) {
+        var _ = each.thenAccept(ComponentLabels::close);
+      }
+    }
+  }
+}
