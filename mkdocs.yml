@@ -23,6 +23,7 @@ nav:
       - docs/install.md
       - docs/simulations.md
       - docs/refresh.md
+      - docs/versions.md
       - docs/library.md
       - docs/python.md
       - docs/fast-rules.md

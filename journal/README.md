@@ -25,6 +25,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [clustering](clustering.md) | A table that is its own index, with blocks staged once; an index with one copy lost to it |
 | [loads as indexes](loads-as-indexes.md) | Every load ends with an index stage; the choice of its key; tiny loads and many symbols |
 | [segments](segments.md) | Appends share immutable tables; when they are merged; conversion of older formats |
+| [tags](tags.md) | Versions that share tables, through compaction and backups; replacing and dropping snapshots |
 | [table descriptors](table-descriptors.md) | A table records how it was derived, so that nothing parses its name |
 | [first runs](first-runs.md) | Bytes and packets are the cost on real machines; recomputing an index build; appends |
 | [state beside the index](state-beside-the-index.md) | An array for each index key, unpacked columns in lent memory, and recovery by a sweep |

@@ -2,7 +2,6 @@
 
 import base64
 import contextlib
-import numbers
 import os
 import re
 import tempfile
@@ -10,7 +9,7 @@ import uuid
 import warnings
 from pathlib import Path
 
-from . import backups, blocks, command, programs, refreshes, whereabouts
+from . import backups, blocks, command, programs, refreshes, selections, whereabouts
 from .connection import Connection, change, path
 from .errors import Forbidden, InputError, NotFound
 from .loading import Loader
@@ -94,6 +93,30 @@ class Cluster:
         steps = ["datasets", dataset] + ([] if relation is None else ["relations", relation])
         self._connection.call("DELETE", change(*steps, if_match=self._version(dataset)))
 
+    def drop_snapshots(self, dataset: str, snapshots: object) -> dict:
+        """Takes snapshots out of all of a simulation's relations at once. Returns the data set.
+
+        `snapshots` is as for `load_simulation`.
+        """
+        with Bar(False) as bar:
+            loader = Loader(self._connection, dataset, False, bar, True, self._version(dataset))
+            return loader.drop_snapshots(selections.snapshot_list(snapshots) or "")
+
+    def describe(self, dataset: str) -> dict:
+        """The `dataset`, with its simulation, versions and tags, and its `recipes`."""
+        return self._connection.json("GET", path("datasets", dataset, "description"), costly=True)
+
+    def tag(self, dataset: str, name: str) -> str:
+        """Keeps a data set as it is now, without copying it. Returns the name to read that by."""
+        target = change("datasets", dataset, "tags", name, if_match=self._version(dataset))
+        self._connection.call("POST", target)
+        return f"{dataset}@{name}"
+
+    def untag(self, dataset: str, name: str) -> None:
+        """Removes a tag, and deletes the rows that only it has kept."""
+        target = change("datasets", dataset, "tags", name, if_match=self._version(dataset))
+        self._connection.call("DELETE", target)
+
     def refresh(self, dataset: str, *, progress: "bool | None" = None) -> dict:
         """Brings a data set's stale relations up to date, all at once, or raises `QueryFailed`.
 
@@ -126,16 +149,19 @@ class Cluster:
             }
         )
 
-    def load(self, dataset, relations, *, schema=None, append=False, progress=None):
+    def load(self, dataset, relations, *, schema=None, append=False, replace=False, progress=None):
         """Loads frames, arrays or lists, by relation, all or nothing. Returns the data set.
 
-        Columns take the types that the program `schema` declares, or else their own.
+        Columns take the types that the program `schema` declares, or else their own. With
+        `replace`, they take the place of the relations of the same names.
         """
         tables = self._tables(relations, schema and self._program(schema))
         with Bar(progress) as bar:
-            return self._loader(dataset, append, bar).upload(tables)
+            return self._loader(dataset, append, replace, bar).upload(tables)
 
-    def load_files(self, dataset, schema, files=None, *, folder=None, append=False, **reading):
+    def load_files(
+        self, dataset, schema, files=None, *, folder=None, append=False, replace=False, **reading
+    ):
         """Loads the inputs of the program `schema` from files here, all or nothing.
 
         `files` maps relations to files or globs; others are looked for in `folder`. Keywords say
@@ -146,6 +172,7 @@ class Cluster:
         read = [f"{key}={_parameter(value)}" for key, value in reading.items()]
         append = append and self._find(dataset) is not None
         options = command.options(fact_dir=folder, append=append, read=read, **{"from": sources})
+        options += command.options(replace=replace)
         if _is_file(schema):
             return self._command("load", dataset, "--schema", os.fspath(schema), *options)
         if not _is_in_library(schema):
@@ -156,11 +183,11 @@ class Cluster:
             file.write_text(self.source(schema), encoding="utf-8")
             return self._command("load", dataset, "--schema", file, *options)
 
-    def load_on_nodes(self, dataset, schema, folder, *, append=False, progress=None):
+    def load_on_nodes(self, dataset, schema, folder, *, append=False, replace=False, progress=None):
         """Has the nodes read the inputs of `schema` from a folder that they all see and allow."""
         source = {"schema": self._program(schema), "folder": os.path.abspath(folder)}
         with Bar(progress) as bar:
-            return self._loader(dataset, append, bar).have_nodes_read("files", source)
+            return self._loader(dataset, append, replace, bar).have_nodes_read("files", source)
 
     def load_simulation(
         self,
@@ -171,6 +198,7 @@ class Cluster:
         types=None,
         fields=None,
         append=False,
+        replace=False,
         progress=None,
     ):
         """Loads the snapshots and catalogues of GADGET-4, AREPO or SWIFT, all or nothing.
@@ -178,20 +206,22 @@ class Cluster:
         `snapshots` is one number, a pair (first, last) with both included, a range, or text such as
         "0-52,54". `types` lists the particle types, and `fields` further fields, such as
         ["Group/*", "PartType1/Coordinates"]. With `append`, snapshots that the data set has
-        already are left out. The nodes read the folder if they may, and otherwise this machine does.
+        already are left out, and with `replace` they are replaced. The nodes read the folder if
+        they may, and otherwise this machine does.
         """
-        existing = self._find(dataset) if append else None
+        existing = self._find(dataset) if append or replace else None
         stored = existing["relations"] if existing else []
         source = {
             "folder": os.path.abspath(folder),
-            "snapshots": _snapshot_list(snapshots),
+            "snapshots": selections.snapshot_list(snapshots),
             **(self._snapshots_in(existing) if existing else {}),
             "stored_relations": {each["name"]: each["loaded_rows"] for each in stored},
-            "types": [] if types is None else _types(types),
+            "types": [] if types is None else selections.particle_types(types),
             "fields": fields.split(",") if isinstance(fields, str) else list(fields or []),
+            "replace": replace,
         }
         with contextlib.suppress(Forbidden), Bar(progress) as bar:
-            loader = Loader(self._connection, dataset, existing is not None, bar)
+            loader = self._loader_into(existing, dataset, append, replace, bar)
             return loader.have_nodes_read("simulation", source) or existing
         options = command.options(
             simulation=source["folder"],
@@ -199,6 +229,7 @@ class Cluster:
             types=source["types"],
             fields=source["fields"],
             append=append,
+            replace=replace,
         )
         return self._command("load", dataset, *options)
 
@@ -276,6 +307,10 @@ class Cluster:
         query.status()
         return query
 
+    def fetch(self, id: "str | int", folder: "str | os.PathLike") -> dict:
+        """Writes a complete query's outputs as Parquet files that say how they were made."""
+        return self._command("fetch", str(id), "--format", "parquet", "-D", os.fspath(folder))
+
     def queries(self):
         """The status of every query on record, newest first."""
         return self._connection.json("GET", "queries")["queries"]
@@ -287,9 +322,16 @@ class Cluster:
     def _find(self, dataset):
         return next((each for each in self.datasets() if each["name"] == dataset), None)
 
-    def _loader(self, dataset, append, bar):
+    def _loader(self, dataset, append, replace, bar):
+        existing = self._find(dataset) if append or replace else None
+        return self._loader_into(existing, dataset, append, replace, bar)
+
+    def _loader_into(
+        self, existing: "dict | None", dataset: str, append: bool, replace: bool, bar: Bar
+    ) -> Loader:
         """Appending to a data set that does not exist yet creates it, as a loop needs."""
-        return Loader(self._connection, dataset, append and self._find(dataset) is not None, bar)
+        version = existing["version"] if existing and replace else None
+        return Loader(self._connection, dataset, append and bool(existing), bar, replace, version)
 
     def _snapshots_in(self, dataset):
         """What an append's source must be told of the snapshots that are loaded."""
@@ -342,27 +384,6 @@ def _is_file(program):
 
 def _is_in_library(program):
     return re.fullmatch(r"[\w-]+", program)
-
-
-def _snapshot_list(snapshots):
-    """Text such as "0-52,54", or None if all are wanted."""
-    if snapshots is None or isinstance(snapshots, str):
-        return snapshots
-    if isinstance(snapshots, range) and snapshots:
-        if snapshots.step == 1:
-            return f"{snapshots[0]}-{snapshots[-1]}"
-        return ",".join(map(str, snapshots))
-    ends = snapshots if isinstance(snapshots, tuple) else (snapshots, snapshots)
-    if len(ends) != 2 or not all(isinstance(each, numbers.Integral) for each in ends):
-        raise InputError('snapshots takes one number, a range, a pair such as (50, 99), or "2,5-9"')
-    return f"{ends[0]}-{ends[1]}"
-
-
-def _types(types):
-    chosen = [types] if isinstance(types, numbers.Integral) else list(types)
-    if not chosen:
-        raise InputError("types is empty. To load every type, leave it out.")
-    return [int(each) for each in chosen]
 
 
 def _parameter(value):

@@ -3,7 +3,7 @@
 import contextlib
 import uuid
 import warnings
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from .connection import change, path
@@ -24,7 +24,12 @@ def in_parallel(work, items):
 class Loader:
     """One load. Nothing of it can be seen unless all of it is stored."""
 
-    def __init__(self, connection, dataset, append, bar):
+    def __init__(
+        self, connection, dataset, append, bar, replace: bool = False, version: "str | None" = None
+    ):
+        """`version` is that on which a replacement was decided."""
+        self._replace = replace
+        self._condition = {} if version is None else {"if_match": version}
         self._connection = connection
         self._dataset = dataset
         self._append = append
@@ -62,10 +67,18 @@ class Loader:
         list(in_parallel(lambda turn, task: self._post(checks, task, turn), source["tasks"]))
         return None
 
+    def drop_snapshots(self, snapshots: str) -> dict:
+        target = path("datasets", self._dataset, "snapshot-drops", **self._condition)
+        drop = {"request_id": str(uuid.uuid4()), "snapshots": snapshots}
+        return self._finish(self._post(target, drop)["id"], [], None)
+
     def _run(self, relations, pieces, store, repeatable=False):
         begin = {"dataset": self._dataset, "append": self._append, "relations": relations}
-        begin["repeatable"] = repeatable
-        load = self._post("loads", {"request_id": str(uuid.uuid4()), **begin})["id"]
+        begin.update(request_id=str(uuid.uuid4()), repeatable=repeatable, replace=self._replace)
+        load = self._post(path("loads", **self._condition), begin)["id"]
+        return self._finish(load, pieces, store)
+
+    def _finish(self, load: str, pieces: list, store: "Callable | None") -> dict:
         blocks = rows = 0
         by_split = {}
         try:

@@ -96,6 +96,10 @@ class Answer(_Outputs):
         """As `Query.profile`."""
         return self._connection.json("GET", path("queries", self.id, "profile"))["rules"]
 
+    def provenance(self) -> dict:
+        """The query's `submission`, and the versions of its `inputs`: see docs/versions.md."""
+        return self._connection.json("GET", path("queries", self.id, "provenance"))
+
     def __repr__(self):
         return f"<Answer of query {self.id}, {self.status['seconds']:.2f} s: {self._sizes()}>"
 

@@ -10,6 +10,10 @@ export function declaration({ name, columns }) {
   return `${name}(${columns.map((each) => `${each.name}: ${each.type}`).join(", ")})`;
 }
 
+export function taggedNames({ name, tags }) {
+  return tags.map((tag) => `${name}@${tag.name}`);
+}
+
 export function datasetPage(name) {
   const [summary, errors, relations] = [h("div.quiet"), h("div"), h("div")];
   const address = `datasets/${encodeURIComponent(name)}`;
@@ -52,6 +56,7 @@ export function datasetPage(name) {
     summary.append(
       `Data set of ${dataset.owner} · ${several(dataset.relations.length, "relation")}`,
       dataset.indexes ? ` · ${bytes(dataset.index_bytes)} of kept indexes` : "",
+      ...taggedNames(dataset).flatMap((tag) => [" · ", h("a", { href: `#/datasets/${tag}` }, tag)]),
     );
     relations.append(...dataset.relations.map(relationCard));
   }

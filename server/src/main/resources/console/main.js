@@ -28,7 +28,7 @@ async function route() {
     }
   }
   const [, query] = location.hash.match(/^#\/queries\/(\d+)$/) ?? [];
-  const [, dataset] = location.hash.match(/^#\/datasets\/([\w.-]+)$/) ?? [];
+  const [, dataset] = location.hash.match(/^#\/datasets\/([\w.@-]+)$/) ?? [];
   if (!token.get()) show(signInPage(route));
   else if (dataset) show(datasetPage(dataset));
   else if (query) show(queryPage(query));

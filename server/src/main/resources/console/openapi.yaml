@@ -121,6 +121,49 @@ paths:
     get:
       summary: The version that a drop or a replacement in this data set must name. No rows are counted
       responses: *version
+  /api/v1/datasets/{dataset}/tags/{tag}:
+    parameters: [{name: dataset, in: path, required: true, schema: *string}, {name: tag, in: path, required: true, schema: *string}]
+    post:
+      summary: Keep the data set as it is now, to be read as DATASET@TAG (its owner or the operator). If a version is named, it must be the present one
+      parameters: *conditional
+      responses: *done
+    delete:
+      summary: Remove a tag, and delete the rows that only it has kept. It must name a version of the data set
+      parameters: *conditional
+      responses: *done
+  /api/v1/datasets/{dataset}/description:
+    parameters: [{name: dataset, in: path, required: true, schema: *string}]
+    get:
+      summary: A data set or a tag, and how each of its saved relations was made
+      responses:
+        "200":
+          description: The recipes are oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  dataset: {$ref: "#/components/schemas/Dataset"}
+                  recipes:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        relations: {type: array, items: *string}
+                        version: *string
+                        submission: {$ref: "#/components/schemas/SubmissionInfo"}
+                        inputs: &versionsRead {type: array, items: {type: object, properties: {dataset: *string, relation: *string, version: {type: [string, "null"]}}}}
+        default: *problem
+  /api/v1/datasets/{dataset}/snapshot-drops:
+    parameters: [{name: dataset, in: path, required: true, schema: *string}]
+    post:
+      summary: Begin a load of no blocks, whose commit takes snapshots out of all of a simulation's relations
+      parameters: *conditional
+      requestBody:
+        content: {application/json: {schema: {type: object, required: [request_id, snapshots], properties: {request_id: *string, snapshots: {type: string, examples: ["12,20-25"]}}}}}
+      responses:
+        "200": {description: The load, content: {application/json: {schema: {type: object, properties: {id: *string}}}}}
+        default: *problem
   /api/v1/datasets/{dataset}/relations/{relation}:
     parameters: [{name: dataset, in: path, required: true, schema: *string}, {name: relation, in: path, required: true, schema: *string}]
     get:
@@ -162,6 +205,7 @@ paths:
   /api/v1/loads:
     post:
       summary: Begin a load, of which nothing shows until it is committed
+      parameters: *conditional
       requestBody:
         content:
           application/json:
@@ -172,6 +216,7 @@ paths:
                 request_id: *string
                 dataset: *string
                 append: &boolean {type: boolean}
+                replace: {type: boolean, description: "The load takes the place of the snapshots that it brings, or else of its relations. Needs If-Match if the data set exists"}
                 relations: &schemas {type: array, items: {$ref: "#/components/schemas/Schema"}}
       responses:
         "200": {description: The load, content: {application/json: {schema: {type: object, properties: {id: *string}}}}}
@@ -254,6 +299,7 @@ paths:
                 snapshots: {type: string, description: "A list such as 0-52,54, in place of the first and the last"}
                 recorded: &simulation {$ref: "#/components/schemas/Simulation"}
                 scale_factors: {type: object, additionalProperties: {type: number}, description: "By snapshot, for a data set that has no record. With types, the source gives it one even if no snapshot is new"}
+                replace: {type: boolean, description: The chosen snapshots are read even if they are recorded}
                 skip_snapshots: {type: array, items: {type: integer}, description: Those that the data set has already. If all are skipped the source has no relations}
                 stored_relations: {type: object, additionalProperties: {type: integer}, description: The relations of that data set with their loaded_rows. The source then has no others and is refused if it lacks one}
                 types: {type: array, items: {type: integer}, description: The particle types to load; all if left out}
@@ -459,6 +505,15 @@ paths:
       responses:
         "200": {description: The submission, content: {application/json: {schema: {$ref: "#/components/schemas/SubmissionInfo"}}}}
         default: *problem
+  /api/v1/queries/{query}/provenance:
+    parameters: [*query]
+    get:
+      summary: A query's submission, and the version of each stored relation that it read
+      responses:
+        "200":
+          description: What the command writes into each Parquet file
+          content: {application/json: {schema: {type: object, properties: {cluster_id: *string, query: *string, submission: {$ref: "#/components/schemas/SubmissionInfo"}, inputs: *versionsRead}}}}
+        default: *problem
   /api/v1/queries/{query}/profile:
     parameters: [*query]
     get:
@@ -574,6 +629,7 @@ components:
           type: object
           description: Where the rows of a load or a backup come from. Only the first of its relations has this
           properties: {added: *simulation, skipped: {type: array, items: {$ref: "#/components/schemas/SnapshotHeader"}}}
+        tag: {type: object, description: "In a backup, the tag whose first relation this is. Pass it on unchanged"}
     Simulation:
       type: object
       description: What a data set records of the run that its snapshots came from
@@ -600,6 +656,10 @@ components:
         name: *string
         owner: *string
         version: {type: string, description: "What a drop or a replacement must name. It is never used again"}
+        tags:
+          type: array
+          description: Oldest first. Each is read as DATASET@NAME
+          items: {type: object, properties: {name: *string, version: *string, tagged_at: {type: string, format: date-time}, extra_bytes: {type: integer, description: One copy of what it holds and the data set no longer does}}}
         relations:
           type: array
           items:

@@ -1,6 +1,7 @@
 // Writing a query: the library, the rules, their errors, and what to run them on.
 
 import { get, newRequestId, post } from "../api.js";
+import { taggedNames } from "../dataset.js";
 import { button, card, h, patch } from "../dom.js";
 import { codeArea } from "./code.js";
 import { draft } from "./draft.js";
@@ -101,7 +102,7 @@ export function editorPage() {
     if (listed) return;
     const [{ rules }, { datasets }] = await Promise.all([get("rules"), get("datasets")]);
     library.append(...rules.map(libraryButton));
-    sources.offer(datasets.map((each) => each.name));
+    sources.offer(datasets.flatMap((each) => [each.name, ...taggedNames(each)]));
     listed = true;
   }
 

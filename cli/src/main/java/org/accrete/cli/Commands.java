@@ -14,12 +14,15 @@ import org.accrete.cli.command.cluster.RevokeCommand;
 import org.accrete.cli.command.cluster.TokenCommand;
 import org.accrete.cli.command.data.BackupCommand;
 import org.accrete.cli.command.data.DatasetsCommand;
+import org.accrete.cli.command.data.DescribeCommand;
 import org.accrete.cli.command.data.DropCommand;
 import org.accrete.cli.command.data.GenerateCommand;
 import org.accrete.cli.command.data.InspectCommand;
 import org.accrete.cli.command.data.LoadCommand;
 import org.accrete.cli.command.data.RefreshCommand;
 import org.accrete.cli.command.data.RestoreCommand;
+import org.accrete.cli.command.data.TagCommand;
+import org.accrete.cli.command.data.UntagCommand;
 import org.accrete.cli.command.data.ViewsCommand;
 import org.accrete.cli.command.query.CancelCommand;
 import org.accrete.cli.command.query.CheckCommand;
@@ -54,6 +57,9 @@ final class Commands {
           LoadCommand.class,
           GenerateCommand.class,
           DatasetsCommand.class,
+          DescribeCommand.class,
+          TagCommand.class,
+          UntagCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
           DropCommand.class,

@@ -10,10 +10,12 @@ import java.util.function.Consumer;
 import org.accrete.client.api.AccessToken;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.ClusterStatus;
+import org.accrete.client.api.DatasetDescription;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.OutputInfo;
+import org.accrete.client.api.Provenance;
 import org.accrete.client.api.QueryLimits;
 import org.accrete.client.api.QueryProfile;
 import org.accrete.client.api.QueryStatus;
@@ -99,7 +101,26 @@ public final class Client {
 
   /** A load into the data set, which with {@code append} adds to the relations that it has. */
   public Loader load(String dataset, boolean append, ProgressListener progress) {
-    return new Loader(connection, dataset, append, List.of(), progress);
+    return new Loader(
+        connection,
+        new Loader.Target(dataset, append, false, Optional.empty()),
+        List.of(),
+        progress);
+  }
+
+  /**
+   * A load that takes the place of the snapshots that it brings, or else of its relations. It is
+   * refused if they have changed since this version, which is empty if the data set does not exist.
+   */
+  public Loader replace(String dataset, Optional<String> version, ProgressListener progress) {
+    return new Loader(
+        connection, new Loader.Target(dataset, false, true, version), List.of(), progress);
+  }
+
+  /** Takes snapshots out of all of a simulation's relations, as they are now. */
+  public DatasetInfo dropSnapshots(String dataset, String snapshots) {
+    return replace(dataset, Optional.of(datasetVersion(dataset)), ProgressListener.NONE)
+        .dropSnapshots(snapshots);
   }
 
   /** What a load has cost, by the id in the answer to its commit. */
@@ -118,6 +139,27 @@ public final class Client {
 
   public DatasetInfo dataset(String name) {
     return connection.call(ApiRequest.get("datasets/" + escape(name)), DatasetInfo.class);
+  }
+
+  public DatasetDescription describe(String dataset) {
+    return connection.call(
+        ApiRequest.get("datasets/" + escape(dataset) + "/description").asCostly(),
+        DatasetDescription.class);
+  }
+
+  /** Keeps the data set as it is now, and returns that version. */
+  public String tag(String dataset, String tag) {
+    String version = datasetVersion(dataset);
+    connection.call(ApiRequest.post(tagPath(dataset, tag)).ifMatch(version).withNewId(), 0);
+    return version;
+  }
+
+  public void untag(String dataset, String tag) {
+    delete(ApiRequest.delete(tagPath(dataset, tag)).ifMatch(datasetVersion(dataset)));
+  }
+
+  private static String tagPath(String dataset, String tag) {
+    return "datasets/" + escape(dataset) + "/tags/" + escape(tag);
   }
 
   /** Drops the data set as it is now. If it changes before the drop arrives, that is refused. */
@@ -242,6 +284,10 @@ public final class Client {
   /** A query that has already ended stays as it is. */
   public QueryStatus cancel(String query) {
     return connection.call(ApiRequest.post(path(query) + "/cancel").withNewId(), QueryStatus.class);
+  }
+
+  public Provenance provenance(String query) {
+    return connection.call(ApiRequest.get(path(query) + "/provenance"), Provenance.class);
   }
 
   public QueryProfile profile(String query) {

@@ -34,9 +34,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Loader {
 
+  /** Where the rows go. {@code version} is that on which a replacement was decided. */
+  record Target(String dataset, boolean append, boolean replace, Optional<String> version) {}
+
   private final ClusterConnection connection;
-  private final String dataset;
-  private final boolean append;
+  private final Target target;
   private final List<String> clusterBy;
   private final ProgressListener progress;
   private final AtomicLong blocks = new AtomicLong();
@@ -47,20 +49,18 @@ public final class Loader {
 
   Loader(
       ClusterConnection connection,
-      String dataset,
-      boolean append,
+      Target target,
       List<String> clusterBy,
       ProgressListener progress) {
     this.connection = connection;
-    this.dataset = dataset;
-    this.append = append;
+    this.target = target;
     this.clusterBy = clusterBy;
     this.progress = progress;
   }
 
   /** This load, with each relation stored as an index by the first of these columns that it has. */
   public Loader clusteredBy(List<String> columns) {
-    return new Loader(connection, dataset, append, columns, progress);
+    return new Loader(connection, target, columns, progress);
   }
 
   /** Reads the sources here, and sends their rows. Returning is the acknowledgement. */
@@ -117,6 +117,16 @@ public final class Loader {
     return runOnNodes(describe("sources/backup", new BackupApi.Restore(folder)));
   }
 
+  DatasetInfo dropSnapshots(String snapshots) {
+    connection.discoverNodes();
+    var drop = new LoadApi.SnapshotDrop(UUID.randomUUID().toString(), snapshots);
+    return finish(
+        begin(ApiRequest.post("datasets/" + escape(target.dataset()) + "/snapshot-drops", drop)),
+        0,
+        1,
+        _ -> {});
+  }
+
   private DatasetInfo readOnNodes(
       LoadApi.Source source, Supplier<LoadApi.Source> comparingEveryByte) {
     try {
@@ -125,7 +135,7 @@ public final class Loader {
       if (error.kind() != ErrorResponse.Kind.CONFLICT) {
         throw error;
       }
-      return new Loader(connection, dataset, append, clusterBy, progress)
+      return new Loader(connection, target, clusterBy, progress)
           .runOnNodes(comparingEveryByte.get());
     }
   }
@@ -166,8 +176,22 @@ public final class Loader {
   private String begin(List<Schema> relations, boolean repeatable) {
     LoadApi.Begin begin =
         new LoadApi.Begin(
-            UUID.randomUUID().toString(), dataset, append, relations, clusterBy, repeatable);
-    return "loads/" + escape(connection.call(ApiRequest.post("loads", begin), LoadApi.class).id());
+            UUID.randomUUID().toString(),
+            target.dataset(),
+            target.append(),
+            relations,
+            clusterBy,
+            repeatable,
+            target.replace());
+    return begin(ApiRequest.post("loads", begin));
+  }
+
+  private String begin(ApiRequest request) {
+    return "loads/"
+        + escape(
+            connection
+                .call(target.version().map(request::ifMatch).orElse(request), LoadApi.class)
+                .id());
   }
 
   private DatasetInfo finish(String load, int jobs, int threads, IntConsumer job) {

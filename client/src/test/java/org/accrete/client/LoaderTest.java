@@ -120,7 +120,7 @@ class LoaderTest {
     Loader loader = nodes.client(Duration.ofMinutes(1)).load("sky", true, (_, _) -> {});
     LoadApi.Simulation run =
         new LoadApi.Simulation(
-            "/run", null, null, null, List.of(0), null, null, null, null, null, null);
+            "/run", null, null, null, List.of(0), null, null, null, null, null, null, null);
     assertEquals(
         "they differ",
         assertThrows(ClusterError.class, () -> loader.readOnNodes(run)).getMessage());
@@ -151,7 +151,8 @@ class LoaderTest {
               } else if (request.target().endsWith("/commit")) {
                 return HttpReply.json(
                     new DatasetInfo(
-                        "sky", "ada", "1", List.of(), 0, 0, null, null, null, null, null));
+                        "sky", "ada", "1", List.of(), 0, 0, null, List.of(), null, null, null,
+                        null));
               } else if (request.target().endsWith("/close")) {
                 return HttpReply.json(new LoadApi.Clustering(true, List.of()));
               } else if (!request.target().endsWith("/tasks")) {

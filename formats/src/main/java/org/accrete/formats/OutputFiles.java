@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.RowEncoder;
@@ -18,8 +19,18 @@ public final class OutputFiles {
   /** Starts a file, in the format that the directive's options or else its name ask for. */
   public static RowWriter create(Path file, RelationSchema schema, Map<String, String> options)
       throws IOException {
+    return create(file, schema, options, Map::of);
+  }
+
+  /** The same, with metadata, which is asked for only if the format has a place for it. */
+  public static RowWriter create(
+      Path file,
+      RelationSchema schema,
+      Map<String, String> options,
+      Supplier<Map<String, String>> metadata)
+      throws IOException {
     FileDirective directive = new FileDirective(schema, options);
-    return new RowWriter(file, out -> encoder(out, file, directive));
+    return new RowWriter(file, out -> encoder(out, file, directive, metadata));
   }
 
   /** Writes text to a stream, such as standard output. */
@@ -29,7 +40,8 @@ public final class OutputFiles {
         out, schema.columns(), TextDialect.facts(new FileDirective(schema, options)), false);
   }
 
-  private static RowEncoder encoder(OutputStream out, Path file, FileDirective directive)
+  private static RowEncoder encoder(
+      OutputStream out, Path file, FileDirective directive, Supplier<Map<String, String>> metadata)
       throws IOException {
     RelationSchema schema = directive.schema();
     boolean gzipped = directive.flag("compress", file.toString().endsWith(".gz"));
@@ -37,7 +49,7 @@ public final class OutputFiles {
     return switch (format) {
       case FACTS -> new TextEncoder(out, schema.columns(), TextDialect.facts(directive), gzipped);
       case CSV -> new TextEncoder(out, schema.columns(), TextDialect.csv(directive), gzipped);
-      case PARQUET -> new ParquetEncoder(out, directive);
+      case PARQUET -> new ParquetEncoder(out, directive, metadata.get());
       default ->
           throw directive.error(
               "results cannot be written as " + format.label(), "Choose facts, csv or parquet.");

@@ -100,11 +100,12 @@ public final class OutputOptions {
     folder = folder();
   }
 
-  /** Writes each output, given a way to get its rows. */
+  /** Writes each output, given ways to get its rows and its file's metadata. */
   public void write(
       Map<String, OutputInfo> outputs,
       Content content,
       Function<String, ResultReader> rows,
+      Function<String, Map<String, String>> metadata,
       Terminal terminal)
       throws IOException {
     Map<Path, RowWriter> drafts = new ConcurrentSkipListMap<>();
@@ -135,7 +136,9 @@ public final class OutputOptions {
             throw CommandFailure.badInput(
                 file + ": two outputs have this name. Give each its own filename.");
           }
-          RowWriter draft = OutputFiles.create(file, schema, options(directive));
+          RowWriter draft =
+              OutputFiles.create(
+                  file, schema, options(directive), () -> metadata.apply(output.getKey()));
           drafts.put(real, draft);
           reader.read(
               block -> write(draft::write, block), terminal.progressListener("Writing " + file));

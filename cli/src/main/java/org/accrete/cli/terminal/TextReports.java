@@ -82,7 +82,7 @@ public final class TextReports {
   }
 
   /** Repeats are not counted in a large relation, but the same rows appended again are noticed. */
-  static String rows(DatasetInfo.Stored relation) {
+  public static String rows(DatasetInfo.Stored relation) {
     if (relation.exact()) {
       return Long.toString(relation.rows());
     }
@@ -94,18 +94,23 @@ public final class TextReports {
     TextTable grid = new TextTable().row("DATA SET", "OWNER", "ROWS", "SIZE", "RELATION");
     for (DatasetInfo dataset : datasets) {
       for (DatasetInfo.Stored relation : dataset.relations()) {
-        String columns =
-            relation.columns().stream()
-                .map(column -> column.name() + ": " + word(column.type()))
-                .collect(joining(", ", relation.name() + "(", ")"));
+
         grid.row(
             dataset.name(),
             dataset.owner(),
             rows(relation),
             Units.bytes(relation.bytes()),
-            columns
-                + (relation.lost() ? "  LOST: a part is on no node that is up" : "")
-                + (relation.stale() ? "  STALE: " + relation.staleReason() : ""));
+            relation(relation));
+      }
+      if (!dataset.tags().isEmpty()) {
+        grid.row(
+            dataset.name(),
+            dataset.owner(),
+            "",
+            "",
+            dataset.tags().stream()
+                .map(DatasetInfo.Tag::name)
+                .collect(joining(", ", "(tags: ", ")")));
       }
       if (dataset.indexes() > 0) {
         grid.row(
@@ -117,6 +122,17 @@ public final class TextReports {
       }
     }
     return grid.toString();
+  }
+
+  /** Its declaration, and what is wrong with it. */
+  public static String relation(DatasetInfo.Stored relation) {
+    String columns =
+        relation.columns().stream()
+            .map(column -> column.name() + ": " + word(column.type()))
+            .collect(joining(", ", relation.name() + "(", ")"));
+    return columns
+        + (relation.lost() ? "  LOST: a part is on no node that is up" : "")
+        + (relation.stale() ? "  STALE: " + relation.staleReason() : "");
   }
 
   public static String queries(List<QueryStatus> queries) {

@@ -2,6 +2,8 @@ package org.accrete.client.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Map;
+import org.accrete.core.simulation.SimulationRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +55,23 @@ public final class BackupApi {
       return "recipe-" + version + ".json";
     }
   }
+
+  /**
+   * A tag, whose relations a backup has as {@code RELATION@TAG}. Tags are listed oldest first.
+   *
+   * @param continued those of its relations whose rows the next tag has too, or the data set if
+   *     there is no next. The backup has those rows only once.
+   * @param stale by relation, why it was stale
+   * @param unreadable those of the stale relations that no query could read
+   */
+  public record Tag(
+      String name,
+      long taggedAtMillis,
+      List<String> relations,
+      List<String> continued,
+      @Nullable SimulationRecord simulation,
+      Map<String, String> stale,
+      List<String> unreadable) {}
 
   /** One file of a backup, and the digest of its rows. */
   public record DataFile(String relation, String name, long rows, long bytes, String digest) {}

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param version what a drop or a replacement must name. It is never used again.
  * @param indexes how many tables are kept for queries over it
  * @param simulation where its snapshots came from, if that is known
+ * @param tags oldest first
  * @param load only in the answer to a load's commit, as are the counts of what it has cost so far
  */
 public record DatasetInfo(
@@ -23,6 +24,7 @@ public record DatasetInfo(
     int indexes,
     long indexBytes,
     @Nullable SimulationRecord simulation,
+    List<Tag> tags,
     @JsonInclude(NON_NULL) @Nullable String load,
     @JsonInclude(NON_NULL) @Nullable Long networkBytes,
     @JsonInclude(NON_NULL) @Nullable Long diskBytes,
@@ -73,6 +75,14 @@ public record DatasetInfo(
       long loadedRows,
       List<Schema.Column> columns,
       List<List<String>> rows) {}
+
+  /**
+   * A version that is kept, and is read as {@code DATASET@NAME}.
+   *
+   * @param taggedAt in ISO 8601
+   * @param extraBytes one copy of what it holds and the data set no longer does
+   */
+  public record Tag(String name, String version, String taggedAt, long extraBytes) {}
 
   /** {@code GET /api/v1/datasets}. */
   public record Listing(List<DatasetInfo> datasets) {}

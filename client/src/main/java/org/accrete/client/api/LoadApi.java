@@ -28,6 +28,8 @@ public record LoadApi(String id) {
    * @param clusterBy names of columns; each relation is clustered by the first of them that it has
    * @param repeatable promises to run again the tasks that {@link Clustering} says were lost. The
    *     blocks are then kept on one host only, until they have been clustered.
+   * @param replace whether the load takes the place of the snapshots that it brings, or else of its
+   *     relations
    */
   public record Begin(
       String requestId,
@@ -35,11 +37,15 @@ public record LoadApi(String id) {
       boolean append,
       List<Schema> relations,
       @Nullable List<String> clusterBy,
-      @Nullable Boolean repeatable) {
+      @Nullable Boolean repeatable,
+      @Nullable Boolean replace) {
     public Begin(String requestId, String dataset, boolean append, List<Schema> relations) {
-      this(requestId, dataset, append, relations, null, null);
+      this(requestId, dataset, append, relations, null, null, null);
     }
   }
+
+  /** {@code POST /api/v1/datasets/NAME/snapshot-drops}, which begins a load that has no blocks. */
+  public record SnapshotDrop(String requestId, String snapshots) {}
 
   /**
    * Says that some blocks are on disk on two hosts, or on one if they are repeatable.
@@ -101,6 +107,7 @@ public record LoadApi(String id) {
    *     then gives it one, even if no snapshot is new.
    * @param types the particle types
    * @param fields patterns such as {@code Group/*}; if there are none, those that are recorded
+   * @param replace whether the chosen snapshots are read even if they are recorded
    */
   public record Simulation(
       String folder,
@@ -113,7 +120,8 @@ public record LoadApi(String id) {
       @Nullable Map<Integer, Double> scaleFactors,
       @Nullable List<Integer> types,
       @Nullable List<String> fields,
-      @Nullable Boolean compareEveryByte) {
+      @Nullable Boolean compareEveryByte,
+      @Nullable Boolean replace) {
     public Simulation comparingEveryByte() {
       return new Simulation(
           folder,
@@ -126,7 +134,30 @@ public record LoadApi(String id) {
           scaleFactors,
           types,
           fields,
-          true);
+          true,
+          replace);
+    }
+
+    /** With {@code replace}, as if the data set had none of the chosen snapshots. */
+    public Simulation withoutReplaced() {
+      if (!Boolean.TRUE.equals(replace) || recorded == null) {
+        return this;
+      }
+      SimulationRecord kept =
+          recorded.without(recorded.numbers().stream().filter(chosen()::contains).toList());
+      return new Simulation(
+          folder,
+          firstSnapshot,
+          lastSnapshot,
+          snapshots,
+          kept.numbers(),
+          storedRelations,
+          kept,
+          scaleFactors,
+          types,
+          fields,
+          compareEveryByte,
+          false);
     }
 
     /** The snapshots that are chosen, whether they are skipped or not. */
@@ -145,7 +176,7 @@ public record LoadApi(String id) {
     /** The data set's relations, if they are known and it has snapshots. */
     public Optional<Map<String, Long>> appendedTo() {
       return Optional.ofNullable(storedRelations)
-          .filter(_ -> skipSnapshots != null && !skipSnapshots.isEmpty());
+          .filter(_ -> recorded != null || (skipSnapshots != null && !skipSnapshots.isEmpty()));
     }
   }
 

@@ -19,15 +19,17 @@ import org.jspecify.annotations.Nullable;
  * @param simulation where the rows of a load or a backup come from. The first of its relations says
  *     that for all, so a client that passes the relations on cannot lose it.
  * @param clusterBy the column that a load is to cluster it by, or that a backup was clustered by
+ * @param tag in a backup, the tag whose first relation this is
  */
 public record Schema(
     String name,
     List<Column> columns,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SimulationLoad simulation,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterBy) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterBy,
+    @JsonInclude(JsonInclude.Include.NON_NULL) BackupApi.@Nullable Tag tag) {
 
   public Schema(String name, List<Column> columns) {
-    this(name, columns, null, null);
+    this(name, columns, null, null, null);
   }
 
   /** One column. */
@@ -46,7 +48,7 @@ public record Schema(
     List<Schema> schemas = new ArrayList<>();
     for (RelationSchema relation : relations) {
       SimulationLoad carried = schemas.isEmpty() ? origin.orElse(null) : null;
-      schemas.add(new Schema(relation.relation(), of(relation).columns, carried, null));
+      schemas.add(new Schema(relation.relation(), of(relation).columns, carried, null, null));
     }
     return schemas;
   }
@@ -56,7 +58,11 @@ public record Schema(
   }
 
   public Schema clusteredBy(@Nullable String column) {
-    return new Schema(name, columns, simulation, column);
+    return new Schema(name, columns, simulation, column, tag);
+  }
+
+  public Schema beginning(BackupApi.Tag begun) {
+    return new Schema(name, columns, simulation, clusterBy, begun);
   }
 
   /** The columns that these relations name as their keys. */

@@ -1,10 +1,12 @@
 package org.accrete.compiler.planner;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.context.StoredNames;
@@ -17,6 +19,9 @@ import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.core.plan.ColumnRanges;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.plan.Table;
 
@@ -38,8 +43,12 @@ public final class ClusteringPlanner {
     return "\0" + relation;
   }
 
-  /** {@code keys} gives the position of each stored relation's key. */
-  public static NextAction next(Map<String, Integer> keys, PlanningContext context) {
+  /**
+   * {@code keys} gives the position of each stored relation's key, and {@code excluded} the rows
+   * that its segments are to lose.
+   */
+  public static NextAction next(
+      Map<String, Integer> keys, Map<String, ColumnRanges> excluded, PlanningContext context) {
     Map<String, Index> indexes = new TreeMap<>();
     for (Map.Entry<String, Integer> each : keys.entrySet()) {
       String relation = each.getKey();
@@ -64,7 +73,7 @@ public final class ClusteringPlanner {
               each.getValue(),
               context));
     }
-    return build(indexes, Map.of(), context);
+    return build(indexes, Map.of(), excluded, context);
   }
 
   /**
@@ -85,7 +94,7 @@ public final class ClusteringPlanner {
         }
       }
     });
-    NextAction built = build(indexes, answers, context);
+    NextAction built = build(indexes, answers, Map.of(), context);
     return built instanceof NextAction.Done(Map<String, Table> tables, _)
         ? new NextAction.Done(
             tables,
@@ -109,7 +118,10 @@ public final class ClusteringPlanner {
   }
 
   private static NextAction build(
-      Map<String, Index> indexes, Map<String, Table> others, PlanningContext context) {
+      Map<String, Index> indexes,
+      Map<String, Table> others,
+      Map<String, ColumnRanges> excluded,
+      PlanningContext context) {
     Map<String, Table> answers = new TreeMap<>(others);
     StageBuilder stage = new StageBuilder();
     double memoryBytes = (double) context.thresholds().partitionBytes() * context.partitions();
@@ -120,13 +132,29 @@ public final class ClusteringPlanner {
       if (built != null) {
         answers.put(each.getKey(), built);
       } else if (columns < COLUMNS_PER_STAGE && stage.hasRoomFor(index, memoryBytes)) {
-        stage.build(index);
+        stage.build(
+            index,
+            source ->
+                filters(
+                    source,
+                    context.stored().getOrDefault(each.getKey(), List.of()),
+                    Optional.ofNullable(excluded.get(each.getKey()))));
         columns += 1 + index.columns().size();
       }
     }
     return columns == 0
         ? new NextAction.Done(answers)
         : new NextAction.Run(stage.plan(), stage.state(), List.of(), List.of());
+  }
+
+  /** A relation's first table is the load's blocks, which lose nothing. */
+  private static List<Step> filters(
+      Source source, List<Table> tables, Optional<ColumnRanges> excluded) {
+
+    return excluded.isEmpty()
+            || (source instanceof Source.Scan scan && scan.table() == tables.getFirst().id())
+        ? List.of()
+        : List.of(excluded.get().excluding());
   }
 
   private static Index indexOf(
@@ -144,8 +172,14 @@ public final class ClusteringPlanner {
             .map(Layouts.Layout::of)
             .map(current -> areNew ? layouts.forAppendTo(current) : current)
             .orElseGet(layouts::forNewRelation);
+    Collection<List<Table>> blocksThenSegments =
+        tables.stream()
+            .collect(
+                Collectors.groupingBy(
+                    table -> table.span().isPresent(), TreeMap::new, Collectors.toList()))
+            .values();
     return Index.unbuilt(
-        statsOf(relation, tables, context),
+        statsOfUnions(relation, blocksThenSegments, context),
         Lists.upTo(all.types().size()),
         layout.key(),
         _ -> layout.route());
@@ -153,11 +187,18 @@ public final class ClusteringPlanner {
 
   private static RelationStats statsOf(
       String relation, List<Table> tables, PlanningContext context) {
-    Table rows = Table.union(tables).asLoaded();
+    return statsOfUnions(relation, List.of(tables), context);
+  }
+
+  private static RelationStats statsOfUnions(
+      String relation, Collection<List<Table>> unions, PlanningContext context) {
+    List<Table> tables = unions.stream().map(each -> Table.union(each).asLoaded()).toList();
     return new RelationStats(
         relation,
-        rows.types(),
-        List.of(RelationSource.OfTable.whole(rows, Optional.empty())),
+        tables.getFirst().types(),
+        tables.stream()
+            .<RelationSource>map(each -> RelationSource.OfTable.whole(each, Optional.empty()))
+            .toList(),
         context);
   }
 }

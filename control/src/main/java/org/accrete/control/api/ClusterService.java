@@ -10,6 +10,7 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.simulation.SnapshotList;
 import org.accrete.core.table.Part;
 import org.accrete.storage.download.PartLease;
 
@@ -48,6 +49,13 @@ public interface ClusterService {
   /** Returns the load's id. Nothing of it is visible before {@link #commitLoad}. */
   CompletableFuture<Long> beginLoad(Caller caller, LoadRequest request);
 
+  /** As {@link #beginLoad}, in place of the snapshots that it brings, or else of its relations. */
+  CompletableFuture<Long> beginReplacement(Caller caller, LoadRequest request);
+
+  /** Begins a load that has no blocks, and whose commit takes these snapshots out. */
+  CompletableFuture<Long> beginSnapshotDrop(
+      Caller caller, String requestId, String dataset, SnapshotList snapshots);
+
   /**
    * Stores some rows on two hosts. Each block becomes one part, so 100,000 to a million rows suit
    * it. Blocks are best sent to all nodes in turn, a few at a time to each.
@@ -79,6 +87,17 @@ public interface ClusterService {
   default CompletableFuture<List<DatasetStatus>> datasets() {
     return datasets(_ -> {});
   }
+
+  /** One data set, or a tag of one. Every call that only reads takes {@code DATASET@TAG} too. */
+  CompletableFuture<DatasetStatus> dataset(String name, LongConsumer reserve);
+
+  /** Oldest first. */
+  CompletableFuture<List<DatasetStatus.TagStatus>> tags(String dataset);
+
+  /** Keeps the data set as it is now, without copying it. */
+  CompletableFuture<Void> tag(Caller caller, String requestId, String dataset, String tag);
+
+  CompletableFuture<Void> untag(Caller caller, String requestId, String dataset, String tag);
 
   /** The relations of one data set. Unlike a listing, this counts no rows. */
   CompletableFuture<List<RelationSchema>> schemas(String dataset);
@@ -153,6 +172,9 @@ public interface ClusterService {
 
   /** A query as it was submitted, whatever its state, without its blocks of facts. */
   CompletableFuture<QueryRequest> submission(long query);
+
+  /** The stored relations on which a query's answer depends, at the versions that it read. */
+  CompletableFuture<List<Recipe.Input>> inputs(long query);
 
   /** Oldest first, without the details of their stages. */
   CompletableFuture<List<QueryReport>> queries(LongConsumer reserve);

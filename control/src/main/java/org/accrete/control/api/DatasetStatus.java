@@ -11,6 +11,7 @@ import org.accrete.core.table.Part;
  *
  * @param views the tables that are cached for queries over it
  * @param load in the answer to a load's commit, what that load cost
+ * @param tags oldest first
  */
 public record DatasetStatus(
     String name,
@@ -19,7 +20,14 @@ public record DatasetStatus(
     List<Relation> relations,
     List<View> views,
     Optional<SimulationRecord> simulation,
-    Optional<LoadStatus> load) {
+    Optional<LoadStatus> load,
+    List<TagStatus> tags) {
+  /**
+   * A tag, with the version of the data set that it keeps, and the bytes of one copy of what only
+   * tags have.
+   */
+  public record TagStatus(String name, long version, Tagging tagging, long extraBytes) {}
+
   /** A materialised view or an index, by its table's id. */
   public record View(long id, String description, List<String> relations, long rows, long bytes) {}
 
@@ -72,10 +80,11 @@ public record DatasetStatus(
       long created, long version, boolean saved, Optional<String> staleness, boolean lost) {}
 
   public DatasetStatus with(List<Relation> others) {
-    return new DatasetStatus(name, owner, version, others, views, simulation, load);
+    return new DatasetStatus(name, owner, version, others, views, simulation, load, tags);
   }
 
   public DatasetStatus afterLoad(LoadStatus cost) {
-    return new DatasetStatus(name, owner, version, relations, views, simulation, Optional.of(cost));
+    return new DatasetStatus(
+        name, owner, version, relations, views, simulation, Optional.of(cost), tags);
   }
 }

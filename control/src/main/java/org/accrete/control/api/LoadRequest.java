@@ -20,6 +20,7 @@ import org.accrete.core.wire.Tag;
  * @param repeatable whether the client can have any block stored again until the load is committed
  * @param simulation where the rows come from, if they are a simulation's snapshots
  * @param clusterByRelation columns for single relations, as a backup records them
+ * @param tags those of a backup, oldest first
  */
 public record LoadRequest(
     @Tag(1) String requestId,
@@ -29,12 +30,73 @@ public record LoadRequest(
     @Tag(5) List<String> clusterBy,
     @Tag(6) boolean repeatable,
     @Tag(7) Optional<SimulationLoad> simulation,
-    @Tag(8) Map<String, String> clusterByRelation) {
+    @Tag(8) Map<String, String> clusterByRelation,
+    @Tag(9) Optional<Removal> removal,
+    @Tag(10) List<RestoredTag> tags) {
+  /** A load that only adds rows. */
+  public LoadRequest(
+      String requestId,
+      String dataset,
+      List<RelationSchema> relations,
+      boolean append,
+      List<String> clusterBy,
+      boolean repeatable,
+      Optional<SimulationLoad> simulation,
+      Map<String, String> clusterByRelation) {
+    this(
+        requestId,
+        dataset,
+        relations,
+        append,
+        clusterBy,
+        repeatable,
+        simulation,
+        clusterByRelation,
+        Optional.empty(),
+        List.of());
+  }
 
   /** A load with the default layouts, whose blocks cannot be sent again. */
   public LoadRequest(
       String requestId, String dataset, List<RelationSchema> relations, boolean append) {
     this(requestId, dataset, relations, append, List.of(), false, Optional.empty(), Map.of());
+  }
+
+  /** The same load, which changes all these relations. It appends to what it leaves of them. */
+  public LoadRequest removing(Removal removed, List<RelationSchema> changed) {
+    return new LoadRequest(
+        requestId,
+        dataset,
+        changed,
+        true,
+        clusterBy,
+        repeatable,
+        simulation,
+        clusterByRelation,
+        Optional.of(removed),
+        tags);
+  }
+
+  public LoadRequest appending() {
+    return new LoadRequest(
+        requestId,
+        dataset,
+        relations,
+        true,
+        clusterBy,
+        repeatable,
+        simulation,
+        clusterByRelation,
+        removal,
+        tags);
+  }
+
+  public List<Integer> removedSnapshots() {
+    return removal.map(Removal::snapshots).orElse(List.of());
+  }
+
+  public boolean replacesRelations() {
+    return removal.isPresent() && removedSnapshots().isEmpty();
   }
 
   /** For each relation whose key is named, the position of that column. */

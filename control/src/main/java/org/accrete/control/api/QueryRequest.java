@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.accrete.core.plan.ColumnRanges;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -21,6 +22,7 @@ import org.accrete.core.wire.Tag;
  * @param replace whether the outputs take the place of saved relations of the same names
  * @param clusterKeys if there are any, the query is the leader's own: it has no rules, and its
  *     answers are these relations, each clustered by the column at this position
+ * @param excluded by relation, the stored rows that such a query leaves out
  */
 public record QueryRequest(
     @Tag(1) String requestId,
@@ -33,7 +35,8 @@ public record QueryRequest(
     @Tag(8) long quotaBytes,
     @Tag(9) boolean replace,
     @Tag(10) Map<String, Integer> clusterKeys,
-    @Tag(11) Invocation invocation) {
+    @Tag(11) Invocation invocation,
+    @Tag(12) Map<String, ColumnRanges> excluded) {
 
   /** The most that the program and its facts may take together. */
   public static final int MAX_BYTES = 8 << 20;
@@ -62,11 +65,13 @@ public record QueryRequest(
         quotaBytes,
         false,
         Map.of(),
-        Invocation.NONE);
+        Invocation.NONE,
+        Map.of());
   }
 
   /** The query with which the leader clusters some relations. */
-  public static QueryRequest clustering(String title, Map<String, Integer> keys) {
+  public static QueryRequest clustering(
+      String title, Map<String, Integer> keys, Map<String, ColumnRanges> excluded) {
     return new QueryRequest(
         "",
         title,
@@ -78,7 +83,8 @@ public record QueryRequest(
         0,
         false,
         keys,
-        Invocation.NONE);
+        Invocation.NONE,
+        excluded);
   }
 
   /** Refuses a program that is too long, before any time is spent on it. */
@@ -105,7 +111,11 @@ public record QueryRequest(
 
   /** The same query, for a data set that has been restored under another name. */
   public QueryRequest renaming(String former, String name) {
-    UnaryOperator<String> rename = each -> each.equals(former) ? name : each;
+    UnaryOperator<String> rename =
+        each ->
+            DatasetName.parse(each).dataset().equals(former)
+                ? name + each.substring(former.length())
+                : each;
     return new QueryRequest(
         requestId,
         programName,
@@ -117,7 +127,8 @@ public record QueryRequest(
         quotaBytes,
         replace,
         clusterKeys,
-        invocation.renaming(rename));
+        invocation.renaming(rename),
+        excluded);
   }
 
   public QueryRequest withProgram(String text) {
@@ -132,7 +143,8 @@ public record QueryRequest(
         quotaBytes,
         replace,
         clusterKeys,
-        invocation);
+        invocation,
+        excluded);
   }
 
   public QueryRequest withoutFacts() {
@@ -147,6 +159,7 @@ public record QueryRequest(
         quotaBytes,
         replace,
         clusterKeys,
-        invocation);
+        invocation,
+        excluded);
   }
 }

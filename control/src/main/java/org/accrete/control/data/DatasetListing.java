@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.accrete.compiler.planner.stage.StageBuilder;
+import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.Page;
@@ -29,7 +30,7 @@ record DatasetListing(Catalogue state, Staleness staleness, Set<Long> lostTables
     Page<DatasetStatus> page =
         Page.of(
             state.all(DatasetEntry.class).stream()
-                .filter(dataset -> dataset.name().compareTo(after) > 0)
+                .filter(dataset -> !dataset.isTag() && dataset.name().compareTo(after) > 0)
                 .map(this::status),
             mostBytes);
     return new LeaderReply.Datasets(page.items(), page.nextBytes());
@@ -50,7 +51,22 @@ record DatasetListing(Catalogue state, Staleness staleness, Set<Long> lostTables
         relations,
         views,
         dataset.simulation(),
-        Optional.empty());
+        Optional.empty(),
+        tags(dataset));
+  }
+
+  List<DatasetStatus.TagStatus> tags(DatasetEntry dataset) {
+    Set<Long> shared = Set.copyOf(dataset.tables());
+    return state.tagsOf(dataset.name()).stream()
+        .map(tag ->
+            new DatasetStatus.TagStatus(
+                DatasetName.parse(tag.name()).tag().orElseThrow(),
+                tag.version(),
+                tag.tagging().orElseThrow(),
+                total(
+                    tag.tables().stream().filter(table -> !shared.contains(table)).toList(),
+                    Part::bytes)))
+        .toList();
   }
 
   private DatasetStatus.View status(CachedIndex cached, DatasetEntry dataset) {

@@ -9,11 +9,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.IfMatch;
 import org.accrete.control.api.LoadRequest;
@@ -22,6 +22,7 @@ import org.accrete.control.api.Versioned;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.Page;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
@@ -40,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DatasetManager {
 
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
-
   /** An entry must fit in one message, with room to spare. */
   private static final long MOST_ENTRY_BYTES = 32 << 20;
 
@@ -49,9 +48,23 @@ public final class DatasetManager {
    * A relation's new segment.
    *
    * @param loadedRows with the repeats that the table no longer has
+   * @param replaces whether the relation's other segments go
    */
-  private record Addition(
-      RelationSchema schema, Table table, long loadedRows, Optional<Integer> key) {}
+  record Addition(
+      RelationSchema schema,
+      Table table,
+      long loadedRows,
+      Optional<Integer> key,
+      boolean replaces) {
+    Addition named(String relation) {
+      return new Addition(
+          new RelationSchema(relation, schema.columns(), schema.types()),
+          table,
+          loadedRows,
+          key,
+          replaces);
+    }
+  }
 
   private final WorkingState workingState;
   private final Catalogue state;
@@ -86,6 +99,14 @@ public final class DatasetManager {
     return state.find(DatasetEntry.class, name).orElseThrow(() -> unknown(name));
   }
 
+  /** Refuses a tag, and a data set that is not the caller's. */
+  DatasetEntry toChange(Caller caller, String name) {
+    DatasetEntry dataset = named(name);
+    DatasetName.checkWritable(name);
+    caller.mustOwn(dataset.owner(), "data set " + name);
+    return dataset;
+  }
+
   /** Whether each of its parts was on a live node when the nodes last reported. */
   public boolean isAvailable(DatasetEntry.StoredRelation relation) {
     return Collections.disjoint(replicaTracker.lastReportedUnavailable(), relation.allTables());
@@ -94,10 +115,7 @@ public final class DatasetManager {
   /** Refuses unless the caller could add these relations, or append to them. */
   public void checkAddition(
       Caller caller, String name, List<RelationSchema> relations, boolean append) {
-    if (!NAME.matcher(name).matches()) {
-      throw Refusal.badRequest(
-          "'" + name + "' cannot name a data set; use up to 128 letters, digits, '_', '.' and '-'");
-    }
+    DatasetName.checkWritable(name);
 
     checkSize(name, relations);
     if (!append && state.find(DatasetEntry.class, name).isEmpty()) {
@@ -145,9 +163,9 @@ public final class DatasetManager {
     for (int i = 0; i < tables.size(); i++) {
       Table answer = state.table(tables.get(i));
       additions.add(
-          new Addition(outputs.get(i), answer, answer.statistics().rows(), Optional.empty()));
+          new Addition(outputs.get(i), answer, answer.statistics().rows(), Optional.empty(), true));
     }
-    return put(caller, name, additions, true, SimulationRecords.afterWriting(dataset, outputs));
+    return put(caller, name, additions, SimulationRecords.afterWriting(dataset, outputs));
   }
 
   /** Refuses unless a relation that is declared this way can be read from the stored one. */
@@ -199,33 +217,43 @@ public final class DatasetManager {
    * Refuses unless the caller could commit this load now. Returns the record that it would leave.
    */
   Optional<SimulationRecord> checkLoad(Caller caller, LoadRequest load) {
-    checkAddition(caller, load.dataset(), load.relations(), load.append());
+    new Removals(state, this).check(load);
+    if (load.replacesRelations()) {
+      checkSize(toChange(caller, load.dataset()).name(), load.relations());
+    } else {
+      checkAddition(caller, load.dataset(), load.relations(), load.append());
+    }
     return SimulationRecords.afterLoad(state.find(DatasetEntry.class, load.dataset()), load);
   }
 
-  /** Adds one table to each of a load's relations, or refuses and changes nothing. */
-  void add(LoadEntry load, List<Long> tables) {
+  /** What a load adds, given one table for each of its relations. */
+  List<Addition> additionsOf(LoadEntry load, List<Long> tables) {
     LoadRequest request = load.request();
     Map<String, Integer> keys = request.clusterKeys();
     List<Addition> additions = new ArrayList<>();
     for (int i = 0; i < tables.size(); i++) {
       RelationSchema schema = request.relations().get(i);
+      Optional<DatasetEntry.StoredRelation> replaced =
+          request
+              .removal()
+              .flatMap(_ -> named(request.dataset()).find(schema.relation()))
+              .filter(old -> new Removals(state, this).rewrites(request, old));
+      Optional<DatasetEntry.StoredRelation> filtered =
+          replaced.filter(_ -> !request.replacesRelations());
       additions.add(
           new Addition(
-              schema,
+              filtered.map(DatasetEntry.StoredRelation::schema).orElse(schema),
               state.table(tables.get(i)),
-              state.table(load.id() + i).statistics().rows(),
-              Optional.ofNullable(keys.get(schema.relation()))));
+              state.table(filtered.isPresent() ? tables.get(i) : load.id() + i).statistics().rows(),
+              Optional.ofNullable(keys.get(schema.relation()))
+                  .or(() -> filtered.flatMap(DatasetEntry.StoredRelation::clusterBy)),
+              replaced.isPresent()));
     }
-    put(load.caller(), request.dataset(), additions, false, checkLoad(load.caller(), request));
+    return additions;
   }
 
-  private long put(
-      Caller caller,
-      String name,
-      List<Addition> additions,
-      boolean replace,
-      Optional<SimulationRecord> simulation) {
+  long put(
+      Caller caller, String name, List<Addition> additions, Optional<SimulationRecord> simulation) {
     long version = workingState.issueVersion();
     DatasetEntry dataset =
         state
@@ -238,9 +266,9 @@ public final class DatasetManager {
       var fresh = new DatasetEntry.StoredRelation(schema, List.of(), version, version);
       DatasetEntry.StoredRelation old = byName.getOrDefault(schema.relation(), fresh);
       state.cachedFrom(old.tables()).stream()
-          .filter(kept -> replace || !kept.survivesAppends())
+          .filter(kept -> addition.replaces() || !kept.survivesAppends())
           .forEach(workingState::remove);
-      var extended = extend(dataset.owner(), replace ? fresh : old, addition, version);
+      var extended = extend(dataset.owner(), addition.replaces() ? fresh : old, addition, version);
       byName.put(schema.relation(), addition.key().map(extended::clusteredBy).orElse(extended));
     }
     workingState.logAfterCommit(caller.analyst() + " added to data set " + name);
@@ -271,27 +299,31 @@ public final class DatasetManager {
 
   /** Drops one relation, or else all. A data set goes with its last one. */
   public void drop(Caller caller, String name, Optional<String> relation, IfMatch ifMatch) {
-    DatasetEntry dataset = named(name);
-    caller.mustOwn(dataset.owner(), "data set " + name);
+    if (named(name).isTag() && relation.isEmpty()) {
+      throw Refusal.badRequest(
+          "%s is a tag; remove it with `accrete untag %s`".formatted(name, name.replace('@', ' ')));
+    }
+    DatasetEntry dataset = toChange(caller, name);
     long changed =
         relation.map(wanted -> stored(dataset, wanted).version()).orElse(dataset.version());
     String target = relation.map(each -> each + " in ").orElse("") + "data set " + name;
     ifMatch.require(target, new Versioned.Dataset(name).path());
     ifMatch.check(target, changed, dataset.version());
+    boolean leavesSome = relation.isPresent() && dataset.relations().size() > 1;
+    if (!leavesSome && !state.tagsOf(name).isEmpty()) {
+      throw Refusal.badRequest(
+          "data set %s cannot be dropped, or lose its last relation, while it has tags (%s); remove each with `accrete untag %1$s NAME`"
+              .formatted(name, tagNames(name)));
+    }
     workingState.logAfterCommit(
         caller.analyst()
             + " dropped "
             + relation.map(each -> each + " from ").orElse("")
             + "data set "
             + name);
-    staleness()
-        .beforeDrop(name, relation)
-        .forEach(recipe ->
-            workingState.put(
-                new RecipeEntry(
-                    recipe, state.get(RecipeEntry.class, recipe.version()).baseline())));
+    rememberStaleness(name, relation);
     long version = workingState.issueVersion();
-    if (relation.isPresent() && dataset.relations().size() > 1) {
+    if (leavesSome) {
       state.cachedFrom(stored(dataset, relation.get()).tables()).forEach(workingState::remove);
       workingState.put(dataset.without(relation.get(), version));
     } else {
@@ -300,10 +332,19 @@ public final class DatasetManager {
     budget.recountSoon();
   }
 
+  /** Comes before a drop; see {@link Staleness#beforeDrop}. */
+  void rememberStaleness(String name, Optional<String> relation) {
+    staleness()
+        .beforeDrop(name, relation)
+        .forEach(recipe ->
+            workingState.put(
+                new RecipeEntry(
+                    recipe, state.get(RecipeEntry.class, recipe.version()).baseline())));
+  }
+
   /** Drops one cached table, or else all. A query that is using one keeps it until it ends. */
   public void dropViews(Caller caller, String name, Optional<Long> id, IfMatch ifMatch) {
-    DatasetEntry dataset = named(name);
-    caller.mustOwn(dataset.owner(), "data set " + name);
+    DatasetEntry dataset = toChange(caller, name);
     List<CachedIndex> chosen =
         state.cachedFrom(dataset.tables()).stream()
             .filter(cached -> id.isEmpty() || id.get() == cached.table())
@@ -326,9 +367,18 @@ public final class DatasetManager {
         .list(after, mostBytes);
   }
 
+  public LeaderReply find(String name, long mostBytes) {
+    Page<DatasetStatus> page = Page.of(Stream.of(status(named(name))), mostBytes);
+    return new LeaderReply.Datasets(page.items(), page.nextBytes());
+  }
+
   DatasetStatus status(DatasetEntry dataset) {
     return new DatasetListing(state, staleness(), replicaTracker.lastReportedUnavailable())
         .status(dataset);
+  }
+
+  public List<DatasetStatus.TagStatus> tags(String name) {
+    return new DatasetListing(state, staleness(), Set.of()).tags(named(name));
   }
 
   public List<RelationSchema> schemas(String name) {
@@ -357,9 +407,30 @@ public final class DatasetManager {
                     .formatted(dataset.name(), relation, String.join(", ", known))));
   }
 
+  private String tagNames(String dataset) {
+    return state.tagsOf(dataset).reversed().stream()
+        .limit(20)
+        .flatMap(tag -> DatasetName.parse(tag.name()).tag().stream())
+        .collect(Collectors.joining(", "));
+  }
+
   private Refusal unknown(String name) {
+    DatasetName parsed = DatasetName.parse(name);
+    if (parsed.tag().isPresent() && state.find(DatasetEntry.class, parsed.dataset()).isPresent()) {
+      String tags = tagNames(parsed.dataset());
+      return Refusal.notFound(
+          "data set %s has no tag '%s'%s"
+              .formatted(
+                  parsed.dataset(),
+                  parsed.tag().get(),
+                  tags.isEmpty() ? "" : "; there are " + tags));
+    }
     List<String> known =
-        state.all(DatasetEntry.class).stream().map(DatasetEntry::name).limit(20).toList();
+        state.all(DatasetEntry.class).stream()
+            .filter(each -> !each.isTag())
+            .map(DatasetEntry::name)
+            .limit(20)
+            .toList();
     return Refusal.notFound(
         "unknown data set '%s'; %s"
             .formatted(

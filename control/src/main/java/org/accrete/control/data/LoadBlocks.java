@@ -77,7 +77,11 @@ final class LoadBlocks {
     List<RelationSchema> relations = load.request().relations();
     int index =
         relations.stream().map(RelationSchema::relation).toList().indexOf(request.relation());
-    if (index < 0 || !relations.get(index).types().equals(request.types()) || request.block() < 0) {
+    if (!load.request().removedSnapshots().isEmpty() && load.request().simulation().isEmpty()) {
+      throw Refusal.badRequest("load " + load.id() + " drops snapshots, so it takes no rows");
+    } else if (index < 0
+        || !relations.get(index).types().equals(request.types())
+        || request.block() < 0) {
       throw Refusal.badRequest(
           "block %d of %s, with columns %s, is none of this load's: %s"
               .formatted(

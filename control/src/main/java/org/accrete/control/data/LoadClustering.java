@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
@@ -15,6 +16,7 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
+import org.accrete.core.plan.ColumnRanges;
 import org.accrete.core.table.Part;
 
 /**
@@ -29,6 +31,7 @@ record LoadClustering(
     WorkingState workingState,
     ReplicaTracker replicaTracker,
     Clusterings clusterings,
+    Removals removals,
     long unclusteredRows) {
   static void check(LoadRequest request) {
     for (String column : request.clusterBy()) {
@@ -65,18 +68,31 @@ record LoadClustering(
     List<ClusteringQueries.Job> jobs = new ArrayList<>();
     for (long blocks : load.tables()) {
       String relation = load.relationOf(blocks);
-      Optional<DatasetEntry.StoredRelation> stored = Optional.ofNullable(existing.get(relation));
+      Optional<DatasetEntry.StoredRelation> stored =
+          Optional.ofNullable(existing.get(relation)).filter(_ -> !request.replacesRelations());
+      List<Long> segments = stored.map(DatasetEntry.StoredRelation::tables).orElse(List.of());
+      Optional<DatasetEntry.StoredRelation> rewritten =
+          stored.filter(old -> removals.rewrites(request, old));
+      Optional<ColumnRanges> excluded =
+          rewritten
+              .filter(old -> old.loadedRows() > 0)
+              .flatMap(old -> removals.excluded(request, old));
       // Staged blocks cannot be stored as they are.
       boolean needsLayout =
           request.repeatable() || stored.isPresent() || keys.containsKey(relation);
-      if (state.table(blocks).statistics().rows() > (needsLayout ? 0 : unclusteredRows)) {
+      if (excluded.isPresent()
+          || state.table(blocks).statistics().rows() > (needsLayout ? 0 : unclusteredRows)) {
         jobs.add(
             new ClusteringQueries.Job(
                 relation,
-                List.of(blocks),
-                stored.map(DatasetEntry.StoredRelation::tables).orElse(List.of()),
+                Stream.concat(
+                        Stream.of(blocks), segments.stream().filter(_ -> excluded.isPresent()))
+                    .toList(),
+                rewritten.isPresent() ? List.of() : segments,
+                List.of(),
                 Optional.ofNullable(keys.get(relation))
-                    .or(() -> stored.flatMap(DatasetEntry.StoredRelation::clusterBy))));
+                    .or(() -> stored.flatMap(DatasetEntry.StoredRelation::clusterBy)),
+                excluded));
       }
     }
     return load.clusteredBy(clusterings.start(load.caller(), "load of " + request.dataset(), jobs));
@@ -88,6 +104,10 @@ record LoadClustering(
 
   boolean isRunning(LoadEntry load) {
     return clusterings.isRunning(load.query());
+  }
+
+  Optional<String> failure(LoadEntry load) {
+    return clusterings.failure(load.query());
   }
 
   LeaderReply status(LoadEntry load) {
@@ -109,7 +129,7 @@ record LoadClustering(
    * whether that has just been decided.
    */
   boolean fallsBack(LoadEntry load) {
-    Optional<String> failure = clusterings.failure(load.query());
+    Optional<String> failure = failure(load);
     if (failure.isPresent()) {
       workingState.logAfterCommit(
           "load " + load.id() + " could not be clustered: " + failure.get());

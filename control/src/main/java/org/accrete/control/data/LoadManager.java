@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.IfMatch;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.LoadStatus;
 import org.accrete.control.api.Refusal;
@@ -24,6 +25,7 @@ import org.accrete.control.state.RequestReceipt;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.query.FairShare;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.usage.ResourceUsage;
 
@@ -48,6 +50,8 @@ public final class LoadManager {
   private final DatasetManager datasets;
   private final LoadClustering clustering;
   private final RestoredRecipes recipes;
+  private final RestoredTags tags;
+  private final Removals removals;
   private final LoadUsage usage;
   private final LoadRegistry registry;
   private final LoadBlocks blocks;
@@ -68,14 +72,29 @@ public final class LoadManager {
     this.datasets = datasets;
     usage = new LoadUsage(workingState, replicaTracker);
     recipes = new RestoredRecipes(workingState, datasets);
+    tags = new RestoredTags(workingState, datasets, recipes);
+    removals = new Removals(state, datasets);
     clustering =
         new LoadClustering(
             workingState,
             replicaTracker,
             new Clusterings(state, queries, catalogueGc),
+            removals,
             thresholds.unclusteredRows());
     registry = new LoadRegistry(workingState);
     blocks = new LoadBlocks(workingState, datasets, registry);
+  }
+
+  /** Begins a load that takes the place of the snapshots or relations that it brings. */
+  public DeferredReply beginReplacing(Caller caller, LoadRequest request, IfMatch ifMatch) {
+    return begin(caller, removals.replacing(caller, request, ifMatch));
+  }
+
+  public DeferredReply beginDropping(LeaderRequest.BeginSnapshotDrop drop, IfMatch ifMatch) {
+    return begin(
+        drop.caller(),
+        removals.dropping(
+            drop.caller(), drop.requestId(), drop.dataset(), drop.snapshots(), ifMatch));
   }
 
   public DeferredReply begin(Caller caller, LoadRequest request) {
@@ -94,9 +113,12 @@ public final class LoadManager {
   private LeaderReply open(Caller caller, LoadRequest request) {
     String name = RequestReceipt.name("load", caller, request.requestId());
 
+    tags.check(request);
     datasets.checkLoad(caller, request);
     datasets.budget().checkRoomToLoad(caller.analyst());
-    datasets.budget().checkRoomToStore(caller);
+    if (request.removedSnapshots().isEmpty() || request.simulation().isPresent()) {
+      datasets.budget().checkRoomToStore(caller);
+    }
     List<LoadEntry> open =
         state.all(LoadEntry.class).stream()
             .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED)
@@ -109,7 +131,15 @@ public final class LoadManager {
     long id = workingState.issueTables(request.relations().size());
     registry.add(
         new LoadEntry(
-            id, caller, request, LoadEntry.Phase.OPEN, 0, ResourceUsage.NONE, false, true));
+            id,
+            caller,
+            request,
+            LoadEntry.Phase.OPEN,
+            0,
+            ResourceUsage.NONE,
+            false,
+            true,
+            state.counters().lastVersion()));
     workingState.put(new RequestReceipt(name, id, workingState.millis()));
     return new LeaderReply.Begun(id);
   }
@@ -200,7 +230,9 @@ public final class LoadManager {
   private boolean isClosed(LoadEntry load, long expected) {
     if (load.phase() != LoadEntry.Phase.OPEN) {
       return true;
-    } else if (!blocks.close(load, expected)) {
+    }
+    requireUnchanged(load);
+    if (!blocks.close(load, expected)) {
       return false;
     }
 
@@ -209,9 +241,25 @@ public final class LoadManager {
     return true;
   }
 
+  /** A load that can no longer be committed is given up, which frees its tables. */
+  private void requireUnchanged(LoadEntry load) {
+    try {
+      removals.check(load.request());
+    } catch (Refusal refusal) {
+      end(load, refusal);
+      throw refusal;
+    }
+  }
+
   private Optional<LeaderReply> acknowledge(LoadEntry load) {
     LoadRequest request = load.request();
     if (load.phase() == LoadEntry.Phase.CLOSING) {
+      requireUnchanged(load);
+      Optional<String> failure = clustering.failure(load);
+      if (failure.isPresent() && !request.removedSnapshots().isEmpty()) {
+        return Optional.of(
+            fail(load, "the rows that stay could not be rewritten: " + failure.get()));
+      }
       if (clustering.isRunning(load) || clustering.fallsBack(load)) {
         return Optional.empty();
       }
@@ -220,9 +268,13 @@ public final class LoadManager {
       if (!tables.stream().allMatch(replicaTracker::isSafe)) {
         return failIfBlocksHaveNoRoom(load);
       }
-      datasets.add(load, tables);
+      tags.check(request);
+      Optional<SimulationRecord> simulation = datasets.checkLoad(load.caller(), request);
+      SimulationRecords.checkNotOvertaken(load, state.find(DatasetEntry.class, request.dataset()));
+      tags.commit(load, datasets.additionsOf(load, tables), simulation);
       UnrecordedSaves.outdate(workingState, datasets.named(request.dataset()), request);
-      recipes.adopt(load);
+      recipes.adopt(load, Optional.empty());
+      recipes.discard(load);
       usage.commit(load);
       clustering.end(load);
     }

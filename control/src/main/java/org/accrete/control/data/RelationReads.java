@@ -81,7 +81,10 @@ public final class RelationReads {
     // An earlier copy of the request may be the one whose plan the client follows.
     Set<Long> tables = new TreeSet<>(dataset.tables());
     state.find(TablePin.class, pin).ifPresent(earlier -> tables.addAll(earlier.tables()));
-    long bytes = partsOf(dataset.tables()).stream().mapToLong(Part::bytes).sum();
+    long bytes =
+        partsOf(tables.stream().filter(state::hasTable).toList()).stream()
+            .mapToLong(Part::bytes)
+            .sum();
     workingState.put(
         new TablePin(
             pin,

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.accrete.compiler.link.Linker;
+import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.Invocation;
 import org.accrete.control.api.Recipe;
 
@@ -50,6 +51,12 @@ final class RenewalAdvice {
       remarks.add("First load or save " + name + " again.");
     }
     if (staleness.reason(relation.dataset(), relation.relation()).isEmpty()) {
+      return;
+    }
+    if (DatasetName.isTag(relation.dataset())) {
+      remarks.add(
+          "%s was stale when it was tagged, and a tag never changes. Compute it from %s, and save it in another data set."
+              .formatted(name, relation.dataset()));
       return;
     }
     Recipe recipe = staleness.recipeOf(relation.dataset(), relation.relation()).orElseThrow();
@@ -168,6 +175,8 @@ final class RenewalAdvice {
 
   /** As one word of a POSIX shell. */
   private static String quoted(String word) {
-    return word.matches("[\\w./=:,+-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+    return word.matches("[\\w./=:,+-][\\w./=:,+@-]*")
+        ? word
+        : "'" + word.replace("'", "'\\''") + "'";
   }
 }

@@ -1,5 +1,6 @@
 package org.accrete.control.data;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -9,9 +10,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.RestoredRecipe;
+import org.accrete.control.api.RestoredTag;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
@@ -55,18 +58,21 @@ final class RestoredRecipes {
   }
 
   /**
-   * Follows the load's commit. Each save gets a new version, in the order in which they were made.
+   * Follows the commit of the load's own relations, or of a tag's. Each save gets a new version, in
+   * the order in which they were made.
    */
-  void adopt(LoadEntry load) {
+  void adopt(LoadEntry load, Optional<RestoredTag> tag) {
+    DatasetEntry dataset = datasets.named(load.request().dataset());
     List<RestoredRecipe> staged =
         state.all(StagedRecipe.class, load.id()).stream()
             .map(StagedRecipe::restored)
+            .map(each -> within(dataset, tag, each))
+            .filter(each -> !each.relations().isEmpty())
             .sorted(Comparator.comparingLong(each -> each.recipe().version()))
             .toList();
     if (staged.isEmpty()) {
       return;
     }
-    DatasetEntry dataset = datasets.named(load.request().dataset());
     Map<String, DatasetEntry.StoredRelation> byName = new TreeMap<>();
     dataset.relations().forEach(stored -> byName.put(stored.name(), stored));
     long version = dataset.version();
@@ -79,14 +85,33 @@ final class RestoredRecipes {
       }
     }
     workingState.put(dataset.with(List.copyOf(byName.values()), version));
-    discard(load);
+  }
+
+  /** The recipe, for only the relations of the version that the data set is at. */
+  private static RestoredRecipe within(
+      DatasetEntry dataset, Optional<RestoredTag> tag, RestoredRecipe restored) {
+    Set<String> inLoad = new TreeSet<>(restored.relations());
+    List<String> relations =
+        dataset.relations().stream()
+            .map(DatasetEntry.StoredRelation::name)
+            .filter(name -> inLoad.contains(tag.map(own -> own.nameInLoad(name)).orElse(name)))
+            .toList();
+    boolean wasCurrent =
+        tag.filter(own -> Collections.disjoint(own.tagging().stale().keySet(), relations))
+            .isPresent();
+    return new RestoredRecipe(
+        restored.load(),
+        restored.formerDataset(),
+        relations,
+        wasCurrent ? List.of() : restored.outdatedInputs(),
+        restored.recipe());
   }
 
   void discard(LoadEntry load) {
     state.all(StagedRecipe.class, load.id()).forEach(workingState::remove);
   }
 
-  private static Recipe renumbered(
+  private Recipe renumbered(
       RestoredRecipe restored,
       long version,
       String dataset,
@@ -94,7 +119,17 @@ final class RestoredRecipes {
     Set<String> outdated = new TreeSet<>(restored.outdatedInputs());
     UnaryOperator<Recipe.Input> renumber =
         input -> {
-          if (!input.dataset().equals(restored.formerDataset())) {
+          DatasetName source = DatasetName.parse(input.dataset());
+          if (source.tag().isPresent() && source.dataset().equals(restored.formerDataset())) {
+            String tag = DatasetName.ofTag(dataset, source.tag().get());
+            return state
+                .find(DatasetEntry.class, tag)
+                .flatMap(found -> found.find(input.relation()))
+                .filter(_ ->
+                    !outdated.contains(DatasetName.ofTag(input.relation(), source.tag().get())))
+                .map(now -> new Recipe.Input(tag, now.name(), now.version()))
+                .orElse(input);
+          } else if (!input.dataset().equals(restored.formerDataset())) {
             return input;
           }
           DatasetEntry.StoredRelation now = relations.get(input.relation());

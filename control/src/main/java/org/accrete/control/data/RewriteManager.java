@@ -7,8 +7,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.DatasetName;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
@@ -29,7 +32,8 @@ import org.accrete.core.table.Part;
  *
  * <p>Invariant: a relation's segments change only for a table of the same rows that has all its
  * copies, in one commit that changes no version. Until then a {@link Rewrite} can be given up at no
- * loss. Afterwards the old segments live on for the queries and readers that have them.
+ * loss. Afterwards the old segments live on for the queries and readers that have them. Every tag
+ * that has all of the old segments takes the new table too.
  */
 public final class RewriteManager {
   private static final long LOOK_MILLIS = 250;
@@ -109,6 +113,7 @@ public final class RewriteManager {
       Map<Long, Watch> earlier = watches;
       watches = new HashMap<>();
       SegmentBoundaries boundaries = new SegmentBoundaries(state);
+      Set<Long> tagEnds = tagEnds();
       for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
         for (DatasetEntry.StoredRelation relation : dataset.allRelations()) {
           if (!RewritePolicy.isFinal(relation, state)) {
@@ -117,6 +122,7 @@ public final class RewriteManager {
                 dataset,
                 relation,
                 boundaries,
+                tagEnds,
                 watches.computeIfAbsent(id, _ -> earlier.getOrDefault(id, new Watch())));
           }
         }
@@ -126,24 +132,40 @@ public final class RewriteManager {
     }
   }
 
+  private Set<Long> tagEnds() {
+    return state.all(DatasetEntry.class).stream()
+        .filter(DatasetEntry::isTag)
+        .flatMap(tag -> tag.relations().stream())
+        .flatMap(relation -> Stream.of(relation.tables(), relation.removed()))
+        .filter(tables -> !tables.isEmpty())
+        .map(List::getLast)
+        .collect(Collectors.toSet());
+  }
+
   private void consider(
       DatasetEntry dataset,
       DatasetEntry.StoredRelation relation,
       SegmentBoundaries boundaries,
+      Set<Long> tagEnds,
       Watch watch) {
     long now = workingState.millis();
-    if (watch.version != relation.version()) {
+    if (!dataset.isTag() && watch.version != relation.version()) {
       watch.version = relation.version();
       watch.changedAtMillis = now;
     }
     if (now < watch.retryAtMillis || state.count(Rewrite.class) >= MOST_AT_ONCE) {
       return;
     }
-    List<Table> misfits = policy.toCluster(relation);
+    List<Table> misfits = policy.toCluster(relation, dataset.isTag(), tagEnds);
     boolean isMerge = misfits.isEmpty();
+    if (isMerge && dataset.isTag()) {
+      return;
+    }
     List<Long> segments =
         Table.segmentsOf(
-            isMerge ? policy.toMerge(relation, boundaries, now - watch.changedAtMillis) : misfits);
+            isMerge
+                ? policy.toMerge(relation, boundaries, tagEnds, now - watch.changedAtMillis)
+                : misfits);
     if (!segments.isEmpty() && mayStart(segments)) {
       long query = isMerge ? 0 : cluster(dataset, relation, segments);
       Rewrite rewrite =
@@ -158,7 +180,13 @@ public final class RewriteManager {
 
   private long cluster(
       DatasetEntry dataset, DatasetEntry.StoredRelation relation, List<Long> segments) {
-    List<Long> rest = relation.tables().stream().filter(each -> !segments.contains(each)).toList();
+    List<Long> rest =
+        relation.tables().stream()
+            .filter(each -> !segments.contains(each))
+            .filter(each ->
+                !state.table(each).isClustered()
+                    || RewritePolicy.hasItsKey(relation, state.table(each)))
+            .toList();
     return clusterings.start(
         new Caller(dataset.owner(), false),
         "conversion of " + dataset.name(),
@@ -168,7 +196,8 @@ public final class RewriteManager {
                 segments.stream().filter(relation.tables()::contains).toList(),
                 rest,
                 relation.removed(),
-                relation.clusterBy())));
+                relation.clusterBy(),
+                Optional.empty())));
   }
 
   /** Large rewrites take turns, and all of them wait for repair and leave half of the free disk. */
@@ -270,13 +299,19 @@ public final class RewriteManager {
                 .map(each -> each.equals(old.getFirst()) ? result.id() : each)
                 .filter(each -> !old.contains(each))
                 .toList();
-    DatasetEntry.StoredRelation rewritten =
-        relation
-            .in(replacing.apply(relation.tables()))
-            .withRemoved(replacing.apply(relation.removed()));
+    UnaryOperator<DatasetEntry.StoredRelation> rewritten =
+        each ->
+            each.in(replacing.apply(each.tables())).withRemoved(replacing.apply(each.removed()));
     workingState.put(new TableDescription(result.spanning(span)));
-    datasets.chargeFor(dataset.owner(), result.id(), rewritten.allTables());
-    workingState.put(dataset.withRewritten(rewritten));
+    datasets.chargeFor(dataset.owner(), result.id(), rewritten.apply(relation).allTables());
+    String name = DatasetName.parse(dataset.name()).dataset();
+    for (DatasetEntry version :
+        Stream.concat(state.tagsOf(name).stream(), Stream.of(datasets.named(name))).toList()) {
+      version
+          .findAmongAll(relation.name())
+          .filter(same -> stillApplies(rewrite, same))
+          .ifPresent(same -> workingState.put(version.withRewritten(rewritten.apply(same))));
+    }
     workingState.put(
         new TablePin("replaced/" + rewrite.id(), old, workingState.millis() + GRACE_MILLIS));
   }

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +25,9 @@ import org.accrete.core.plan.Table;
 record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
   /** Fewer segments of like size are not worth a merge while more may come. */
   private static final int TIER = 4;
+
+  /** Each costs every probe another run. */
+  private static final int MOST_TAGS_APART = 8;
 
   private static final long QUIET_MILLIS = 1_000;
 
@@ -68,20 +72,75 @@ record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
         : tables(relation.allTables());
   }
 
-  /** For a relation whose segments all lie alike, and which has not changed for so long. */
+  /** The first of the misfits that no tag divides, so that tags can share the result. */
+  List<Table> toCluster(DatasetEntry.StoredRelation relation, boolean isInTag, Set<Long> tagEnds) {
+    List<Table> misfits = toCluster(relation);
+    if (!relation.removed().isEmpty()) {
+      return misfits;
+    } else if (isInTag) {
+      // A tag and its data set must not each give a shared segment their own layout in turn.
+      misfits =
+          misfits.stream()
+              .dropWhile(Table::isClustered)
+              .takeWhile(each -> !each.isClustered())
+              .toList();
+    }
+    return splitAfter(misfits, tagEnds).getFirst();
+  }
+
+  /**
+   * For a relation whose segments all lie alike, and which has not changed for so long.
+   *
+   * @param tagEnds the tables that are the last of a relation in some tag
+   */
   List<Table> toMerge(
-      DatasetEntry.StoredRelation relation, SegmentBoundaries boundaries, long idleMillis) {
+      DatasetEntry.StoredRelation relation,
+      SegmentBoundaries boundaries,
+      Set<Long> tagEnds,
+      long idleMillis) {
     return Stream.of(relation.tables(), relation.removed())
         .filter(ids -> ids.size() > 1)
         .map(this::tables)
         .flatMap(segments -> groups(segments, boundaries.within(segments)).stream())
-        .map(group -> toMerge(group, idleMillis))
+        .flatMap(group -> candidates(group, tagEnds, idleMillis))
         .filter(chosen -> chosen.size() > 1)
         .findFirst()
         .orElse(List.of());
   }
 
+  /**
+   * A merge across a tag leaves it with segments of its own. So only size-tiered merges do that,
+   * and only past many tags: a row is then stored at most about log n times, however many tags have
+   * it.
+   */
+  private Stream<List<Table>> candidates(List<Table> segments, Set<Long> tagEnds, long idleMillis) {
+    List<List<Table>> shared = splitAfter(segments, tagEnds);
+    return Stream.concat(
+        shared.stream().map(group -> toMerge(group, idleMillis)),
+        Stream.of(tier(segments)).filter(_ -> shared.size() > MOST_TAGS_APART));
+  }
+
+  private static List<List<Table>> splitAfter(List<Table> segments, Set<Long> ends) {
+    List<List<Table>> groups = new ArrayList<>();
+    int first = 0;
+    for (int next = 1; next < segments.size(); next++) {
+      if (ends.contains(segments.get(next - 1).id())) {
+        groups.add(segments.subList(first, next));
+        first = next;
+      }
+    }
+    groups.add(segments.subList(first, segments.size()));
+    return groups;
+  }
+
   private List<Table> toMerge(List<Table> segments, long idleMillis) {
+    List<Table> tier = tier(segments);
+    long rows = segments.stream().mapToLong(each -> each.statistics().rows()).sum();
+    return !tier.isEmpty() || idleMillis < quietMillis(rows) ? tier : segments;
+  }
+
+  /** The last segments, if there are enough of like size. */
+  private static List<Table> tier(List<Table> segments) {
     int first = segments.size();
     long laterRows = 0;
     for (int at = segments.size() - 1; at >= 0; at--) {
@@ -89,10 +148,7 @@ record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
       first = rows <= laterRows ? at : first;
       laterRows += rows;
     }
-    if (segments.size() - first >= TIER) {
-      return segments.subList(first, segments.size());
-    }
-    return idleMillis < quietMillis(laterRows) ? List.of() : segments;
+    return segments.size() - first >= TIER ? segments.subList(first, segments.size()) : List.of();
   }
 
   /** It grows with the square, or hourly appends would each have a huge relation merged whole. */

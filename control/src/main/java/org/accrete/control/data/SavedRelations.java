@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.compiler.planner.incremental.SavedChange;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.IfMatch;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryRequest;
@@ -143,11 +144,23 @@ public final class SavedRelations {
   }
 
   private List<String> outdatedInputs(String dataset, Recipe recipe) {
-    return recipe.inputs().stream()
-        .filter(input ->
-            input.dataset().equals(dataset) && datasets.staleness().changeOf(input).isPresent())
-        .map(Recipe.Input::relation)
-        .toList();
+    List<String> outdated = new ArrayList<>();
+    for (Recipe.Input input : recipe.inputs()) {
+      DatasetName source = DatasetName.parse(input.dataset());
+      Recipe.Input here =
+          source.tag().isPresent()
+              ? input
+              : new Recipe.Input(dataset, input.relation(), input.version());
+      if (source.dataset().equals(DatasetName.parse(dataset).dataset())
+          && datasets.staleness().changeOf(here).isPresent()) {
+        outdated.add(
+            source
+                .tag()
+                .map(tag -> DatasetName.ofTag(input.relation(), tag))
+                .orElse(input.relation()));
+      }
+    }
+    return outdated;
   }
 
   void keep(String dataset, Baseline baseline, Recipe recipe) {

@@ -1,5 +1,6 @@
 package org.accrete.control.data;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -7,6 +8,7 @@ import java.util.stream.Collectors;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.LoadEntry;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
@@ -24,8 +26,14 @@ final class SimulationRecords {
 
   /** The record that the data set would have after the load. Refuses a load of another origin. */
   static Optional<SimulationRecord> afterLoad(Optional<DatasetEntry> dataset, LoadRequest load) {
-    if (load.simulation().isEmpty()) {
-      dataset.ifPresent(found -> requireNoneExtended(found, load.relations()));
+    Optional<SimulationRecord> kept =
+        dataset.flatMap(DatasetEntry::simulation).map(run -> run.without(load.removedSnapshots()));
+    if (load.simulation().isEmpty() && !load.removedSnapshots().isEmpty()) {
+      return kept;
+    } else if (load.simulation().isEmpty()) {
+      dataset
+          .filter(_ -> load.removal().isEmpty())
+          .ifPresent(found -> requireNoneExtended(found, load.relations()));
       return afterWriting(dataset, load.relations());
     }
     Set<String> relations =
@@ -35,8 +43,7 @@ final class SimulationRecords {
             .collect(Collectors.toSet());
     SimulationRecord merged;
     try {
-      merged =
-          load.simulation().get().addedTo(dataset.flatMap(DatasetEntry::simulation), relations);
+      merged = load.simulation().get().addedTo(kept, relations);
     } catch (InputError error) {
       throw Refusal.badRequest("data set " + load.dataset() + " cannot take " + error.getMessage());
     }
@@ -46,6 +53,32 @@ final class SimulationRecords {
               .formatted(load.dataset()));
     }
     return Optional.of(merged);
+  }
+
+  /**
+   * Two appends may bring the same snapshot, since its rows count once. But if snapshots have been
+   * replaced since an append began, its rows may be the very ones that were taken out.
+   */
+  static void checkNotOvertaken(LoadEntry load, Optional<DatasetEntry> dataset) {
+    List<Integer> brought =
+        load.request().simulation().map(run -> run.added().numbers()).orElse(List.of());
+    if (load.request().removal().isEmpty()
+        && load.version() > 0
+        && dataset
+            .filter(found ->
+                found
+                    .simulation()
+                    .filter(run ->
+                        !Collections.disjoint(Set.copyOf(run.numbers()), brought)
+                            && found.relations().stream()
+                                .anyMatch(each ->
+                                    run.describes(each.name()) && each.created() > load.version()))
+                    .isPresent())
+            .isPresent()) {
+      throw Refusal.failed(
+          "snapshots of data set %s were replaced during this load, which brings some that it now has; append again"
+              .formatted(load.request().dataset()));
+    }
   }
 
   /** The record that is left once these relations have rows that are not from the simulation. */

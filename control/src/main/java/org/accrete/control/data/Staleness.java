@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Tagging;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 
@@ -22,6 +24,7 @@ import org.accrete.control.state.DatasetEntry;
  * can be read. So can one whose input was only dropped, as raw rows are to free the disks.
  *
  * <p>A recipe's inputs are older than the recipe, so one pass in order of version judges them all.
+ * A tag's relations stay as they were judged when it was made.
  */
 final class Staleness {
   /** Stands in place of a data set's name for a change that contradicts nothing. */
@@ -77,11 +80,19 @@ final class Staleness {
               .anyMatch(input ->
                   input.dataset().equals(dataset)
                       && relation.map(input.relation()::equals).orElse(true));
-      if (readsIt && !known.equals(recipe.pastChanges())) {
+      if (readsIt && isRenewable(recipe) && !known.equals(recipe.pastChanges())) {
         remembering.add(recipe.remembering(known));
       }
     }
     return remembering;
+  }
+
+  /** If not, only tags have it. */
+  private boolean isRenewable(Recipe recipe) {
+    return recipe.request().saveAs().stream()
+        .flatMap(
+            dataset -> recipe.outputs().stream().flatMap(output -> find(dataset, output).stream()))
+        .anyMatch(stored -> stored.created() == recipe.version());
   }
 
   /** Why the relation is stale, if it is. */
@@ -122,9 +133,11 @@ final class Staleness {
     return Optional.ofNullable(relations.computeIfAbsent(dataset, this::byName).get(relation));
   }
 
-  /** The recipe of the relation that has this name now, if that was saved. */
+  /** The recipe of the relation that has this name now, if that was saved and can be renewed. */
   Optional<Recipe> recipeOf(String dataset, String relation) {
-    return find(dataset, relation).flatMap(stored -> state.recipe(stored.created()));
+    return find(dataset, relation)
+        .filter(_ -> !DatasetName.isTag(dataset))
+        .flatMap(stored -> state.recipe(stored.created()));
   }
 
   /** What has happened to the input since it was read, if anything. */
@@ -171,6 +184,14 @@ final class Staleness {
   }
 
   private NavigableMap<String, String> changesOf(String dataset, String relation) {
+    Tagging tag =
+        state.find(DatasetEntry.class, dataset).flatMap(DatasetEntry::tagging).orElse(null);
+    if (tag != null) {
+      String why = tag.stale().get(relation);
+      return why == null
+          ? Collections.emptyNavigableMap()
+          : new TreeMap<>(Map.of(tag.unreadable().contains(relation) ? dataset : NOWHERE, why));
+    }
     return find(dataset, relation)
         .map(stored -> changes.get(stored.created()))
         .orElse(Collections.emptyNavigableMap());

@@ -106,7 +106,7 @@ final class UnrecordedSaves {
     for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
       for (DatasetEntry.StoredRelation stored : dataset.relations()) {
         long first = state.sourceOf(stored.tables().getFirst());
-        if (stored.created() == 0 && read.contains(first)) {
+        if (!dataset.isTag() && stored.created() == 0 && read.contains(first)) {
           byTable.put(first, new Recipe.Input(dataset.name(), stored.name(), 0));
         }
       }

@@ -38,6 +38,7 @@ public final class DistinctRowCounter {
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
 
   private static final Duration PAUSE = Duration.ofMinutes(10);
+  private static final int MOST_REMEMBERED = 1000;
 
   private final LeaderClient leaderClient;
   private final Scheduler scheduler;
@@ -62,13 +63,24 @@ public final class DistinctRowCounter {
   }
 
   /** All data sets, with exact counts for the relations that can be counted in a few seconds. */
-  synchronized CompletableFuture<List<DatasetStatus>> count(List<DatasetStatus> datasets) {
+  CompletableFuture<List<DatasetStatus>> count(List<DatasetStatus> datasets) {
+    return count(datasets, 0);
+  }
+
+  CompletableFuture<DatasetStatus> countOne(DatasetStatus dataset) {
+    return count(List.of(dataset), MOST_REMEMBERED).thenApply(List::getFirst);
+  }
+
+  private synchronized CompletableFuture<List<DatasetStatus>> count(
+      List<DatasetStatus> datasets, int mostOthers) {
     Map<List<Part>, CompletableFuture<Long>> wanted = new HashMap<>();
     datasets.stream()
         .flatMap(dataset -> dataset.relations().stream())
         .filter(relation -> !relation.uncounted().isEmpty())
         .forEach(relation -> wanted.put(relation.uncounted(), countOf(relation)));
-    counts.keySet().retainAll(wanted.keySet());
+    if (counts.size() > wanted.size() + mostOthers) {
+      counts.keySet().retainAll(wanted.keySet());
+    }
     CompletableFuture<Void> all =
         CompletableFuture.allOf(wanted.values().toArray(CompletableFuture<?>[]::new));
     return (all.isDone() ? all : leaderClient.within(TIMEOUT, "rows are still being counted", all))

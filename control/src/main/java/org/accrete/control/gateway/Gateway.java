@@ -41,6 +41,7 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.simulation.SnapshotList;
 import org.accrete.core.storage.Replicas;
 import org.accrete.core.table.Part;
 import org.accrete.storage.Storage;
@@ -149,6 +150,23 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
+  public CompletableFuture<Long> beginReplacement(Caller caller, LoadRequest request) {
+    return ask(
+        new LeaderRequest.BeginReplacement(caller, request),
+        LeaderReply.Begun.class,
+        LeaderReply.Begun::load);
+  }
+
+  @Override
+  public CompletableFuture<Long> beginSnapshotDrop(
+      Caller caller, String requestId, String dataset, SnapshotList snapshots) {
+    return ask(
+        new LeaderRequest.BeginSnapshotDrop(caller, requestId, dataset, snapshots),
+        LeaderReply.Begun.class,
+        LeaderReply.Begun::load);
+  }
+
+  @Override
   public CompletableFuture<Void> putBlock(
       Caller caller, long load, String relation, int block, RowBlock rows) {
     return uploader
@@ -187,6 +205,35 @@ public final class Gateway implements ClusterService {
     return new PagedListing<>(reserve, this::datasetsAfter)
         .collect()
         .thenCompose(rowCounter::count);
+  }
+
+  @Override
+  public CompletableFuture<DatasetStatus> dataset(String name, LongConsumer reserve) {
+    return new PagedListing<DatasetStatus>(
+            reserve,
+            (_, mostBytes) ->
+                ask(
+                    new LeaderRequest.FindDataset(name, mostBytes),
+                    LeaderReply.Datasets.class,
+                    reply -> new Page<>(reply.statuses(), reply.nextBytes())))
+        .collect()
+        .thenCompose(found -> rowCounter.countOne(found.getFirst()));
+  }
+
+  @Override
+  public CompletableFuture<List<DatasetStatus.TagStatus>> tags(String dataset) {
+    return ask(new LeaderRequest.ListTags(dataset), LeaderReply.Tags.class, LeaderReply.Tags::tags);
+  }
+
+  @Override
+  public CompletableFuture<Void> tag(Caller caller, String requestId, String dataset, String tag) {
+    return order(new LeaderRequest.AddTag(caller, requestId, dataset, tag));
+  }
+
+  @Override
+  public CompletableFuture<Void> untag(
+      Caller caller, String requestId, String dataset, String tag) {
+    return order(new LeaderRequest.RemoveTag(caller, requestId, dataset, tag));
   }
 
   @Override
@@ -344,6 +391,14 @@ public final class Gateway implements ClusterService {
         new LeaderRequest.FindSubmission(query),
         LeaderReply.Submitted.class,
         LeaderReply.Submitted::request);
+  }
+
+  @Override
+  public CompletableFuture<List<Recipe.Input>> inputs(long query) {
+    return ask(
+        new LeaderRequest.FindSubmission(query),
+        LeaderReply.Submitted.class,
+        LeaderReply.Submitted::inputs);
   }
 
   @Override

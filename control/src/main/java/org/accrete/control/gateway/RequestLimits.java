@@ -5,6 +5,7 @@ import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.RestoredTag;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationLoad;
@@ -34,6 +35,10 @@ final class RequestLimits {
           }
           case LeaderRequest.RecordBlock _ -> encodedBytes;
           case LeaderRequest.BeginLoad begin -> check(begin.load());
+          case LeaderRequest.BeginReplacement begin -> check(begin.load());
+          case LeaderRequest.BeginSnapshotDrop drop -> checkId(drop.requestId());
+          case LeaderRequest.AddTag tag -> checkId(tag.requestId());
+          case LeaderRequest.RemoveTag untag -> checkId(untag.requestId());
           case LeaderRequest.BeginRefresh refresh -> checkId(refresh.requestId());
           case LeaderRequest.Drop drop -> checkId(drop.requestId());
           case LeaderRequest.DropViews drop -> checkId(drop.requestId());
@@ -64,6 +69,7 @@ final class RequestLimits {
    */
   private static long check(LoadRequest load) {
     return checkId(load.requestId())
+        + load.tags().stream().mapToLong(tag -> Codec.encode(RestoredTag.class, tag).length).sum()
         + load.simulation().map(run -> Codec.encode(SimulationLoad.class, run).length).orElse(0)
         + load.relations().stream()
             .mapToLong(schema ->

@@ -38,6 +38,13 @@ record Change(Caller caller, Success success, String receipt, String digest) {
           named("submit", r.caller(), r.requestId(), WRITES_RECEIPT, origin);
       case LeaderRequest.BeginLoad r ->
           named("load", r.caller(), r.load().requestId(), WRITES_RECEIPT, origin);
+      case LeaderRequest.BeginReplacement r ->
+          named("load", r.caller(), r.load().requestId(), WRITES_RECEIPT, origin);
+      case LeaderRequest.BeginSnapshotDrop r ->
+          named("load", r.caller(), r.requestId(), WRITES_RECEIPT, origin);
+      case LeaderRequest.AddTag r -> named("tag", r.caller(), r.requestId(), NEEDS_RECEIPT, origin);
+      case LeaderRequest.RemoveTag r ->
+          named("untag", r.caller(), r.requestId(), NEEDS_RECEIPT, origin);
       case LeaderRequest.BeginRefresh r ->
           named("refresh", r.caller(), r.requestId(), WRITES_RECEIPT, origin);
       case LeaderRequest.Drop r -> named("drop", r.caller(), r.requestId(), NEEDS_RECEIPT, origin);

@@ -23,6 +23,7 @@ import org.accrete.control.data.RelationReads;
 import org.accrete.control.data.ReplicationPolicy;
 import org.accrete.control.data.RewriteManager;
 import org.accrete.control.data.SavedRelations;
+import org.accrete.control.data.Tags;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -57,6 +58,7 @@ public final class Leader {
   private final MembershipManager membership;
   private final DatasetManager datasets;
   private final SavedRelations saves;
+  private final Tags tags;
   private final LoadManager loads;
   private final RewriteManager rewrites;
   private final RelationReads reads;
@@ -89,6 +91,7 @@ public final class Leader {
 
     queries = new QueryManager(context, workingState, replicaTracker, rebalancer, datasets);
     saves = new SavedRelations(workingState, datasets);
+    tags = new Tags(workingState, datasets);
     replication = new ReplicationPolicy(workingState, replicaTracker);
     catalogueGc = new CatalogueGc(workingState);
     loads =
@@ -221,7 +224,10 @@ public final class Leader {
     return switch (request) {
       case LeaderRequest.Submit _, LeaderRequest.RefuseSubmission _ -> queries.submittedBefore(id);
       case LeaderRequest.BeginRefresh _ -> queries.refreshes().status(id);
-      case LeaderRequest.BeginLoad _ -> new LeaderReply.Begun(id);
+      case LeaderRequest.BeginLoad _,
+          LeaderRequest.BeginReplacement _,
+          LeaderRequest.BeginSnapshotDrop _ ->
+          new LeaderReply.Begun(id);
       case LeaderRequest.ChangePolicy _ -> new LeaderReply.Policy(workingState.state().policy());
       default -> new LeaderReply.Done();
     };
@@ -239,6 +245,14 @@ public final class Leader {
         queries.checkRoom(r.caller());
         yield loads.begin(r.caller(), r.load());
       }
+      case LeaderRequest.BeginReplacement r -> {
+        queries.checkRoom(r.caller());
+        yield loads.beginReplacing(r.caller(), r.load(), ifMatch);
+      }
+      case LeaderRequest.BeginSnapshotDrop r -> {
+        queries.checkRoom(r.caller());
+        yield loads.beginDropping(r, ifMatch);
+      }
       case LeaderRequest.PlaceBlock r -> DeferredReply.of(loads.place(from, r));
       case LeaderRequest.RecordBlock r -> loads.record(r);
       case LeaderRequest.RecordMerge r -> rewrites.record(r);
@@ -250,6 +264,15 @@ public final class Leader {
       case LeaderRequest.AbortLoad r -> done(() -> loads.abort(r.caller(), r.load()));
       case LeaderRequest.ListDatasets r ->
           DeferredReply.of(datasets.list(r.after(), r.mostBytes()));
+      case LeaderRequest.FindDataset r ->
+          DeferredReply.of(datasets.find(r.dataset(), r.mostBytes()));
+      case LeaderRequest.ListTags r ->
+          DeferredReply.of(new LeaderReply.Tags(datasets.tags(r.dataset())));
+      case LeaderRequest.AddTag r ->
+          done(() ->
+              tags.add(r.caller(), r.dataset(), r.tag(), ifMatch, context.wallClock().millis()));
+      case LeaderRequest.RemoveTag r ->
+          done(() -> tags.remove(r.caller(), r.dataset(), r.tag(), ifMatch));
       case LeaderRequest.FindSimulation r ->
           DeferredReply.of(new LeaderReply.Simulation(datasets.named(r.dataset()).simulation()));
       case LeaderRequest.FindSchemas r ->

@@ -74,6 +74,8 @@ public sealed interface LeaderReply {
     }
   }
 
+  record Tags(List<DatasetStatus.TagStatus> tags) implements LeaderReply {}
+
   record Saves(List<Save> saves) implements LeaderReply {}
 
   record FoundRecipe(Recipe recipe) implements LeaderReply {}
@@ -82,7 +84,7 @@ public sealed interface LeaderReply {
 
   record Text(String text) implements LeaderReply {}
 
-  record Submitted(QueryRequest request) implements LeaderReply {}
+  record Submitted(QueryRequest request, List<Recipe.Input> inputs) implements LeaderReply {}
 
   /** Only a snapshot that was taken earlier has an age. */
   record Outputs(QueryResult result, long ageMillis) implements LeaderReply {

@@ -13,6 +13,7 @@ import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.RequestReceipt;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.simulation.SnapshotList;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 
@@ -27,6 +28,11 @@ public sealed interface LeaderRequest {
   record Drain(Caller caller, NodeId node, boolean draining) implements LeaderRequest {}
 
   record BeginLoad(Caller caller, LoadRequest load) implements LeaderRequest {}
+
+  record BeginReplacement(Caller caller, LoadRequest load) implements LeaderRequest {}
+
+  record BeginSnapshotDrop(Caller caller, String requestId, String dataset, SnapshotList snapshots)
+      implements LeaderRequest {}
 
   /** Asks in which partition a block is to be stored. */
   record PlaceBlock(
@@ -57,6 +63,16 @@ public sealed interface LeaderRequest {
       this("", Page.FIRST_BYTES);
     }
   }
+
+  record FindDataset(String dataset, long mostBytes) implements LeaderRequest {}
+
+  record ListTags(String dataset) implements LeaderRequest {}
+
+  record AddTag(Caller caller, String requestId, String dataset, String tag)
+      implements LeaderRequest {}
+
+  record RemoveTag(Caller caller, String requestId, String dataset, String tag)
+      implements LeaderRequest {}
 
   record FindSchemas(String dataset) implements LeaderRequest {}
 

@@ -73,7 +73,7 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
   /** Asks the planner, which can take a while. */
   NextAction next(QueryRequest request, PlanningContext context) {
     if (!request.clusterKeys().isEmpty()) {
-      return ClusteringPlanner.next(request.clusterKeys(), context);
+      return ClusteringPlanner.next(request.clusterKeys(), request.excluded(), context);
     }
     NextAction next = Planner.next(program, context);
     return request.saveAs().isPresent() ? ClusteringPlanner.beforeSaving(next, context) : next;

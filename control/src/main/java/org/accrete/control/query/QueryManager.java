@@ -36,6 +36,7 @@ import org.accrete.control.state.SaveTarget;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.columns.RowBlock;
+import org.accrete.core.plan.ColumnRanges;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.rows.IoDirective;
 import org.accrete.runtime.port.StageDecisions;
@@ -183,18 +184,20 @@ public final class QueryManager implements ClusteringQueries {
   public long startClustering(Caller owner, String title, List<Job> jobs) {
     Map<String, List<Long>> stored = new TreeMap<>();
     Map<String, Integer> keys = new TreeMap<>();
+    Map<String, ColumnRanges> excluded = new TreeMap<>();
     for (Job job : jobs) {
       stored.put(job.relation(), job.tables());
       stored.put(ClusteringPlanner.restOf(job.relation()), job.rest());
       stored.put(StoredNames.removed(job.relation(), 0), job.removed());
       keys.put(job.relation(), job.key().orElse(ClusteringPlanner.DEFAULT_KEY));
+      job.excluded().ifPresent(ranges -> excluded.put(job.relation(), ranges));
     }
-    QueryRequest request = QueryRequest.clustering(title, keys);
+    QueryRequest request = QueryRequest.clustering(title, keys, excluded);
     return add(
         owner,
         request,
         queryScheduler.compile(request),
-        stored,
+        new CompiledQuery.Binding(stored, List.of()),
         SaveTarget.NONE,
         List.of(),
         workingState.millis());
@@ -267,7 +270,8 @@ public final class QueryManager implements ClusteringQueries {
 
   public LeaderReply request(long query) {
     return new LeaderReply.Submitted(
-        SharedPrograms.requestOf(submission(query), state).withoutFacts());
+        SharedPrograms.requestOf(submission(query), state).withoutFacts(),
+        submission(query).inputs());
   }
 
   public LeaderReply profile(long query) {
@@ -312,14 +316,14 @@ public final class QueryManager implements ClusteringQueries {
     SaveTarget target = saves.prepare(caller, request, binding.read(), compiled.outputs(), ifMatch);
     datasets.budget().checkRoomForAnswer(caller);
     QueryLimitPolicy.check(caller, request, stored, state);
-    return add(caller, request, compiled, stored, target, notes, atMillis);
+    return add(caller, request, compiled, binding, target, notes, atMillis);
   }
 
   private long add(
       Caller caller,
       QueryRequest request,
       CompiledQuery compiled,
-      Map<String, List<Long>> stored,
+      CompiledQuery.Binding binding,
       SaveTarget target,
       List<String> notes,
       long atMillis) {
@@ -332,10 +336,11 @@ public final class QueryManager implements ClusteringQueries {
             request,
             atMillis,
             context.wallClock().millis(),
-            stored,
+            binding.tables(),
             compiled.outputs(),
             target,
-            notes),
+            notes,
+            binding.read()),
         compiled);
     return query;
   }

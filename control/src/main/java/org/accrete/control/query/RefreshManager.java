@@ -270,7 +270,8 @@ public final class RefreshManager {
                 .filter(output -> outputs.contains(output.relation()))
                 .toList(),
             new SaveTarget(Optional.empty(), Map.of(), read, true, Optional.of(recipe.baseline())),
-            notes),
+            notes,
+            read),
         compiled);
   }
 

@@ -2,6 +2,7 @@ package org.accrete.control.state;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.api.ClusterPolicy;
+import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.Recipe;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Table;
@@ -141,6 +143,20 @@ public final class Catalogue {
       bytes += bytesByKey.getOrDefault(EntryKey.of(kind, number), 0L);
     }
     return bytes;
+  }
+
+  /** Oldest first. */
+  public List<DatasetEntry> tagsOf(String dataset) {
+    String prefix = DatasetName.ofTag(dataset, "");
+    return ofKind(EntryKind.DATASET)
+        .subMap(
+            EntryKey.of(EntryKind.DATASET, prefix),
+            EntryKey.of(EntryKind.DATASET, prefix + Character.MAX_VALUE))
+        .values()
+        .stream()
+        .map(DatasetEntry.class::cast)
+        .sorted(Comparator.comparingLong(DatasetEntry::created))
+        .toList();
   }
 
   /** Oldest first. */

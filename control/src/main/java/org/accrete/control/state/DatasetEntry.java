@@ -6,6 +6,8 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.accrete.control.api.DatasetName;
+import org.accrete.control.api.Tagging;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.wire.Tag;
@@ -26,6 +28,9 @@ import org.accrete.core.wire.Tag;
  * @param intermediates what the saves derived on the way to their outputs, for a refresh to
  *     continue from. Each has its recipe's number as {@code created}, and goes with that recipe's
  *     last output. No user sees them.
+ * @param tagging present if this is a tag: an entry named {@code DATASET@TAG} that shares the data
+ *     set's tables, and whose rows never change. It was made at the version {@code created}, which
+ *     is later than its {@code version}.
  */
 @Tag(10)
 public record DatasetEntry(
@@ -37,7 +42,8 @@ public record DatasetEntry(
     @Tag(6) long lastDrop,
     @Tag(7) Optional<SimulationRecord> simulation,
     @Tag(8) long lastViewDrop,
-    @Tag(9) List<StoredRelation> intermediates)
+    @Tag(9) List<StoredRelation> intermediates,
+    @Tag(10) Optional<Tagging> tagging)
     implements CatalogueEntry {
 
   public DatasetEntry {
@@ -120,7 +126,16 @@ public record DatasetEntry(
   /** A data set that has no relations yet. */
   public static DatasetEntry empty(String name, String owner, long version) {
     return new DatasetEntry(
-        name, owner, List.of(), version, version, version, Optional.empty(), version, List.of());
+        name,
+        owner,
+        List.of(),
+        version,
+        version,
+        version,
+        Optional.empty(),
+        version,
+        List.of(),
+        Optional.empty());
   }
 
   /** Its next version, in which relations have been added, extended or replaced. */
@@ -134,7 +149,8 @@ public record DatasetEntry(
         lastDrop,
         simulation,
         lastViewDrop,
-        intermediates);
+        intermediates,
+        tagging);
   }
 
   /** The same version, in which a relation of the same rows takes the place of its namesake. */
@@ -146,7 +162,7 @@ public record DatasetEntry(
 
   public DatasetEntry withIntermediates(List<StoredRelation> all) {
     return new DatasetEntry(
-        name, owner, relations, created, version, lastDrop, simulation, lastViewDrop, all);
+        name, owner, relations, created, version, lastDrop, simulation, lastViewDrop, all, tagging);
   }
 
   /** Its relations and its intermediates. Their names all differ. */
@@ -158,9 +174,37 @@ public record DatasetEntry(
     return allRelations().stream().filter(stored -> stored.name().equals(relation)).findAny();
   }
 
+  /** A tag of this version. */
+  public DatasetEntry tagged(String tag, long next, Tagging then) {
+    return new DatasetEntry(
+        DatasetName.ofTag(name, tag),
+        owner,
+        relations,
+        next,
+        version,
+        lastDrop,
+        simulation,
+        lastViewDrop,
+        List.of(),
+        Optional.of(then));
+  }
+
+  public boolean isTag() {
+    return tagging.isPresent();
+  }
+
   public DatasetEntry recording(Optional<SimulationRecord> run) {
     return new DatasetEntry(
-        name, owner, relations, created, version, lastDrop, run, lastViewDrop, intermediates);
+        name,
+        owner,
+        relations,
+        created,
+        version,
+        lastDrop,
+        run,
+        lastViewDrop,
+        intermediates,
+        tagging);
   }
 
   /** Its next version, which lacks one relation. */
@@ -170,13 +214,13 @@ public record DatasetEntry(
     Optional<SimulationRecord> kept =
         simulation.filter(run -> rest.stream().anyMatch(stored -> run.describes(stored.name())));
     return new DatasetEntry(
-        name, owner, rest, created, next, next, kept, lastViewDrop, intermediates);
+        name, owner, rest, created, next, next, kept, lastViewDrop, intermediates, tagging);
   }
 
   /** Its next version, which has no cached views. */
   public DatasetEntry withoutViews(long next) {
     return new DatasetEntry(
-        name, owner, relations, created, next, lastDrop, simulation, next, intermediates);
+        name, owner, relations, created, next, lastDrop, simulation, next, intermediates, tagging);
   }
 
   public Optional<StoredRelation> find(String relation) {

@@ -15,6 +15,7 @@ import org.accrete.core.wire.Tag;
  * @param copying whether it is committed, and its last copies are still being counted
  * @param replacesBlocks false if its blocks are stored as they are: its clustering has failed, or
  *     it began in format 4 or earlier
+ * @param version the latest of any data set when it began, or 0 before format 6
  */
 @Tag(7)
 public record LoadEntry(
@@ -25,7 +26,8 @@ public record LoadEntry(
     @Tag(5) long query,
     @Tag(10) ResourceUsage resources,
     @Tag(11) boolean copying,
-    @Tag(12) boolean replacesBlocks)
+    @Tag(12) boolean replacesBlocks,
+    @Tag(13) long version)
     implements CatalogueEntry {
   /** A load only goes forward through these. */
   public enum Phase {
@@ -41,12 +43,13 @@ public record LoadEntry(
   }
 
   public LoadEntry in(Phase next) {
-    return new LoadEntry(id, caller, request, next, query, resources, copying, replacesBlocks);
+    return new LoadEntry(
+        id, caller, request, next, query, resources, copying, replacesBlocks, version);
   }
 
   public LoadEntry committed(ResourceUsage cost, boolean stillCopying) {
     return new LoadEntry(
-        id, caller, request, Phase.COMMITTED, query, cost, stillCopying, replacesBlocks);
+        id, caller, request, Phase.COMMITTED, query, cost, stillCopying, replacesBlocks, version);
   }
 
   /** Whether the nodes charge it for what they use. */
@@ -55,11 +58,12 @@ public record LoadEntry(
   }
 
   public LoadEntry clusteredBy(long newQuery) {
-    return new LoadEntry(id, caller, request, phase, newQuery, resources, copying, replacesBlocks);
+    return new LoadEntry(
+        id, caller, request, phase, newQuery, resources, copying, replacesBlocks, version);
   }
 
   public LoadEntry keepingBlocks() {
-    return new LoadEntry(id, caller, request, phase, 0, resources, copying, false);
+    return new LoadEntry(id, caller, request, phase, 0, resources, copying, false, version);
   }
 
   public String relationOf(long table) {

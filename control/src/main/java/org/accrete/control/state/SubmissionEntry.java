@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.accrete.compiler.planner.context.Saving;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Recipe;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.wire.Tag;
 
@@ -16,6 +17,7 @@ import org.accrete.core.wire.Tag;
  * @param stored by relation, the data set's tables at that moment
  * @param outputs the relations with an {@code .output} directive
  * @param notes on the stale relations that it reads, and the gaps in its snapshots
+ * @param inputs the stored relations on which its answer depends
  */
 @Tag(12)
 public record SubmissionEntry(
@@ -27,7 +29,8 @@ public record SubmissionEntry(
     @Tag(6) Map<String, List<Long>> stored,
     @Tag(7) List<RelationSchema> outputs,
     @Tag(8) SaveTarget target,
-    @Tag(9) List<String> notes)
+    @Tag(9) List<String> notes,
+    @Tag(10) List<Recipe.Input> inputs)
     implements CatalogueEntry {
 
   /** Whether the leader runs it to cluster stored rows. Its id is negative, and no user sees it. */
@@ -60,7 +63,8 @@ public record SubmissionEntry(
         Map.of(),
         outputs,
         SaveTarget.NONE,
-        notes);
+        notes,
+        inputs);
   }
 
   @Override

@@ -113,7 +113,16 @@ class CatalogueGcTest {
       Map<String, Long> answers = Map.of("answer", query);
       workingState.put(
           new SubmissionEntry(
-              query, caller, request, began, 0, Map.of(), List.of(), SaveTarget.NONE, List.of()));
+              query,
+              caller,
+              request,
+              began,
+              0,
+              Map.of(),
+              List.of(),
+              SaveTarget.NONE,
+              List.of(),
+              List.of()));
       workingState.put(QueryHistoryEntry.empty(query));
       workingState.put(new TableParts(query, List.of()));
       workingState.put(

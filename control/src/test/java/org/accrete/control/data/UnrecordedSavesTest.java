@@ -84,7 +84,16 @@ class UnrecordedSavesTest {
     QueryRequest request =
         new QueryRequest("id", "p.dl", "", Optional.empty(), Map.of(), Optional.of("box"), 0, 0);
     return new SubmissionEntry(
-        1, Caller.OPERATOR, request, 0, 0, stored, List.of(), SaveTarget.NONE, List.of());
+        1,
+        Caller.OPERATOR,
+        request,
+        0,
+        0,
+        stored,
+        List.of(),
+        SaveTarget.NONE,
+        List.of(),
+        List.of());
   }
 
   private List<String> staleAfter(Optional<SimulationLoad> origin) {

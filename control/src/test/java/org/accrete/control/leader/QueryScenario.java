@@ -181,7 +181,8 @@ abstract class QueryScenario {
         0,
         true,
         Map.of(),
-        Invocation.NONE);
+        Invocation.NONE,
+        Map.of());
   }
 
   long submit(Caller caller, QueryRequest request) {

@@ -220,7 +220,8 @@ class QueryingTest extends QueryScenario {
                 0,
                 replace,
                 Map.of(),
-                Invocation.NONE);
+                Invocation.NONE,
+                Map.of());
     assertTrue(refusal(save.apply(false)).contains("--replace"));
     assertEquals(
         Refusal.Kind.FORBIDDEN,

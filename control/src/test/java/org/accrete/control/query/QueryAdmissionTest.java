@@ -40,6 +40,7 @@ final class QueryAdmissionTest {
             Map.of(),
             List.of(),
             SaveTarget.NONE,
+            List.of(),
             List.of()),
         new CompletableFuture<>());
   }

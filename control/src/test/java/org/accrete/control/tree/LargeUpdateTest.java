@@ -60,7 +60,8 @@ class LargeUpdateTest {
               0,
               ResourceUsage.NONE,
               false,
-              false));
+              false,
+              0));
     }
     at(Members.id(0))
         .update(

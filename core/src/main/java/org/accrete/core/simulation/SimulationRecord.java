@@ -1,9 +1,11 @@
 package org.accrete.core.simulation;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.wire.Tag;
@@ -58,6 +60,15 @@ public record SimulationRecord(
   public SimulationRecord with(List<SnapshotHeader> others) {
     return new SimulationRecord(
         code, boxSize, types, subhaloes, parameters, List.copyOf(others), fields);
+  }
+
+  public SimulationRecord without(Collection<Integer> dropped) {
+    Set<Integer> numbers = Set.copyOf(dropped);
+    return with(snapshots.stream().filter(each -> !numbers.contains(each.number())).toList());
+  }
+
+  public List<Integer> numbers() {
+    return snapshots.stream().map(SnapshotHeader::number).toList();
   }
 
   /** The numbers between the first snapshot and the last that are not among them. */
@@ -154,7 +165,8 @@ public record SimulationRecord(
           throw new InputError(
               "snapshot " + loaded.number(),
               "it has been rewritten since it was loaded, or is from another run: " + difference,
-              OTHER_RUN);
+              "Load another run into a data set of its own. If the snapshot was written again, load it with --snapshots %d --replace."
+                  .formatted(loaded.number()));
         });
     return loaded.particles().isEmpty() ? now : loaded;
   }

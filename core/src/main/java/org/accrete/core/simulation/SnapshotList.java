@@ -1,7 +1,9 @@
 package org.accrete.core.simulation;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,6 +29,16 @@ public record SnapshotList(List<Range> ranges) {
 
   public static SnapshotList between(int first, int last) {
     return new SnapshotList(List.of(new Range(first, last)));
+  }
+
+  /** With as few ranges as possible, in order. */
+  public static SnapshotList of(Collection<Integer> snapshots) {
+    List<Range> ranges = new ArrayList<>();
+    for (int number : new TreeSet<>(snapshots)) {
+      boolean follows = !ranges.isEmpty() && ranges.getLast().last() == number - 1;
+      ranges.add(new Range(follows ? ranges.removeLast().first() : number, number));
+    }
+    return new SnapshotList(List.copyOf(ranges));
   }
 
   public static SnapshotList parse(String text) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
@@ -21,6 +22,7 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.IntType;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -32,12 +34,20 @@ public final class ParquetEncoder implements RowEncoder {
   static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
 
   private final OutputStream out;
+  private final Map<String, String> metadata;
   private final List<SchemaElement> columns = new ArrayList<>();
   private final List<RowGroup> groups = new ArrayList<>();
   private long offset = MAGIC.length;
   private long rows;
 
   public ParquetEncoder(OutputStream out, FileDirective directive) throws IOException {
+    this(out, directive, Map.of());
+  }
+
+  /** With keys and values for the footer. */
+  public ParquetEncoder(OutputStream out, FileDirective directive, Map<String, String> metadata)
+      throws IOException {
+    this.metadata = metadata;
     requireColumns(directive);
     this.out = out;
     RelationSchema schema = directive.schema();
@@ -69,8 +79,10 @@ public final class ParquetEncoder implements RowEncoder {
     List<SchemaElement> elements = new ArrayList<>(columns);
     elements.addFirst(new SchemaElement("schema").setNum_children(columns.size()));
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
-    Util.writeFileMetaData(
-        new FileMetaData(1, elements, rows, groups).setCreated_by("accrete"), footer);
+    FileMetaData description = new FileMetaData(1, elements, rows, groups).setCreated_by("accrete");
+    metadata.forEach(
+        (key, value) -> description.addToKey_value_metadata(new KeyValue(key).setValue(value)));
+    Util.writeFileMetaData(description, footer);
     footer.writeTo(out);
     out.write(new ByteSink().putInt(footer.size()).put(MAGIC).take());
   }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
+import org.accrete.core.simulation.FieldPattern;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotHeader;
 

@@ -9,6 +9,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.FieldPattern;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.DeclaredColumn;
 import org.accrete.formats.common.SplitRows;

@@ -6,6 +6,7 @@ import java.util.List;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SnapshotColumn;
 
 /**
  * The relations that a simulation is loaded as, with the columns that the rule library declares.
@@ -38,19 +39,17 @@ final class SimulationRelations {
   static final RelationSchema GROUP =
       RelationSchema.ofNumbers("Group", "host", "snapshot", "number");
 
-  private static final long IDS_PER_SNAPSHOT = 1_000_000_000_000L;
-
   private SimulationRelations() {}
 
   /** Catalogues number their haloes anew in each snapshot. This is SubLink's SubhaloIDRaw. */
   static long haloId(int snapshot, long number) {
-    if (number < 0 || number >= IDS_PER_SNAPSHOT) {
+    if (number < 0 || number >= SnapshotColumn.IDS_PER_SNAPSHOT) {
       throw new InputError(
           "snapshot " + snapshot,
           "a halo has the number " + number,
           "Numbers must be from 0 to 10^12 - 1, so that ids differ between snapshots.");
     }
-    return snapshot * IDS_PER_SNAPSHOT + number;
+    return snapshot * SnapshotColumn.IDS_PER_SNAPSHOT + number;
   }
 
   /** A key, and then floats. */

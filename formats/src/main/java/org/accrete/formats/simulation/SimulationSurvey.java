@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
+import org.accrete.core.simulation.FieldPattern;
 import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotHeader;

@@ -57,6 +57,10 @@ import org.accrete.server.security.OwnerOnly;
  */
 public final class BackupFolder implements AutoCloseable {
   static final int FORMAT_VERSION = 1;
+
+  /** Earlier releases would take the rows of tags for relations of their own. */
+  static final int FORMAT_VERSION_WITH_TAGS = 2;
+
   static final String MANIFEST = "backup.json";
   private static final String MARKER_PREFIX = "incomplete-";
 
@@ -106,10 +110,11 @@ public final class BackupFolder implements AutoCloseable {
   }
 
   /** Writes a relation's file of that number, unless an earlier try has written the same. */
-  public BackupApi.DataFile write(RelationSchema schema, int number, Iterator<RowBlock> blocks)
+  public BackupApi.DataFile write(
+      RelationSchema schema, String stem, int number, Iterator<RowBlock> blocks)
       throws IOException {
     requireUnderWay();
-    String file = fileName(schema, number);
+    String file = fileName(schema, stem, number);
     AtomicLong rows = new AtomicLong();
     AtomicLong digest = new AtomicLong();
     long bytes =
@@ -146,7 +151,9 @@ public final class BackupFolder implements AutoCloseable {
   public BackupApi.Manifest commit(BackupApi.Commit commit) throws IOException {
     BackupApi.Manifest manifest =
         new BackupApi.Manifest(
-            FORMAT_VERSION,
+            commit.relations().stream().anyMatch(each -> each.schema().tag() != null)
+                ? FORMAT_VERSION_WITH_TAGS
+                : FORMAT_VERSION,
             requestId,
             analyst,
             commit.dataset(),
@@ -279,8 +286,8 @@ public final class BackupFolder implements AutoCloseable {
   }
 
   /** Parquet cannot hold a relation without columns, so that one is written as text. */
-  private static String fileName(RelationSchema schema, int number) {
-    String stem = URLEncoder.encode(schema.relation(), UTF_8);
+  private static String fileName(RelationSchema schema, String name, int number) {
+    String stem = URLEncoder.encode(name, UTF_8);
     if (stem.length() > LONGEST_STEM) {
       String hash = UUID.nameUUIDFromBytes(stem.getBytes(UTF_8)).toString();
       stem = stem.substring(0, LONGEST_STEM - hash.length()) + hash;

@@ -167,7 +167,8 @@ public final class BackupReader implements RowSource {
     } catch (IOException | IllegalArgumentException e) {
       throw new InputError(file.toString(), "this is not a readable manifest", REMEDY);
     }
-    if (manifest.formatVersion() != BackupFolder.FORMAT_VERSION) {
+    if (manifest.formatVersion() != BackupFolder.FORMAT_VERSION
+        && manifest.formatVersion() != BackupFolder.FORMAT_VERSION_WITH_TAGS) {
       throw new InputError(
           file.toString(),
           "this release cannot read a backup of format " + manifest.formatVersion(),

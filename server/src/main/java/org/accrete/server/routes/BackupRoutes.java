@@ -1,7 +1,5 @@
 package org.accrete.server.routes;
 
-import static org.accrete.server.routes.Futures.await;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -16,19 +14,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.TreeMap;
 import org.accrete.client.api.BackupApi;
-import org.accrete.client.api.Schema;
-import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
-import org.accrete.control.api.Save;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
-import org.accrete.core.simulation.SimulationLoad;
-import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.MalformedMessage;
 import org.accrete.server.backup.BackupFolder;
@@ -59,23 +52,7 @@ final class BackupRoutes {
   record PartSlice(PartGroup part, long from, int rows) {}
 
   /** What a task says: which rows go into which file. */
-  record FileTask(RelationSchema schema, int number, List<PartSlice> slices) {}
-
-  /** A data set at one moment. */
-  private record Moment(
-      List<QueryResult.Relation> relations,
-      List<Save> saves,
-      Optional<SimulationRecord> simulation,
-      Map<String, String> keys) {
-    List<Schema> schemas() {
-      return Schema.of(
-              relations.stream().map(QueryResult.Relation::schema).toList(),
-              simulation.map(run -> new SimulationLoad(run, List.of())))
-          .stream()
-          .map(schema -> schema.clusteredBy(keys.get(schema.name())))
-          .toList();
-    }
-  }
+  record FileTask(RelationSchema schema, String stem, int number, List<PartSlice> slices) {}
 
   private interface FolderAction<T> {
     T apply(BackupFolder folder) throws IOException;
@@ -114,14 +91,19 @@ final class BackupRoutes {
     BackupApi.Begin begin = request.json(BackupApi.Begin.class);
     List<BackupApi.Relation> relations = new ArrayList<>();
     List<String> tasks = new ArrayList<>();
-    Moment moment = atOneMoment(request.caller(), begin);
-    Iterator<Schema> schemas = moment.schemas().iterator();
-    Map<String, BackupApi.RecipeFile> files = recipes.plan(request, moment.saves());
-    for (QueryResult.Relation stored : moment.relations()) {
-      long rows = stored.rows();
-      relations.add(
-          new BackupApi.Relation(schemas.next(), rows, files.get(stored.schema().relation())));
-      for (FileTask task : cutIntoFiles(stored, rows)) {
+    BackupContents contents = BackupContents.read(service, request.caller(), begin);
+    Map<String, BackupApi.RecipeFile> files = recipes.plan(request, contents.saves());
+    Map<String, Integer> filesByStem = new TreeMap<>();
+    for (BackupContents.Piece piece : contents.pieces()) {
+      long rows = piece.rows().rows();
+      relations.add(new BackupApi.Relation(piece.schema(), rows, files.get(piece.schema().name())));
+      for (List<PartSlice> slices : cutIntoFiles(piece.rows(), rows)) {
+        var task =
+            new FileTask(
+                piece.rows().schema(),
+                piece.stem(),
+                filesByStem.merge(piece.stem(), 1, Integer::sum) - 1,
+                slices);
         tasks.add(Base64.getEncoder().encodeToString(Codec.encode(FileTask.class, task)));
       }
     }
@@ -148,7 +130,8 @@ final class BackupRoutes {
           given.target(),
           folder -> {
             quota.check(request.caller());
-            return folder.write(task.schema(), task.number(), rowGroups(task, request));
+            return folder.write(
+                task.schema(), task.stem(), task.number(), rowGroups(task, request));
           });
     } catch (Refusal refusal) {
       throw refusal.kind() == Refusal.Kind.NOT_FOUND
@@ -175,50 +158,22 @@ final class BackupRoutes {
     return manifest;
   }
 
-  /** Table ids are never used again, so two equal readings show that nothing changed between. */
-  private Moment atOneMoment(Caller caller, BackupApi.Begin begin) {
-    String dataset = begin.dataset();
-    List<QueryResult.Relation> relations = relationsOf(dataset);
-    Map<String, String> keys =
-        await(service.beginBackup(caller, begin.target().requestId(), dataset));
-    Optional<SimulationRecord> simulation = await(service.simulation(dataset));
-    List<Save> saves = await(service.saves(dataset));
-    if (!relations.equals(relationsOf(dataset))) {
-      throw Refusal.unavailable("data set " + dataset + " is changing");
-    }
-    return new Moment(relations, saves, simulation, keys);
-  }
-
-  private List<QueryResult.Relation> relationsOf(String dataset) {
-    List<RelationSchema> schemas;
-    try {
-      schemas = await(service.schemas(dataset));
-    } catch (Refusal refusal) {
-      throw refusal.kind() == Refusal.Kind.NOT_FOUND
-          ? Refusal.notFound("there is no data set " + dataset)
-          : refusal;
-    }
-    return schemas.stream()
-        .map(schema -> await(service.storedRelation(dataset, schema.relation(), Optional.empty())))
-        .toList();
-  }
-
-  static List<FileTask> cutIntoFiles(QueryResult.Relation relation, long rows) {
+  static List<List<PartSlice>> cutIntoFiles(QueryResult.Relation relation, long rows) {
     long rowsPerFile = RowSource.splitSize(rows, FEWEST_ROWS_PER_FILE, MOST_ROWS_PER_FILE);
-    List<FileTask> files = new ArrayList<>();
+    List<List<PartSlice>> files = new ArrayList<>();
     int groupRows = groupRows(relation.schema());
     long room = 0;
     long groupsLeft = 0;
     for (PartGroup part : PartGroup.of(relation)) {
       for (long from = 0; from < part.rows(); ) {
         if (room == 0 || groupsLeft == 0) {
-          files.add(new FileTask(relation.schema(), files.size(), new ArrayList<>()));
+          files.add(new ArrayList<>());
           room = rowsPerFile;
           groupsLeft = Math.ceilDiv(CHUNKS_PER_FILE, Math.max(1, relation.schema().arity()));
         }
         int taken = (int) Math.min(Math.min(room, groupsLeft * groupRows), part.rows() - from);
         groupsLeft -= Math.ceilDiv(taken, groupRows);
-        files.getLast().slices().add(new PartSlice(part, from, taken));
+        files.getLast().add(new PartSlice(part, from, taken));
         from += taken;
         room -= taken;
       }

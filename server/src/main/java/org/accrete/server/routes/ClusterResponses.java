@@ -1,5 +1,6 @@
 package org.accrete.server.routes;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.client.api.ClusterStatus;
@@ -61,10 +62,19 @@ final class ClusterResponses {
         status.indexes(),
         status.indexBytes(),
         status.simulation().orElse(null),
+        status.tags().stream().map(ClusterResponses::tag).toList(),
         status.load().map(load -> Long.toString(load.id())).orElse(null),
         cost.map(ResourceUsage::networkBytes).orElse(null),
         cost.map(ResourceUsage::diskBytes).orElse(null),
         cost.map(ResourceUsage::cpuSeconds).orElse(null));
+  }
+
+  private static DatasetInfo.Tag tag(DatasetStatus.TagStatus tag) {
+    return new DatasetInfo.Tag(
+        tag.name(),
+        Long.toString(tag.version()),
+        Instant.ofEpochSecond(tag.tagging().wallMillis() / 1000).toString(),
+        tag.extraBytes());
   }
 
   static ErrorResponse problem(ProgramError error) {

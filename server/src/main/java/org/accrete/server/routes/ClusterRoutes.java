@@ -116,11 +116,7 @@ final class ClusterRoutes {
   }
 
   private DatasetStatus named(RouteRequest request) {
-    String name = request.text("dataset");
-    return request.<List<DatasetStatus>>awaitListing(service::datasets).stream()
-        .filter(dataset -> dataset.name().equals(name))
-        .findFirst()
-        .orElseThrow(() -> Refusal.notFound("there is no data set " + name));
+    return VersionRoutes.named(request, service);
   }
 
   private ViewInfo.Listing views(RouteRequest request) {

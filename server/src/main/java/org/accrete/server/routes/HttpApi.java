@@ -75,6 +75,7 @@ public final class HttpApi implements RequestHandler {
     new PolicyRoutes(service, tokens).addTo(routeTable);
     new ProfileRoutes(service).addTo(routeTable);
     new RecipeRoutes(service).addTo(routeTable);
+    new VersionRoutes(service).addTo(routeTable);
     ProgramRoutes.addTo(routeTable, compiler, new ProgramLinker(service, compiler.programs()));
     new LoadRoutes(service, cluster, localNode).addTo(routeTable);
     new BackupRoutes(service, reader, localNode).addTo(routeTable);

@@ -4,6 +4,7 @@ import static org.accrete.server.routes.Futures.await;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,6 +23,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SnapshotList;
 import org.accrete.core.usage.ResourceUsage;
 import org.accrete.server.http.RequestHeap;
 import org.accrete.workloads.GeneratorSpec;
@@ -51,6 +53,7 @@ final class LoadRoutes {
 
   void addTo(RouteTable routeTable) {
     routeTable.add("POST", "/api/v1/loads", this::begin);
+    routeTable.add("POST", "/api/v1/datasets/{dataset}/snapshot-drops", this::beginSnapshotDrop);
     routeTable.add(
         "POST",
         "/api/v1/loads/{load}/relations/{relation}/blocks/{block}",
@@ -108,10 +111,32 @@ final class LoadRoutes {
             Objects.requireNonNullElse(begin.clusterBy(), List.of()),
             Boolean.TRUE.equals(begin.repeatable()),
             Schema.originOf(begin.relations()),
-            Schema.keysOf(begin.relations()));
+            Schema.keysOf(begin.relations()),
+            Optional.empty(),
+            BackupContents.tagsOf(begin.relations()));
     Origin origin = request.origin().withRequestId(begin.requestId());
+    if (!Boolean.TRUE.equals(begin.replace())) {
+      return new LoadApi(
+          Long.toString(await(service.from(origin).beginLoad(request.caller(), load))));
+    } else if (begin.append()) {
+      throw Refusal.badRequest("a load either appends or replaces; leave one of the two out");
+    }
     return new LoadApi(
-        Long.toString(await(service.from(origin).beginLoad(request.caller(), load))));
+        Long.toString(await(service.from(origin).beginReplacement(request.caller(), load))));
+  }
+
+  private LoadApi beginSnapshotDrop(RouteRequest request) {
+    LoadApi.SnapshotDrop drop = request.json(LoadApi.SnapshotDrop.class);
+    return new LoadApi(
+        Long.toString(
+            await(
+                service
+                    .from(request.origin().withRequestId(drop.requestId()))
+                    .beginSnapshotDrop(
+                        request.caller(),
+                        drop.requestId(),
+                        request.text("dataset"),
+                        SnapshotList.parse(drop.snapshots())))));
   }
 
   private LoadApi.Receipt put(RouteRequest request) {

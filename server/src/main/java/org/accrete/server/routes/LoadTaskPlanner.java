@@ -72,7 +72,8 @@ final class LoadTaskPlanner {
     return plan(List.of(new Generator(spec)));
   }
 
-  LoadApi.Source plan(LoadApi.Simulation simulation) {
+  LoadApi.Source plan(LoadApi.Simulation given) {
+    LoadApi.Simulation simulation = given.withoutReplaced();
     String opening = UUID.randomUUID().toString();
     boolean everyByte = Boolean.TRUE.equals(simulation.compareEveryByte());
     String folder = allowed.check(Path.of(simulation.folder())).toString();
@@ -149,12 +150,7 @@ final class LoadTaskPlanner {
     BackupApi.Manifest manifest =
         BackupReader.manifest(allowed.check(Path.of(restore.folder())), allowed);
     List<Schema> stored = manifest.relations().stream().map(BackupApi.Relation::schema).toList();
-    Map<String, String> keys = Schema.keysOf(stored);
-    List<Schema> relations =
-        source.from(Schema.originOf(stored)).relations().stream()
-            .map(schema -> schema.clusteredBy(keys.get(schema.name())))
-            .toList();
-    return new LoadApi.Source(relations, source.tasks(), source.leftOut());
+    return new LoadApi.Source(stored, source.tasks(), source.leftOut());
   }
 
   private List<Opened> openAll(List<Origin> origins) {

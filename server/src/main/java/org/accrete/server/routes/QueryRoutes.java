@@ -220,7 +220,8 @@ final class QueryRoutes {
         Objects.requireNonNullElse(given.memoryLimitBytes(), 0L),
         given.replace(),
         Map.of(),
-        Invocations.of(given, linked.program(), facts));
+        Invocations.of(given, linked.program(), facts),
+        Map.of());
   }
 
   private static Map<String, List<byte[]>> facts(QuerySubmission given, Program program) {

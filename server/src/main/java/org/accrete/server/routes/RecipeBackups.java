@@ -19,6 +19,7 @@ import org.accrete.client.api.Json;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.RecipeInfo;
 import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.RestoredRecipe;
 import org.accrete.control.api.Save;
@@ -75,7 +76,10 @@ final class RecipeBackups {
     List<LoadApi.Task> tasks = new ArrayList<>(source.tasks());
     byFile(manifest.relations())
         .forEach((file, relations) -> {
-          byte[] task = Json.encode(new RestoreTask(folder, manifest.dataset(), relations, file));
+          byte[] task =
+              Json.encode(
+                  new RestoreTask(
+                      folder, DatasetName.parse(manifest.dataset()).dataset(), relations, file));
           tasks.add(new LoadApi.Task(TASK_PREFIX + Base64.getEncoder().encodeToString(task)));
         });
     return new LoadApi.Source(source.relations(), tasks, source.leftOut());

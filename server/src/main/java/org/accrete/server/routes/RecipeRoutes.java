@@ -75,7 +75,8 @@ record RecipeRoutes(ClusterService service) {
                 given.parameters(),
                 given.only(),
                 given.facts(),
-                given.factRows()));
+                given.factRows()),
+            Map.of());
     return new Recipe(
         Long.parseLong(info.version()),
         request,
@@ -103,7 +104,7 @@ record RecipeRoutes(ClusterService service) {
     return await(service.cluster()).coordination().clusterId();
   }
 
-  private static RecipeInfo.Input info(Recipe.Input input) {
+  static RecipeInfo.Input info(Recipe.Input input) {
     boolean isKnown = input.version() != Recipe.Input.UNKNOWN;
     return new RecipeInfo.Input(
         input.dataset(), input.relation(), isKnown ? Long.toString(input.version()) : null);

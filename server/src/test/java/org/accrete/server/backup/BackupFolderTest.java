@@ -120,7 +120,7 @@ class BackupFolderTest {
     try (BackupFolder folder = BackupFolder.open(allowed, target, "eve")) {
       Files.move(monday, monday.resolveSibling("aside"));
       Files.createSymbolicLink(monday, outside);
-      folder.write(schema, 0, List.of(row(1)).iterator());
+      folder.write(schema, schema.relation(), 0, List.of(row(1)).iterator());
     }
     assertThrows(Refusal.class, () -> write("eve", 666));
     assertEquals(List.of("incomplete-x@eve"), names(outside));
@@ -168,7 +168,7 @@ class BackupFolderTest {
 
   private BackupApi.DataFile write(String analyst, long id) throws IOException {
     try (BackupFolder folder = BackupFolder.open(allowed, target, analyst)) {
-      return folder.write(schema, 0, List.of(row(id)).iterator());
+      return folder.write(schema, schema.relation(), 0, List.of(row(id)).iterator());
     }
   }
 

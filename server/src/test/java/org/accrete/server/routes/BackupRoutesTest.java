@@ -27,10 +27,10 @@ class BackupRoutesTest {
             .mapToObj(i -> new Part(1, i, 0, partRows, 1, 0))
             .toList();
     long rows = 0;
-    for (BackupRoutes.FileTask file :
+    for (List<BackupRoutes.PartSlice> file :
         BackupRoutes.cutIntoFiles(new QueryResult.Relation(schema, ROWS, 0, parts), ROWS)) {
       int groups = 0;
-      for (BackupRoutes.PartSlice slice : file.slices()) {
+      for (BackupRoutes.PartSlice slice : file) {
         groups += Math.ceilDiv(slice.rows(), GROUP_ROWS);
         rows += slice.rows();
       }

@@ -186,7 +186,18 @@ class OmittedRowsTest {
     return node()
         .plan(
             new LoadApi.Simulation(
-                folder.toString(), null, null, null, skipped, null, null, null, null, null, null))
+                folder.toString(),
+                null,
+                null,
+                null,
+                skipped,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null))
         .tasks();
   }
 

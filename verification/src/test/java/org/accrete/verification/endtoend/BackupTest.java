@@ -85,7 +85,7 @@ class BackupTest {
     first.run("backup corners backups/../elsewhere").expect(2, "--backups");
     Files.createSymbolicLink(first.path("backups/link"), first.path("in"));
     first.run("backup corners backups/link/b").expect(2, "--backups");
-    first.run("backup absent backups/c").expect(2, "no data set");
+    first.run("backup absent backups/c").expect(2, "unknown data set 'absent'");
 
     String manifest = Files.readString(first.path("backups/a/backup.json"));
     first.write("backups/a/backup.json", manifest.replaceFirst("(\"digest\":\").", "$1x"));

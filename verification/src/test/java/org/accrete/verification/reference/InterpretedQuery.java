@@ -91,7 +91,7 @@ final class InterpretedQuery {
     clustering.stored.put(
         relation, List.of(Objects.requireNonNull(tables.get(blocks.id())).table()));
     clustering.stored.put(ClusteringPlanner.restOf(relation), segments);
-    while (ClusteringPlanner.next(Map.of(relation, key), clustering.context())
+    while (ClusteringPlanner.next(Map.of(relation, key), Map.of(), clustering.context())
         instanceof NextAction.Run run) {
       clustering.interpret(run.stage());
     }

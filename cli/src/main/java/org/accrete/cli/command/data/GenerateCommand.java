@@ -12,6 +12,7 @@ import org.accrete.cli.files.OutputOptions;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.TextTable;
 import org.accrete.cli.terminal.Units;
+import org.accrete.client.Client;
 import org.accrete.core.rows.RowSource;
 import org.accrete.workloads.GeneratorKind;
 import org.accrete.workloads.GeneratorSpec;
@@ -78,11 +79,12 @@ public final class GenerateCommand extends Subcommand {
     GeneratorSpec spec = new GeneratorSpec(kind, seed, rows, options);
     List<RowSource> sources = spec.sources();
     if (dataset != null && folder == null) {
+      Client client = connect();
+      String name = dataset;
       return LoadCommand.report(
-          dataset,
-          append,
-          loader -> clustering.apply(loader).generate(spec),
-          connect(),
+          name,
+          progress -> clustering.apply(client.load(name, append, progress)).generate(spec),
+          client,
           terminal());
     }
     if (folder == null || dataset != null) {

@@ -16,6 +16,7 @@ import org.accrete.cli.terminal.TextReports;
 import org.accrete.cli.terminal.Units;
 import org.accrete.client.Client;
 import org.accrete.client.Loader;
+import org.accrete.client.ProgressListener;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.LoadApi;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Parameters;
 
         Examples:
           accrete load box --simulation /data/run/output --snapshots 50-99
+          accrete load box --simulation /data/run/output --snapshots 53 --replace
           accrete load roads --schema paths.dl -F facts
           accrete load sky --schema lineage --from 'member=snapshots/*.hdf5'
           accrete load sky --schema lineage -F /data/snapshot-901 --append --on-nodes\
@@ -65,6 +67,13 @@ public final class LoadCommand extends Subcommand {
               + " that it lacks.")
   private boolean append;
 
+  @Option(
+      names = "--replace",
+      description =
+          "Replace the relations of the same names. Of a simulation, replace only the snapshots"
+              + " that are loaded.")
+  private boolean replace;
+
   // The rows no longer pass through the client: 2.2 GB of text took 8 to 12 s on small machines,
   // but the gain over an upload was not measured. Off by default because every node must see the
   // same files. Turn it on for large input on a shared file system. See journal/scale-runs.md and
@@ -85,25 +94,44 @@ public final class LoadCommand extends Subcommand {
       throw CommandFailure.badInput(
           "say what to load: either --simulation FOLDER, or --schema PROGRAM with its files.");
     }
+    if (append && replace) {
+      throw CommandFailure.badInput("give either --append or --replace.");
+    }
     if (!hasSchema) {
       return loadSimulation(connect());
     }
     ProgramFile file = ProgramFile.read(schema, lines);
     Function<Loader, DatasetInfo> load = onNodes ? onNodes(file) : fromHere(file);
-    return report(dataset, append, load.compose(clustering::apply), connect(), terminal());
+    Client client = connect();
+    Optional<DatasetInfo> existing = replace ? find(client) : Optional.empty();
+    return report(
+        dataset,
+        progress -> load.apply(loader(client, append, existing, progress)),
+        client,
+        terminal());
+  }
+
+  private Optional<DatasetInfo> find(Client client) {
+    return client.datasets().stream().filter(each -> each.name().equals(dataset)).findAny();
+  }
+
+  private Loader loader(
+      Client client, boolean appends, Optional<DatasetInfo> existing, ProgressListener progress) {
+    return clustering.apply(
+        replace
+            ? client.replace(dataset, existing.map(DatasetInfo::version), progress)
+            : client.load(dataset, appends, progress));
   }
 
   /** Runs a load, says what it came to, and returns the exit code. */
   static int report(
       String dataset,
-      boolean append,
-      Function<Loader, DatasetInfo> load,
+      Function<ProgressListener, DatasetInfo> load,
       Client client,
       Terminal terminal) {
     ClusterStatus cluster = client.cluster();
     long startNanos = System.nanoTime();
-    DatasetInfo loaded =
-        load.apply(client.load(dataset, append, terminal.progressListener("Loading " + dataset)));
+    DatasetInfo loaded = load.apply(terminal.progressListener("Loading " + dataset));
     // An append that finds nothing new makes no load, and so has no cost.
     String cost = loaded.cpuSeconds() == null ? "" : ": " + TextReports.cost(loaded);
     terminal.note(
@@ -114,9 +142,8 @@ public final class LoadCommand extends Subcommand {
   }
 
   private int loadSimulation(Client client) {
-    Optional<DatasetInfo> existing =
-        client.datasets().stream().filter(each -> append && each.name().equals(dataset)).findAny();
-    LoadApi.Simulation request = simulation.request(existing, client);
+    Optional<DatasetInfo> existing = append || replace ? find(client) : Optional.empty();
+    LoadApi.Simulation request = simulation.request(existing, replace, client);
     List<Integer> loaded = Objects.requireNonNull(request.skipSnapshots());
     if (!loaded.isEmpty()) {
       terminal()
@@ -129,9 +156,12 @@ public final class LoadCommand extends Subcommand {
     }
     return report(
         dataset,
-        existing.isPresent(),
-        loader ->
-            SimulationOptions.load(clustering.apply(loader), request, onNodes, terminal())
+        progress ->
+            SimulationOptions.load(
+                    loader(client, existing.isPresent(), existing, progress),
+                    request,
+                    onNodes,
+                    terminal())
                 .orElseGet(() -> {
                   terminal().note("There are no new snapshots.");
                   return existing.orElseThrow();

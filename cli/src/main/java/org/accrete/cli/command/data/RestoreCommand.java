@@ -3,6 +3,7 @@ package org.accrete.cli.command.data;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.accrete.cli.command.Subcommand;
+import org.accrete.client.Client;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -29,11 +30,12 @@ public final class RestoreCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
+    Client client = connect();
     return LoadCommand.report(
         dataset,
-        false,
-        loader -> loader.restore(folder.toAbsolutePath().toString()),
-        connect(),
+        progress ->
+            client.load(dataset, false, progress).restore(folder.toAbsolutePath().toString()),
+        client,
         terminal());
   }
 }

@@ -17,7 +17,6 @@ import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.LoadApi;
 import org.accrete.core.simulation.SimulationRecord;
-import org.accrete.core.simulation.SnapshotHeader;
 import org.accrete.formats.simulation.SimulationSurvey;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -60,30 +59,32 @@ final class SimulationOptions {
     return folder != null;
   }
 
-  /** What to ask for, given the data set that is appended to. */
-  LoadApi.Simulation request(Optional<DatasetInfo> existing, Client client) {
+  /** What to ask for, given the data set that is added to. */
+  LoadApi.Simulation request(Optional<DatasetInfo> existing, boolean replace, Client client) {
     Optional<SimulationRecord> recorded = existing.map(DatasetInfo::simulation);
     Map<Integer, Double> unrecorded =
         existing
-            .filter(_ -> recorded.isEmpty())
+            .filter(_ -> recorded.isEmpty() && !replace)
             .map(dataset -> LoadedSnapshots.of(dataset, client))
             .orElse(Map.of());
+
     return new LoadApi.Simulation(
-        Objects.requireNonNull(folder).toAbsolutePath().normalize().toString(),
-        null,
-        null,
-        snapshots,
-        recorded
-            .map(run -> run.snapshots().stream().map(SnapshotHeader::number).toList())
-            .orElse(List.copyOf(unrecorded.keySet())),
-        existing.stream()
-            .flatMap(dataset -> dataset.relations().stream())
-            .collect(Collectors.toMap(DatasetInfo.Stored::name, DatasetInfo.Stored::loadedRows)),
-        recorded.orElse(null),
-        unrecorded,
-        types,
-        fields,
-        null);
+            Objects.requireNonNull(folder).toAbsolutePath().normalize().toString(),
+            null,
+            null,
+            snapshots,
+            recorded.map(SimulationRecord::numbers).orElse(List.copyOf(unrecorded.keySet())),
+            existing.stream()
+                .flatMap(dataset -> dataset.relations().stream())
+                .collect(
+                    Collectors.toMap(DatasetInfo.Stored::name, DatasetInfo.Stored::loadedRows)),
+            recorded.orElse(null),
+            unrecorded,
+            types,
+            fields,
+            null,
+            replace)
+        .withoutReplaced();
   }
 
   /**

@@ -1,6 +1,8 @@
 package org.accrete.cli.command.query;
 
 import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.files.OutputOptions;
@@ -9,6 +11,9 @@ import org.accrete.cli.terminal.QueryProgressPrinter;
 import org.accrete.cli.terminal.Terminal;
 import org.accrete.cli.terminal.TextReports;
 import org.accrete.client.Client;
+import org.accrete.client.api.Json;
+import org.accrete.client.api.OutputInfo;
+import org.accrete.client.api.Provenance;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.core.query.QueryState;
 
@@ -47,7 +52,19 @@ public record FinishedQuery(Client client, Terminal terminal, QueryStatus status
   }
 
   void write(OutputOptions files, OutputOptions.Content content) throws IOException {
-    files.write(status.outputs(), content, relation -> client.rows(status, relation), terminal);
+    files.write(
+        status.outputs(),
+        content,
+        relation -> client.rows(status, relation),
+        relation -> metadata(client, status.id(), relation, status.outputs()),
+        terminal);
+  }
+
+  /** What the file of a complete answer says of how it was made. */
+  static Map<String, String> metadata(
+      Client client, String query, String relation, Map<String, OutputInfo> outputs) {
+    OutputInfo output = Objects.requireNonNull(outputs.get(relation));
+    return Map.of(Provenance.PARQUET_KEY, Json.text(client.provenance(query).of(relation, output)));
   }
 
   /**

@@ -1,6 +1,7 @@
 package org.accrete.cli.command.query;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.function.Function;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.files.OutputOptions;
@@ -38,9 +39,15 @@ public final class SnapshotCommand extends Subcommand {
 
     SnapshotInfo snapshot = client.snapshot(query);
     Function<String, ResultReader> rows = relation -> client.rows(query, snapshot, relation);
-    output.write(snapshot.outputs(), OutputOptions.Content.SNAPSHOT, rows, terminal());
+    output.write(
+        snapshot.outputs(), OutputOptions.Content.SNAPSHOT, rows, _ -> Map.of(), terminal());
     if (snapshot.complete() && !output.printed()) {
-      output.write(snapshot.outputs(), OutputOptions.Content.ANSWER, rows, terminal());
+      output.write(
+          snapshot.outputs(),
+          OutputOptions.Content.ANSWER,
+          rows,
+          relation -> FinishedQuery.metadata(client, query, relation, snapshot.outputs()),
+          terminal());
     }
     String label =
         "Snapshot %d of query %s, which is %s:\n%s"

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.accrete.cli.command.ClientSupplier;
 import org.accrete.cli.command.query.FinishedQuery;
 import org.accrete.cli.command.query.QueryOptions;
 import org.accrete.cli.command.query.RowPreview;
@@ -65,7 +66,7 @@ final class ShellSession {
     this.limits = limits;
     datasets.forEach(client::dataset);
     this.datasets = datasets;
-    catalogue = client.datasets();
+    catalogue = readCatalogue();
   }
 
   String prompt() {
@@ -97,7 +98,7 @@ final class ShellSession {
     } else if (entry.matches("[A-Za-z_][\\w?.]*")) {
       show(entry.replaceFirst("\\.$", ""));
     } else {
-      catalogue = client.datasets();
+      catalogue = readCatalogue();
       define(entry);
     }
   }
@@ -156,8 +157,21 @@ final class ShellSession {
     return Parser.program(new SourceText(FILE, Linker.include(FILE, entry, ProgramFile::contents)));
   }
 
+  /** Every data set, and the tags that are in use. */
+  private List<DatasetInfo> readCatalogue() {
+    List<DatasetInfo> all = new ArrayList<>();
+    for (DatasetInfo dataset : client.datasets()) {
+      all.add(dataset);
+      dataset.tags().stream()
+          .map(tag -> dataset.name() + "@" + tag.name())
+          .filter(datasets::contains)
+          .forEach(name -> all.add(client.dataset(name)));
+    }
+    return all;
+  }
+
   private void show(String relation) {
-    catalogue = client.datasets();
+    catalogue = readCatalogue();
     List<String> holders =
         datasets.stream()
             .filter(name ->
@@ -178,7 +192,7 @@ final class ShellSession {
   }
 
   private void command(String name, List<String> arguments) throws IOException {
-    catalogue = name.matches("\\\\(q|quit|exit|help|\\?)") ? catalogue : client.datasets();
+    catalogue = name.matches("\\\\(q|quit|exit|help|\\?)") ? catalogue : readCatalogue();
     switch (name) {
       case "\\q", "\\quit", "\\exit" -> ended = true;
       case "\\help", "\\?" -> terminal.print(help());
@@ -190,6 +204,7 @@ final class ShellSession {
       case "\\use" -> {
         arguments.forEach(client::dataset);
         datasets = arguments;
+        catalogue = readCatalogue();
       }
       case "\\program" -> terminal.print(String.join("\n", entries));
       case "\\undo" ->
@@ -269,6 +284,10 @@ final class ShellSession {
   }
 
   private List<RelationSchema> stored(String dataset) {
+    if (dataset.contains("@") && !datasets.contains(dataset)) {
+      ClientSupplier cluster = () -> client;
+      return cluster.relationsOf(dataset);
+    }
     return catalogue.stream()
         .filter(each -> each.name().equals(dataset))
         .flatMap(each -> each.relations().stream())

@@ -127,34 +127,41 @@ public final class StageBuilder {
       List<Integer> columns,
       Function<List<Binding>, List<Source>> sources,
       int store) {
-    copy(types, columns, sources, new Step.Emit(store, Lists.upTo(columns.size())));
+    copy(types, columns, sources, _ -> List.of(new Step.Emit(store, Lists.upTo(columns.size()))));
   }
 
   private void copy(
       List<Type> types,
       List<Integer> columns,
       Function<List<Binding>, List<Source>> sources,
-      Step last) {
+      Function<Source, List<Step>> steps) {
     List<Integer> registers = Lists.upTo(columns.size());
     List<Binding> bindings =
         registers.stream().map(register -> new Binding(columns.get(register), register)).toList();
     for (Source source : sources.apply(bindings)) {
       add(
-          new Pipeline(Clause.NO_RULE, types, source, List.of(last)),
+          new Pipeline(Clause.NO_RULE, types, source, steps.apply(source)),
           columns.stream().map(column -> "column " + (column + 1)).toList());
     }
   }
 
   public void build(Index index) {
+    build(index, _ -> List.of());
+  }
+
+  /** An index of only those rows that pass their source's filters. */
+  public void build(Index index, Function<Source, List<Step>> filters) {
     int store = add(storeOf(index), index.rows());
     List<Integer> row = Lists.upTo(index.columns().size());
+    Step last =
+        PartialAggregation.removesRepeatsOf(index)
+            ? new Step.Accumulate(store, row)
+            : new Step.Emit(store, row);
     copy(
         index.table().types(),
         index.columns(),
         bindings -> scan(index.stats().name(), index.ownRowSources(), bindings),
-        PartialAggregation.removesRepeatsOf(index)
-            ? new Step.Accumulate(store, row)
-            : new Step.Emit(store, row));
+        source -> Lists.plus(filters.apply(source), last));
   }
 
   /** A stage with no other work has room for any index. */

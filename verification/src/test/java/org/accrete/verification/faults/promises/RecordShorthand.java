@@ -70,7 +70,8 @@ final class RecordShorthand {
                     1,
                     false))
             .toList();
-    return new DatasetInfo(name, "vera", "1", stored, 0, 0, null, null, null, null, null);
+    return new DatasetInfo(
+        name, "vera", "1", stored, 0, 0, null, List.of(), null, null, null, null);
   }
 
   private static Object cluster(Map<String, String> fields) {

@@ -29,8 +29,8 @@ final class RewriteFlaws {
               drill("FAULT_IN_A_CONVERSION"),
               edit(
                   "RewriteManager",
-                  "relation.in(",
-                  "relation.grownBy(0, workingState.issueVersion()).in(")),
+                  "each.in(",
+                  "each.grownBy(0, workingState.issueVersion()).in(")),
           new Flaw(
               "QUERY_DOES_NOT_PIN_ITS_SEGMENTS",
               drill("CRASH_AFTER_A_COMPACTION"),

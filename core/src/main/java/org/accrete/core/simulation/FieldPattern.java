@@ -1,4 +1,4 @@
-package org.accrete.formats.simulation;
+package org.accrete.core.simulation;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,16 +8,15 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
-import org.accrete.formats.common.FileErrors;
 
 /**
  * Chooses fields of a simulation's files, as {@code Group/*} or {@code PartType1/Coordinates} does.
  * Each field becomes a relation, whose name begins with that of its table.
  */
-record FieldPattern(String table, String dataset) {
-  static final String GROUPS = "Group";
-  static final String SUBHALOES = "Subhalo";
-  static final String PARTICLES = "PartType";
+public record FieldPattern(String table, String dataset) {
+  public static final String GROUPS = "Group";
+  public static final String SUBHALOES = "Subhalo";
+  public static final String PARTICLES = "PartType";
 
   private static final int MOST_PATTERNS = 1000;
   private static final int MOST_TYPES = 32;
@@ -25,7 +24,7 @@ record FieldPattern(String table, String dataset) {
   private static final Pattern TABLE_IN_NAME =
       Pattern.compile("Group|Subhalo|PartType\\d{1,2}(?=_)");
 
-  static FieldPattern parse(String text) {
+  public static FieldPattern parse(String text) {
     Matcher parts = SYNTAX.matcher(text.strip());
     FieldPattern pattern =
         parts.matches()
@@ -35,7 +34,8 @@ record FieldPattern(String table, String dataset) {
     if (pattern.tables().isEmpty()) {
       throw new InputError(
           "--fields",
-          FileErrors.excerpt(text) + " names no field of groups, subhaloes or particles",
+          "'%.60s' names no field of groups, subhaloes or particles"
+              .formatted(text.replaceAll("\\p{Cc}", "?")),
           "Write something like Group/Group_M_Crit200, Subhalo/* or PartType1/Coordinates. The"
               + " header is always loaded.");
     }
@@ -43,14 +43,14 @@ record FieldPattern(String table, String dataset) {
   }
 
   /** The same choice, always spelled in the same way. */
-  static List<String> canonical(List<String> patterns) {
+  public static List<String> canonical(List<String> patterns) {
     if (patterns.size() > MOST_PATTERNS) {
       throw new InputError("--fields", "it has more than " + MOST_PATTERNS + " names", "Use *.");
     }
     return patterns.stream().map(each -> parse(each).toString()).distinct().sorted().toList();
   }
 
-  static String relation(String table, String dataset) {
+  public static String relation(String table, String dataset) {
     return (dataset.startsWith(table) && !table.startsWith(PARTICLES) && !dataset.equals(table)
             ? dataset
             : table + "_" + dataset)
@@ -58,12 +58,12 @@ record FieldPattern(String table, String dataset) {
   }
 
   /** The table that a relation of this name would be a field of, or an empty string. */
-  static String tableOf(String relation) {
+  public static String tableOf(String relation) {
     Matcher prefix = TABLE_IN_NAME.matcher(relation);
     return prefix.lookingAt() ? prefix.group() : "";
   }
 
-  List<String> tables() {
+  public List<String> tables() {
     return Stream.concat(
             Stream.of(GROUPS, SUBHALOES),
             IntStream.range(0, MOST_TYPES).mapToObj(type -> PARTICLES + type))
@@ -72,7 +72,7 @@ record FieldPattern(String table, String dataset) {
   }
 
   /** Whether it chooses the field that has this relation. */
-  boolean chooses(String relation) {
+  public boolean chooses(String relation) {
     String of = tableOf(relation);
     String plain = dataset.replaceAll("[^\\w*]", "_");
     return !of.isEmpty()

@@ -1,0 +1,163 @@
+package org.accrete.control.data;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.IfMatch;
+import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Removal;
+import org.accrete.control.api.Versioned;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.DatasetEntry.StoredRelation;
+import org.accrete.core.plan.ColumnRanges;
+import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.simulation.SimulationLoad;
+import org.accrete.core.simulation.SimulationRecord;
+import org.accrete.core.simulation.SnapshotColumn;
+import org.accrete.core.simulation.SnapshotList;
+
+/**
+ * Loads that take snapshots or whole relations out of their data set.
+ *
+ * <p>The query that clusters the load's blocks also reads the rows that stay, so each relation that
+ * loses rows gets one new table, and all change in the load's one commit. That commit is refused if
+ * any of them has changed since the version on which the load was decided, so it never deletes a
+ * row that its client did not know of.
+ */
+record Removals(Catalogue state, DatasetManager datasets) {
+  /** The load, in place of the snapshots or relations that it brings and the data set has. */
+  LoadRequest replacing(Caller caller, LoadRequest load, IfMatch ifMatch) {
+    if (state.find(DatasetEntry.class, load.dataset()).isEmpty()) {
+      if (ifMatch.version().isPresent()) {
+        throw ifMatch.failure("data set " + load.dataset());
+      }
+      return load;
+    }
+    DatasetEntry dataset = datasets.toChange(caller, load.dataset());
+    long version = decidedOn(dataset, ifMatch);
+    if (load.simulation().isEmpty()) {
+      return load.removing(new Removal(List.of(), version), load.relations());
+    }
+    SnapshotList brought = SnapshotList.of(load.simulation().get().added().numbers());
+    List<Integer> replaced =
+        dataset.find(SimulationLoad.SCALE).isEmpty()
+                && dataset.find(SimulationLoad.MEMBER).isEmpty()
+            ? List.of()
+            : among(dataset, brought);
+    return replaced.isEmpty()
+        ? load.appending()
+        : removing(dataset, load, new Removal(replaced, version));
+  }
+
+  /** A load that brings nothing, and takes these snapshots out. */
+  LoadRequest dropping(
+      Caller caller, String requestId, String name, SnapshotList snapshots, IfMatch ifMatch) {
+    DatasetEntry dataset = datasets.toChange(caller, name);
+    long version = decidedOn(dataset, ifMatch);
+    List<Integer> dropped = among(dataset, snapshots);
+    List<Integer> all = dataset.simulation().orElseThrow().numbers();
+    if (dropped.isEmpty()) {
+      throw Refusal.notFound(
+          "data set %s has no snapshot %s, only %s"
+              .formatted(name, snapshots, SnapshotList.of(all)));
+    } else if (dropped.equals(all)) {
+      throw Refusal.badRequest(
+          "those are all the snapshots of data set %s; drop the data set itself".formatted(name));
+    }
+    return removing(
+        dataset, new LoadRequest(requestId, name, List.of(), true), new Removal(dropped, version));
+  }
+
+  /** Refuses a load that would remove rows from a relation that has changed, or cannot be read. */
+  void check(LoadRequest load) {
+    load.removal()
+        .ifPresent(removal -> {
+          IfMatch decided = IfMatch.of(removal.version());
+          String target = "data set " + load.dataset();
+          DatasetEntry dataset =
+              state
+                  .find(DatasetEntry.class, load.dataset())
+                  .orElseThrow(() -> decided.failure(target));
+          decided.check(target, dataset.lastDrop(), dataset.version());
+          for (RelationSchema relation : load.relations()) {
+            dataset
+                .find(relation.relation())
+                .ifPresent(stored -> decided.check(target, stored.version(), dataset.version()));
+          }
+        });
+  }
+
+  /** Whether the load's table is to be all of this relation. */
+  boolean rewrites(LoadRequest load, StoredRelation relation) {
+    return load.replacesRelations()
+        || (load.removal().isPresent()
+            && columnOf(datasets.named(load.dataset()), relation).isPresent());
+  }
+
+  /** Of a relation that the load {@link #rewrites}, the rows that go. Empty if all do. */
+  Optional<ColumnRanges> excluded(LoadRequest load, StoredRelation relation) {
+    DatasetEntry dataset = datasets.named(load.dataset());
+    return load.replacesRelations()
+            || load.removedSnapshots().equals(dataset.simulation().orElseThrow().numbers())
+        ? Optional.empty()
+        : Optional.of(columnOf(dataset, relation).orElseThrow().rangesOf(load.removedSnapshots()));
+  }
+
+  /** A snapshot's new files may lack a field that its old ones had. */
+  private LoadRequest removing(DatasetEntry dataset, LoadRequest load, Removal removal) {
+    List<StoredRelation> losing =
+        dataset.relations().stream().filter(each -> columnOf(dataset, each).isPresent()).toList();
+    Map<String, RelationSchema> changed = new LinkedHashMap<>();
+    load.relations().forEach(each -> changed.put(each.relation(), each));
+    losing.forEach(each -> changed.putIfAbsent(each.name(), each.schema()));
+    LoadRequest whole = load.removing(removal, List.copyOf(changed.values()));
+    for (StoredRelation relation : losing) {
+      if (!datasets.isAvailable(relation) && excluded(whole, relation).isPresent()) {
+        throw Refusal.unavailable(
+            "part of %s in data set %s is on no live node; wait for its holders, or replace all the snapshots"
+                .formatted(relation.name(), dataset.name()));
+      }
+    }
+    return whole;
+  }
+
+  /** A saved relation becomes stale instead. */
+  private Optional<SnapshotColumn> columnOf(DatasetEntry dataset, StoredRelation relation) {
+    return dataset
+        .simulation()
+        .filter(_ ->
+            state
+                .recipe(relation.created())
+                .filter(recipe -> !recipe.request().program().isEmpty())
+                .isEmpty())
+        .flatMap(run -> SnapshotColumn.of(relation.schema(), run));
+  }
+
+  private static long decidedOn(DatasetEntry dataset, IfMatch ifMatch) {
+    String target = "data set " + dataset.name();
+    ifMatch.require(target, new Versioned.Dataset(dataset.name()).path());
+    long snapshotsChanged =
+        dataset
+            .simulation()
+            .flatMap(_ -> dataset.find(SimulationLoad.SCALE))
+            .map(StoredRelation::version)
+            .orElse(0L);
+    ifMatch.check(target, Math.max(dataset.lastDrop(), snapshotsChanged), dataset.version());
+    return ifMatch.version().orElse(dataset.version());
+  }
+
+  private static List<Integer> among(DatasetEntry dataset, SnapshotList wanted) {
+    SimulationRecord run =
+        dataset
+            .simulation()
+            .orElseThrow(() ->
+                Refusal.badRequest(
+                    "data set %s has no record of a simulation's snapshots. If an earlier release loaded it with --simulation, give it one by appending with --types"
+                        .formatted(dataset.name())));
+    return run.numbers().stream().filter(wanted::contains).toList();
+  }
+}
