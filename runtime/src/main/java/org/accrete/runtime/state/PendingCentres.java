@@ -1,5 +1,6 @@
 package org.accrete.runtime.state;
 
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntSupplier;
 import org.accrete.core.plan.Relabelling;
@@ -43,7 +44,13 @@ public final class PendingCentres implements PendingFacts {
   /** Counts the cells of this partition, from the start of the last rewind's range. */
   private long nextCell;
 
-  private int takenUpTo;
+  /**
+   * The ordinals of the centres that are to get the next numbers. A firing that is given up may
+   * have sent some offers, so they keep those numbers until they have fired.
+   */
+  private int[] chosen = {};
+
+  private int passed;
   private int taken;
   private int admitted;
   private double nextAdmission;
@@ -77,12 +84,12 @@ public final class PendingCentres implements PendingFacts {
 
   @Override
   public long count() {
-    return (long) keys - cursor;
+    return (long) keys - cursor + chosen.length;
   }
 
   @Override
   public boolean isDue() {
-    return cursor < keys && admitted > 0;
+    return count() > 0 && admitted > 0;
   }
 
   @Override
@@ -92,54 +99,64 @@ public final class PendingCentres implements PendingFacts {
 
   @Override
   public int take(int limit, long[][] columns) {
-    taken = 0;
-    takenUpTo = cursor;
     if (index == null) {
       return 0;
     }
-    int[] centres = cells.scratch.rows;
-    int wanted = Math.min(limit, admitted);
-    int end = (int) Math.min(keys, cursor + (long) KEYS_PASSED_PER_ROW * centres.length);
-    int count = 0;
-    for (; count < wanted && takenUpTo < end; takenUpTo++) {
-      centres[count] = takenUpTo;
-      count += cells.hasCell(takenUpTo) ? 0 : 1;
-    }
-    int cellColumn = columns.length - 1;
-    for (int column = 0; column < cellColumn; column++) {
-      index.gather(column, centres, count, columns[column]);
-    }
-    // A key that is in several runs has a number in each, but only one of those is used.
-    int[] used = cells.scratch.chosen;
-    index.find(columns, count, cells.scratch.hashes, used);
-    for (int i = 0; i < count; i++) {
-      for (int column = 0; column < cellColumn; column++) {
-        columns[column][taken] = columns[column][i];
-      }
-      columns[cellColumn][taken] =
-          Relabelling.FIRST_CELL + (nextCell + taken) * partitions + partition;
-      taken += used[i] == centres[i] ? 1 : 0;
+    int start = cursor;
+    chosen = chosen.length > 0 ? chosen : choose(index, Math.min(limit, admitted), columns);
+    passed = cursor - start;
+    taken = Math.min(limit, chosen.length);
+    gatherKeys(index, chosen, taken, columns);
+    for (int i = 0; i < taken; i++) {
+      columns[columns.length - 1][i] =
+          Relabelling.FIRST_CELL + (nextCell + i) * partitions + partition;
     }
     return taken;
   }
 
+  /** Moves the cursor past at most so many keys that have no cell. Overwrites the columns. */
+  private int[] choose(IndexKeys among, int wanted, long[][] columns) {
+    int[] centres = cells.scratch.rows;
+    int end = (int) Math.min(keys, cursor + (long) KEYS_PASSED_PER_ROW * centres.length);
+    int count = 0;
+    for (; count < wanted && cursor < end; cursor++) {
+      centres[count] = cursor;
+      count += cells.hasCell(cursor) ? 0 : 1;
+    }
+    gatherKeys(among, centres, count, columns);
+    // A key that is in several runs has a number in each, but only one of those is used.
+    int[] used = cells.scratch.chosen;
+    among.find(columns, count, cells.scratch.hashes, used);
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      centres[kept] = centres[i];
+      kept += used[i] == centres[i] ? 1 : 0;
+    }
+    return Arrays.copyOf(centres, kept);
+  }
+
+  private static void gatherKeys(IndexKeys from, int[] ordinals, int count, long[][] columns) {
+    for (int column = 0; column < columns.length - 1; column++) {
+      from.gather(column, ordinals, count, columns[column]);
+    }
+  }
+
   @Override
   public int effort() {
-    return (takenUpTo - cursor) / KEYS_PASSED_PER_ROW;
+    return passed / KEYS_PASSED_PER_ROW;
   }
 
   @Override
   public void putBack() {
     taken = 0;
-    takenUpTo = cursor;
   }
 
   @Override
   public void fired(int generation) {
     admitted -= taken;
     nextCell += taken;
-    cursor = takenUpTo;
-    cells.setExpectsCentres(cursor < keys);
+    chosen = Arrays.copyOfRange(chosen, taken, chosen.length);
+    cells.setExpectsCentres(count() > 0);
     taken = 0;
   }
 
@@ -147,8 +164,8 @@ public final class PendingCentres implements PendingFacts {
   public long rewind(int point, int ahead) {
     cursor = 0;
     nextCell = (long) attempt.getAsInt() * keys;
+    chosen = new int[0];
     admitted = 0;
-    nextAdmission = firstAdmission;
     putBack();
     return 0;
   }

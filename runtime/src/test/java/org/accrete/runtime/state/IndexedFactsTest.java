@@ -3,6 +3,7 @@ package org.accrete.runtime.state;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -193,6 +194,26 @@ class IndexedFactsTest {
   }
 
   /** Has the keys whose second column is even, as its columns 2 and 0. */
+  @Test
+  void centresKeepTheirNumbersWhenTheirFiringIsGivenUp() {
+    ScratchBuffers buffers = new ScratchBuffers(new NativeMemory(), symbols, 8);
+    try (FirstValueStore cells =
+        new FirstValueStore(TYPES, Optional.of(index()), (_, _) -> {}, buffers)) {
+      PendingCentres centres = new PendingCentres(cells, 0, 1, () -> 0);
+      var _ = centres.admit(true);
+      long[][] offers = new long[3][4];
+      assertEquals(4, centres.take(4, offers));
+      String first = Arrays.deepToString(offers);
+      cells.merge(offers, 2);
+      cells.beginCheckpoint();
+
+      centres.putBack();
+
+      assertEquals(4, centres.take(4, offers));
+      assertEquals(first, Arrays.deepToString(offers));
+    }
+  }
+
   private IndexKeys index() {
     Memory memory = new NativeMemory();
     Rows rows = new Rows(memory, 3);
