@@ -11,6 +11,7 @@ public enum ContentionScenario {
   GALAXIES,
   CROWD,
   WIDE_ROWS,
+  REFRESH,
   SICK;
 
   public void run(ScenarioContext context) throws IOException, InterruptedException {
@@ -20,6 +21,7 @@ public enum ContentionScenario {
       case LOOKUPS -> new TreeLookupScenario(context).run();
       case GALAXIES -> new GalaxyScenario(context).run();
       case CROWD -> new ConcurrentAnalystsScenario(context).run();
+      case REFRESH -> new RefreshScenario(context).run();
       case SICK -> new SickNodeScenario(context).run();
       case WIDE_ROWS -> new WideRowsScenario(context).run();
     }

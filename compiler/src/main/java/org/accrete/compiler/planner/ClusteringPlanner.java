@@ -9,8 +9,6 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlanningContext;
-import org.accrete.compiler.planner.context.StoredNames;
-import org.accrete.compiler.planner.incremental.SavedChange;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Lists;
@@ -26,8 +24,8 @@ import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.plan.Table;
 
 /**
- * Plans the stages that give rows the layout of a stored relation: those of a load's blocks, of
- * segments that lie otherwise, or of an answer that is saved. Each is an ordinary index build.
+ * Plans the stages that give rows the layout of a stored relation: those of a load's blocks, or of
+ * segments that lie otherwise. Each is an ordinary index build.
  */
 public final class ClusteringPlanner {
   /** In the place of a column, leaves the choice to {@link Layouts}. */
@@ -53,8 +51,7 @@ public final class ClusteringPlanner {
     for (Map.Entry<String, Integer> each : keys.entrySet()) {
       String relation = each.getKey();
       List<Table> rows = Objects.requireNonNull(context.stored().get(relation));
-      List<Table> removed =
-          context.stored().getOrDefault(StoredNames.removed(relation, 0), List.of());
+      List<Table> removed = context.tombstonesOf(rows.getFirst());
       if (!removed.isEmpty()) {
         Worklist worklist = new Worklist(context);
         String live = defineDifference(relation, rows, removed, worklist);
@@ -73,37 +70,7 @@ public final class ClusteringPlanner {
               each.getValue(),
               context));
     }
-    return build(indexes, Map.of(), excluded, context);
-  }
-
-  /**
-   * Follows the last stage of a query that saves its answers. A small answer is left as it is,
-   * since queries copy it to every partition anyway.
-   */
-  public static NextAction beforeSaving(NextAction next, PlanningContext context) {
-    if (!(next instanceof NextAction.Done(Map<String, Table> answers, _))) {
-      return next;
-    }
-    Map<String, Index> indexes = new TreeMap<>();
-    answers.forEach((relation, answer) -> {
-      if (answer.statistics().rows() * context.partitions()
-          > context.thresholds().broadcastRows()) {
-        Index index = indexOf(relation, List.of(answer), List.of(), DEFAULT_KEY, context);
-        if (!index.table().hasLayoutOf(answer)) {
-          indexes.put(relation, index);
-        }
-      }
-    });
-    NextAction built = build(indexes, answers, Map.of(), context);
-    return built instanceof NextAction.Done(Map<String, Table> tables, _)
-        ? new NextAction.Done(
-            tables,
-            context.saving().orElseThrow().outputs().stream()
-                .map(name ->
-                    SavedChange.whole(
-                        name, true, Optional.empty(), Objects.requireNonNull(tables.get(name))))
-                .toList())
-        : built;
+    return build(indexes, excluded, context);
   }
 
   private static String defineDifference(
@@ -119,10 +86,10 @@ public final class ClusteringPlanner {
 
   private static NextAction build(
       Map<String, Index> indexes,
-      Map<String, Table> others,
+      
       Map<String, ColumnRanges> excluded,
       PlanningContext context) {
-    Map<String, Table> answers = new TreeMap<>(others);
+    Map<String, Table> answers = new TreeMap<>();
     StageBuilder stage = new StageBuilder();
     double memoryBytes = (double) context.thresholds().partitionBytes() * context.partitions();
     int columns = 0;

@@ -15,7 +15,9 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.incremental.ViewMaintenance;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Expressions;
@@ -94,6 +96,7 @@ public final class FusedPlanner {
   private final PlanningContext context;
   private final long wholeRows;
   private final LogicalPlan logical;
+  private final ProgramStatistics statistics;
   private final Worklist worklist;
 
   /** The relations that need no deriving: inputs, cached views, and columns of large ones. */
@@ -114,6 +117,7 @@ public final class FusedPlanner {
             SortPlanner.withoutFinalLimits(template.program()),
             context,
             List.of("match-components"));
+    statistics = logical.statisticsWithTombstones();
     worklist = logical.worklist();
   }
 
@@ -180,6 +184,12 @@ public final class FusedPlanner {
   }
 
   private Result plan() {
+    if (template.givenRows().keySet().stream()
+        .flatMap(name -> Stream.of(name, ProgramLowering.givenName(name)))
+        .anyMatch(name ->
+            logical.statistics().input(name).isPresent() && statistics.input(name).isEmpty())) {
+      return new NeedsStages("it adds facts to a relation that has lost rows");
+    }
     LogicalProgram program = withoutFinished(withChecks());
     List<Clause> clauses =
         program.needed().stream().flatMap(each -> each.clauses().stream()).toList();
@@ -225,16 +235,16 @@ public final class FusedPlanner {
     Set<Integer> unwitnessed = logical.rulesToCheck();
     for (Rule rule : logical.rules()) {
       if (unwitnessed.contains(rule.number())) {
-        LogicalProgram check = ErrorCheck.of(rule, logical.statistics());
+        LogicalProgram check = ErrorCheck.of(rule, statistics);
         definitions.addAll(check.needed());
         checks.addAll(check.answers());
       }
     }
     LogicalProgram program =
         new LogicalProgram(definitions, Lists.concat(logical.answers(), checks));
-    logical.statistics().update(program);
-    program = new CacheStoredChecks(checks, this::isLarge).apply(program, logical.statistics());
-    logical.statistics().update(program);
+    statistics.update(program);
+    program = new CacheStoredChecks(checks, this::isLarge).apply(program, statistics);
+    statistics.update(program);
     return program;
   }
 
@@ -248,7 +258,7 @@ public final class FusedPlanner {
         .forEach(name -> ofGivenRows.addAll(List.of(name, ProgramLowering.givenName(name))));
     for (Definition definition : program.needed()) {
       for (String read : definition.relationsRead()) {
-        logical.statistics().input(read).ifPresent(stats -> finished.put(read, stats));
+        statistics.input(read).ifPresent(stats -> finished.put(read, stats));
       }
       if (!Collections.disjoint(ofGivenRows, definition.relationsRead())) {
         ofGivenRows.add(definition.name());
@@ -279,13 +289,14 @@ public final class FusedPlanner {
     List<String> fallible =
         derived.stream()
             .map(Definition::name)
-            .filter(name -> logical.statistics().mayFail(program.definition(name)))
+            .filter(name -> statistics.mayFail(program.definition(name)))
             .toList();
     return new LogicalProgram(derived, Lists.concat(program.answers(), fallible));
   }
 
   private boolean mayBeStored(Definition definition) {
     return context.sealed().containsKey(definition.name())
+        || ViewMaintenance.isComplete(definition, context)
         || (!logical.answers().contains(definition.name())
             && finished.keySet().containsAll(definition.relationsRead())
             && definition.relationsRead().stream().map(finished::get).anyMatch(this::isLarge)
@@ -321,8 +332,7 @@ public final class FusedPlanner {
     }
     for (Clause clause : stratum.clauses()) {
       List<Goal.Match> growing = clause.matches(stratum.names());
-      Supplier<FusedJoinOrder> order =
-          () -> new FusedJoinOrder(clause, stores, logical.statistics());
+      Supplier<FusedJoinOrder> order = () -> new FusedJoinOrder(clause, stores, statistics);
       if (growing.isEmpty() && !order.get().addOnce(stage)) {
         return false;
       }
@@ -385,8 +395,7 @@ public final class FusedPlanner {
     Map<String, Integer> given = new TreeMap<>();
     for (String relation : template.givenRows().keySet()) {
       Stream.of(ProgramLowering.givenName(relation), relation)
-          .filter(
-              name -> finished.containsKey(name) && logical.statistics().input(name).isPresent())
+          .filter(name -> finished.containsKey(name) && statistics.input(name).isPresent())
           .forEach(name -> given.put(relation, stores.storeOf(name)));
     }
     Map<String, Integer> answers = new LinkedHashMap<>();

@@ -4,11 +4,14 @@ import static java.util.stream.Collectors.toSet;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.accrete.compiler.planner.analysis.ExpensiveShapes;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.incremental.Tombstones;
+import org.accrete.compiler.planner.incremental.ViewMaintenance;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Lists;
@@ -18,6 +21,7 @@ import org.accrete.compiler.planner.lowering.ErrorCheck;
 import org.accrete.compiler.planner.lowering.ProgramLowering;
 import org.accrete.compiler.planner.order.SortPlanner;
 import org.accrete.compiler.planner.passes.Optimizer;
+import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
@@ -34,6 +38,8 @@ final class LogicalPlan {
   private final Optimizer.Result optimized;
   private final PlanningContext context;
   private final List<Relation> sorted;
+  private final LogicalProgram named;
+  private final Tombstones tombstones;
 
   LogicalPlan(Program program, PlanningContext context) {
     this(program, context, List.of());
@@ -56,6 +62,8 @@ final class LogicalPlan {
             lowered.program(),
             statistics(),
             Optimizer.passesWithout(Lists.concat(program.disabledPasses(), leftOut)));
+    named = StructuralIdentity.assign(optimized.program());
+    tombstones = new Tombstones(lowered.inputs().values(), context);
   }
 
   List<String> answers() {
@@ -116,16 +124,34 @@ final class LogicalPlan {
   }
 
   /** The optimised program, under the names that its tables have. */
+  LogicalProgram optimized() {
+    return named;
+  }
+
+  /** The same, as it must be evaluated: its inputs are {@link #inputs}. */
   LogicalProgram program() {
-    return StructuralIdentity.assign(optimized.program());
+    return tombstones.applyTo(named);
+  }
+
+  Map<String, RelationStats> inputs() {
+    return tombstones.inputs();
+  }
+
+  /** Those of {@link #program}. */
+  ProgramStatistics statisticsWithTombstones() {
+    return tombstones.definitions().isEmpty()
+        ? statistics()
+        : new ProgramStatistics(inputs(), context).update(program());
   }
 
   /** A worklist that knows how to derive every relation, and has been asked for none. */
   Worklist worklist() {
     Worklist worklist = new Worklist(context);
-    lowered.inputs().values().forEach(worklist::give);
+    inputs().values().forEach(worklist::give);
     LogicalProgram program = program();
     StratumRegistrar.enter(program, worklist);
+    ViewMaintenance.enter(
+        named, statistics(), worklist, stratum -> StratumRegistrar.enter(stratum, worklist));
     for (Relation relation : sorted) {
       SortPlanner.enter(relation, worklist);
       // Some columns of a finished relation can be sorted straight from there.

@@ -26,7 +26,8 @@ public sealed interface NextAction {
    *
    * @param answers by output or counted relation, a table of this query's own that holds each row
    *     exactly once, with columns in the order declared
-   * @param changes what to store, if the query saves its outputs. A refresh has only these.
+   * @param changes what to store, if the query saves its outputs: those first, in their order. A
+   *     refresh has only these.
    */
   record Done(Map<String, Table> answers, List<SavedChange> changes) implements NextAction {
     public Done(Map<String, Table> answers) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
@@ -58,7 +59,13 @@ public final class Planner {
     }
     LogicalPlan plan = new LogicalPlan(program, context);
     Worklist worklist = plan.worklist();
-    Optional<NextAction> checking = checkForErrors(program, plan, worklist);
+    Optional<SavePlanner> save = savePlanner(program, plan, worklist);
+    BooleanSupplier goal = goal(plan, worklist, save);
+    // A check reads whole relations, which are far cheaper to have once their deltas are finished.
+    if (save.filter(SavePlanner::continues).isPresent() && !goal.getAsBoolean()) {
+      return run(program, plan, worklist, goal);
+    }
+    Optional<NextAction> checking = checkForErrors(program, plan, worklist, goal);
     if (checking.isPresent()) {
       return checking.get();
     }
@@ -66,14 +73,40 @@ public final class Planner {
     if (violation.isPresent()) {
       return new NextAction.Fail(violation.get());
     }
-    if (!worklist.needAll(plan.results())) {
-      return run(program, plan, worklist);
+    if (!goal.getAsBoolean()) {
+      return run(program, plan, worklist, goal);
+    } else if (save.isEmpty()) {
+      return new NextAction.Done(answers(program, context));
     }
+    Optional<NextAction.Done> done = save.get().finish(() -> answers(program, context));
+    return done.isPresent() ? done.get() : run(program, plan, worklist, goal);
+  }
+
+  private static Optional<SavePlanner> savePlanner(
+      Program program, LogicalPlan plan, Worklist worklist) {
+    PlanningContext context = worklist.context();
+    return context
+        .saving()
+        .map(_ ->
+            new SavePlanner(
+                program,
+                plan,
+                worklist,
+                !context.errors().isEmpty() || violation(program, context).isPresent()));
+  }
+
+  /** Needs all that the query must derive, and says whether it is finished. */
+  private static BooleanSupplier goal(
+      LogicalPlan plan, Worklist worklist, Optional<SavePlanner> save) {
+    return save.isPresent() ? save.get()::needRelations : () -> worklist.needAll(plan.results());
+  }
+
+  private static Map<String, Table> answers(Program program, PlanningContext context) {
     Map<String, Table> tables = new LinkedHashMap<>();
     program.relations().stream()
         .filter(each -> each.isRequired() && each.assertion().isEmpty())
         .forEach(each -> tables.put(each.name(), context.table(SortPlanner.answerOf(each))));
-    return new NextAction.Done(tables);
+    return tables;
   }
 
   /**
@@ -84,7 +117,7 @@ public final class Planner {
       Program program, PlanningContext context, Map<String, Long> observedRows) {
     LogicalPlan plan = new LogicalPlan(program, context);
     Worklist worklist = plan.worklist();
-    worklist.needAll(plan.results());
+    goal(plan, worklist, savePlanner(program, plan, worklist)).getAsBoolean();
     return worklist.regret(observedRows).isGreat(context.thresholds());
   }
 
@@ -108,7 +141,7 @@ public final class Planner {
    * a rule that reads the rows of a failed one is not to blame.
    */
   private static Optional<NextAction> checkForErrors(
-      Program program, LogicalPlan plan, Worklist worklist) {
+      Program program, LogicalPlan plan, Worklist worklist, BooleanSupplier goal) {
     Set<Integer> reported =
         worklist.context().errors().stream().map(EvaluationError::rule).collect(toSet());
     Set<Integer> unwitnessed = plan.rulesToCheck();
@@ -125,14 +158,15 @@ public final class Planner {
         cleared &= result.isPresent() && verdict.isEmpty();
       }
     }
-    return cleared ? Optional.empty() : Optional.of(run(program, plan, worklist));
+    return cleared ? Optional.empty() : Optional.of(run(program, plan, worklist, goal));
   }
 
   /** Runs what has been needed so far, and drops only what the answers do not need either. */
-  private static NextAction run(Program program, LogicalPlan plan, Worklist worklist) {
+  private static NextAction run(
+      Program program, LogicalPlan plan, Worklist worklist, BooleanSupplier goal) {
     StageBuilder builder = worklist.stage();
     StagePlan stage = builder.plan();
-    worklist.needAll(plan.results());
+    goal.getAsBoolean();
     Set<Integer> rules = stage.pipelines().stream().map(Pipeline::rule).collect(toSet());
     String warnings =
         plan.expensiveShapes().stream()

@@ -60,6 +60,13 @@ final class QueryExplainer {
         .append(" Each stage is planned again when the sizes before it are known.\n");
     LogicalPlan plan = new LogicalPlan(program, imagined(real));
     OptimizerPrinter optimizer = new OptimizerPrinter(program, plan);
+    if (real.saving().isPresent()) {
+      SavePlanner save = new SavePlanner(program, plan, plan.worklist(), false);
+      if (save.continues()) {
+        return save.explain() + optimizer.warnings();
+      }
+      text.insert(0, save.explain());
+    }
     text.append(optimizer.warnings()).append(optimizer.passes());
     for (int number = 1; number <= MOST_STAGES + program.rules().size() * 4; number++) {
       Worklist worklist = plan.worklist();

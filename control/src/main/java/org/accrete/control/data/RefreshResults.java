@@ -186,6 +186,7 @@ public final class RefreshResults {
           new Recipe(version, former.request(), inputs, former.outputs(), List.of()));
     }
     if (!work.results().isEmpty()) {
+      CachedPieces.renumber(real, workingState);
       workingState.logAfterCommit(refresh.caller().analyst() + " refreshed data set " + name);
     }
     return datasets

@@ -78,8 +78,7 @@ public final class SavedRelations {
   }
 
   /** Saves a query's answers in one step and returns its notes, or refuses and changes nothing. */
-  public List<String> commit(
-      SubmissionEntry submission, Map<String, Long> answers, List<SavedChange> derived) {
+  public List<String> commit(SubmissionEntry submission, List<SavedChange> derived) {
     String name = submission.request().saveAs().orElseThrow();
     SaveTarget then = submission.target();
     SaveTarget now = target(name, submission.outputs(), then.inputs());
@@ -94,7 +93,11 @@ public final class SavedRelations {
       }
     }
     checkPermitted(submission.caller(), name);
-    List<Long> tables = relations.stream().map(answers::get).toList();
+    List<Long> tables =
+        derived.stream()
+            .filter(SavedChange::isOutput)
+            .map(each -> each.added().orElseThrow().id())
+            .toList();
     RecipeInputs inputs =
         RecipeInputs.of(state, datasets.staleness(), then.inputs(), name, now.replaced().keySet());
     long version = datasets.replace(submission.caller(), name, submission.outputs(), tables);

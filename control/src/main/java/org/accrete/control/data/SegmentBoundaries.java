@@ -6,13 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.RefreshEntry;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SubmissionEntry;
-import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.Table;
 import org.jspecify.annotations.Nullable;
 
@@ -59,15 +57,7 @@ final class SegmentBoundaries {
         .filter(query -> query.request().saveAs().isPresent())
         .forEach(query -> read.add(spansOf(query.storedTables())));
     read.forEach(spans -> spans.forEach(span -> add.accept(span.relation(), span.lastVersion())));
-    for (CachedIndex cached : state.all(CachedIndex.class)) {
-      if (state.table(cached.table()).derivation().orElse(null)
-          instanceof Derivation.ByIndexing index) {
-        index
-            .state()
-            .ifPresent(
-                then -> cached.sources().forEach(source -> add.accept(source, then.version())));
-      }
-    }
+    CachedPieces.latest(state).forEach(then -> then.versions().forEach(add));
     return found;
   }
 

@@ -24,8 +24,7 @@ public final class StoredInputs {
         (some, more) -> Stream.concat(some.stream(), more.stream()).distinct().toList());
     if (!relation.removed().isEmpty()) {
       inputs.put(
-          StoredNames.removed(name, state.sourceOf(relation.tables().getFirst())),
-          relation.removed());
+          StoredNames.removed(state.sourceOf(relation.tables().getFirst())), relation.removed());
     }
   }
 
@@ -37,17 +36,10 @@ public final class StoredInputs {
         change
             .identity()
             .ifPresent(identity -> relations.put(identity, change.schema().relation())));
-    return relations.isEmpty() ? Baseline.NONE : new Baseline(spans(inputs, state), relations);
-  }
-
-  /** For each name, one span for each stored relation that has rows. */
-  static Map<String, List<Table.Span>> spans(Map<String, List<Long>> inputs, Catalogue state) {
-    Map<String, List<Table.Span>> spans = new TreeMap<>();
-    inputs.forEach((name, tables) -> {
-      if (!StoredNames.isFormer(name)) {
-        spans.put(name, Table.spansOf(tables.stream().map(state::table).toList()));
-      }
-    });
-    return spans;
+    Map<String, List<Table>> stored = new TreeMap<>();
+    inputs.forEach((name, ids) -> stored.put(name, ids.stream().map(state::table).toList()));
+    return relations.isEmpty()
+        ? Baseline.NONE
+        : new Baseline(StoredNames.spansOfInputs(stored), relations);
   }
 }

@@ -75,8 +75,7 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
     if (!request.clusterKeys().isEmpty()) {
       return ClusteringPlanner.next(request.clusterKeys(), request.excluded(), context);
     }
-    NextAction next = Planner.next(program, context);
-    return request.saveAs().isPresent() ? ClusteringPlanner.beforeSaving(next, context) : next;
+    return Planner.next(program, context);
   }
 
   /** About what this takes on the leader's heap. */

@@ -82,7 +82,7 @@ final class QueryFinisher {
     List<String> notes = new ArrayList<>(notes(run, rows));
     if (submission.request().saveAs().isPresent()) {
       try {
-        notes.addAll(saves.commit(submission, tables, done.changes()));
+        notes.addAll(saves.commit(submission, done.changes()));
       } catch (Refusal refusal) {
         // A client that waits for `complete` must not take the outputs for saved.
         String reason =
@@ -140,9 +140,7 @@ final class QueryFinisher {
         .removeIf(input ->
             Table.spansOf(input.getValue()).stream()
                 .anyMatch(span ->
-                    run.submission
-                        .stored()
-                        .containsKey(StoredNames.removed(input.getKey(), span.relation()))));
+                    run.submission.stored().containsKey(StoredNames.removed(span.relation()))));
     List<Table> indexes =
         state.all(CachedIndex.class).stream().map(index -> state.table(index.table())).toList();
     List<String> merged =

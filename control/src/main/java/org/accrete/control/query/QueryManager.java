@@ -188,7 +188,9 @@ public final class QueryManager implements ClusteringQueries {
     for (Job job : jobs) {
       stored.put(job.relation(), job.tables());
       stored.put(ClusteringPlanner.restOf(job.relation()), job.rest());
-      stored.put(StoredNames.removed(job.relation(), 0), job.removed());
+      if (!job.removed().isEmpty()) {
+        stored.put(StoredNames.removed(state.sourceOf(job.tables().getFirst())), job.removed());
+      }
       keys.put(job.relation(), job.key().orElse(ClusteringPlanner.DEFAULT_KEY));
       job.excluded().ifPresent(ranges -> excluded.put(job.relation(), ranges));
     }

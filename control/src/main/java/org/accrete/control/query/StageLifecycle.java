@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.control.data.CachedPieces;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
@@ -201,7 +202,8 @@ final class StageLifecycle {
   private long cache(String name, long table, Seal.Cached role) {
     Optional<CachedIndex> first = state.find(CachedIndex.class, name);
     if (first.isEmpty()) {
-      workingState.put(new CachedIndex(name, table, role.sources(), role.survivesAppends()));
+      workingState.put(new CachedIndex(name, table, role.sources(), role.state().isPresent()));
+      CachedPieces.dropSuperseded(state.table(table), workingState);
     }
     return first.map(CachedIndex::table).orElse(table);
   }

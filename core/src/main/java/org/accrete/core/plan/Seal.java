@@ -68,7 +68,15 @@ public record Seal(
 
   /** Seals the relation of this name. */
   public Seal(String name, List<Integer> key, Role role, Optional<Reduction> reduction) {
-    this(name, key, role, reduction, new Derivation.ByRules(name, role instanceof Cached));
+    this(
+        name,
+        key,
+        role,
+        reduction,
+        new Derivation.ByRules(
+            name,
+            role instanceof Cached,
+            role instanceof Cached cached ? cached.state() : Optional.empty()));
   }
 
   public Seal with(Window newWindow) {
@@ -101,11 +109,11 @@ public record Seal(
   /**
    * Derived from data set tables alone: kept for all queries until one of those is dropped.
    *
-   * @param survivesAppends it is still of use once rows have been appended to its relations
+   * @param state present if it is still of use once rows have been appended to its relations
    */
-  public record Cached(List<Long> sources, boolean survivesAppends) implements Role {
+  public record Cached(List<Long> sources, Optional<Derivation.State> state) implements Role {
     public Cached(List<Long> sources) {
-      this(sources, false);
+      this(sources, Optional.empty());
     }
   }
 }

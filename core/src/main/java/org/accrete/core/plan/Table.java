@@ -143,6 +143,11 @@ public record Table(
     return derivation.filter(Derivation::cached).isPresent();
   }
 
+  /** Present if it is a piece of a cached view or index that follows appends. */
+  public Optional<Derivation.State> state() {
+    return derivation.flatMap(Derivation::state);
+  }
+
   public Table madeBy(Derivation how) {
     return new Table(id, types, route, key, statistics, Optional.of(how), span, united, inRuns);
   }

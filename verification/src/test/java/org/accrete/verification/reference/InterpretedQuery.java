@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.context.Saving;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.core.columns.RowBlock;
@@ -40,7 +42,7 @@ final class InterpretedQuery {
   private final PlannerThresholds thresholds;
   private final Random random;
   private final Map<Long, InterpretedTable> tables = new HashMap<>();
-  private final Map<String, List<Table>> stored = new HashMap<>();
+  final Map<String, List<Table>> stored = new HashMap<>();
   private final Map<String, List<RowBlock>> supplied = new HashMap<>();
   private final Map<String, Table> sealed = new TreeMap<>();
   private final Set<EvaluationError> errors = new HashSet<>();
@@ -58,6 +60,8 @@ final class InterpretedQuery {
   final List<StagePlan> stages = new ArrayList<>();
 
   long joined;
+
+  Optional<Saving> saving = Optional.empty();
 
   InterpretedQuery(int partitions, PlannerThresholds thresholds, Random random) {
     this.partitions = partitions;
@@ -77,7 +81,8 @@ final class InterpretedQuery {
     Table table =
         register(InterpretedTable.of(tables.size(), types, new Route.Anywhere(), List.of(), parts));
     List<Table> segments = stored.computeIfAbsent(relation, _ -> new ArrayList<>());
-    long first = segments.isEmpty() ? table.id() : segments.getFirst().id();
+    long first =
+        segments.isEmpty() ? table.id() : segments.getFirst().span().orElseThrow().relation();
     segments.add(table.spanning(new Table.Span(first, table.id(), table.id())));
   }
 
@@ -100,6 +105,27 @@ final class InterpretedQuery {
         .sealed
         .values()
         .forEach(table -> segments.add(table.spanning(blocks.span().orElseThrow())));
+  }
+
+  /** The segments with some neighbours made one, as a merge does. */
+  List<Table> compacted(List<Table> segments, int from, int to) {
+    Table union = Table.union(segments.subList(from, to));
+    InterpretedTable rows = InterpretedTable.union(union, tables);
+    var parts = IntStream.range(0, partitions).mapToObj(each -> rows.scan(each, false)).toList();
+    Table merged =
+        register(
+            InterpretedTable.of(tables.size(), union.types(), union.route(), union.key(), parts));
+    List<Table> fewer = new ArrayList<>(segments);
+    fewer.subList(from, to).clear();
+    fewer.add(
+        from,
+        merged.spanning(
+            segments
+                .get(from)
+                .span()
+                .orElseThrow()
+                .through(segments.get(to - 1).span().orElseThrow())));
+    return fewer;
   }
 
   void supply(String relation, List<Type> types, List<List<Value>> rows) {
@@ -132,7 +158,8 @@ final class InterpretedQuery {
         hubs,
         observedRows,
         mostDerivedRows,
-        thresholds);
+        thresholds,
+        saving);
   }
 
   /** Or a component's relation, such as {@code reach.joined0}, could be taken for the planner's. */
@@ -209,12 +236,12 @@ final class InterpretedQuery {
   }
 
   List<String> cached() {
-    return sealed.keySet().stream().filter(name -> name.startsWith("kept:")).toList();
+    return sealed.keySet().stream().filter(name -> context().table(name).isCached()).toList();
   }
 
   /** Ends the query, leaving the data set and what was kept for later queries. */
   void forget() {
-    sealed.keySet().removeIf(name -> !name.startsWith("kept:"));
+    sealed.values().removeIf(table -> !table.isCached());
     errors.clear();
     hubs.clear();
     observedRows.clear();

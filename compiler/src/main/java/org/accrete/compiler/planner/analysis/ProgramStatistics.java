@@ -70,6 +70,10 @@ public final class ProgramStatistics {
     return Optional.ofNullable(inputs.get(relation));
   }
 
+  public PlanningContext context() {
+    return context;
+  }
+
   /** Whether the relation is a large one of the data set's. */
   public boolean isLargeInput(String relation) {
     return input(relation)

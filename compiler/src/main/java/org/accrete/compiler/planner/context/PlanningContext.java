@@ -105,6 +105,14 @@ public record PlanningContext(
         save);
   }
 
+  /** Those of the stored relation that has this segment. */
+  public List<Table> tombstonesOf(Table segment) {
+    return segment
+        .span()
+        .map(span -> stored.get(StoredNames.removed(span.relation())))
+        .orElse(List.of());
+  }
+
   public Table table(String name) {
     return Objects.requireNonNull(sealed.get(name), name);
   }

@@ -1,9 +1,14 @@
 package org.accrete.compiler.planner.context;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.accrete.core.plan.Table;
+
 /** The names in {@link PlanningContext#stored} that are not those of a program's inputs. */
 public final class StoredNames {
   private static final String FORMER = "former ";
-  private static final String REMOVED = " removed from ";
+  private static final String TOMBSTONES = "tombstones of ";
 
   private StoredNames() {}
 
@@ -12,16 +17,23 @@ public final class StoredNames {
     return FORMER + identity;
   }
 
-  public static boolean isFormer(String name) {
-    return name.startsWith(FORMER) && !name.startsWith(FORMER.strip() + REMOVED);
+  /** The tombstones of a stored relation, which is named as by its segments' spans. */
+  public static String removed(long relation) {
+    return TOMBSTONES + relation;
   }
 
-  /**
-   * The tombstones of one of the stored relations that are read under a name.
-   *
-   * @param relation as its segments' spans name it
-   */
-  public static String removed(String name, long relation) {
-    return name + REMOVED + relation;
+  /** What a query reads: a span for each input's stored relations, and for their tombstones. */
+  public static Map<String, List<Table.Span>> spansOfInputs(Map<String, List<Table>> stored) {
+    Map<String, List<Table.Span>> spans = new TreeMap<>();
+    stored.forEach((name, tables) -> {
+      if (!name.startsWith(FORMER) && !name.startsWith(TOMBSTONES)) {
+        spans.put(name, Table.spansOf(tables));
+        Table.spansOf(tables).stream()
+            .map(span -> removed(span.relation()))
+            .filter(stored::containsKey)
+            .forEach(each -> spans.put(each, Table.spansOf(stored.getOrDefault(each, List.of()))));
+      }
+    });
+    return spans;
   }
 }

@@ -59,6 +59,15 @@ public final class LogicalProgram {
       return definitions.stream().allMatch(each -> each.method() instanceof Definition.Fixpoint);
     }
 
+    /** Its relations, but for those that have a table only for each round of a recursion. */
+    public List<String> results() {
+      boolean inRounds =
+          definitions.stream().anyMatch(each -> each.method() instanceof Definition.PreviousRound);
+      return names().stream()
+          .filter(name -> !inRounds || !RelationNames.isGenerated(name))
+          .toList();
+    }
+
     /** The key columns that a recursion of one relation always passes on unchanged. */
     public List<Integer> invariantColumns() {
       if (definitions.size() > 1) {

@@ -28,9 +28,7 @@ public final class StructuralIdentity {
       if (!generated.isEmpty()) {
         generated.forEach(name -> identities.put(name, "#" + generated.indexOf(name)));
         String structure =
-            stratum.definitions().stream()
-                .map(each -> describe(each.renamed(renaming)))
-                .collect(joining("\n"));
+            describe(stratum.definitions().stream().map(each -> each.renamed(renaming)).toList());
         generated.forEach(name ->
             identities.put(
                 name, name(RelationNames.label(name), identities.get(name) + structure)));
@@ -47,6 +45,11 @@ public final class StructuralIdentity {
 
   public static String digest(String structure) {
     return UUID.nameUUIDFromBytes(structure.getBytes(UTF_8)).toString();
+  }
+
+  /** A text that is the same only for definitions that mean the same. */
+  public static String describe(List<Definition> definitions) {
+    return definitions.stream().map(StructuralIdentity::describe).collect(joining("\n"));
   }
 
   private static String name(String label, String structure) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.incremental.ViewMaintenance;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
@@ -23,8 +24,8 @@ import org.accrete.core.plan.Store.Merge;
 /**
  * Caches, for all later queries, a join of a data set's relations that a recursion looks into: the
  * merger tree that lineage walks, for example. Such a view is named after its definition and the
- * tables that it reads, so any program that needs the same rows finds it, and an append to the data
- * set makes it unreachable. {@code accrete views} lists and drops them.
+ * tables that it reads, so any program that needs the same rows finds it. After an append {@link
+ * ViewMaintenance} extends it. {@code accrete views} lists and drops them.
  */
 final class MaterializeViews implements Pass {
   @Override
@@ -52,10 +53,11 @@ final class MaterializeViews implements Pass {
         Merge.SET, List.of(Clause.copying(relation.name(), view.name(), relation.sealedTypes())));
   }
 
-  /** Whether a join of large inputs has been cached. */
+  /** Whether a join of large inputs has been cached, though perhaps before some appends. */
   static boolean exists(Definition relation, LogicalProgram program, ProgramStatistics statistics) {
     return viewOf(relation, program, statistics)
-        .filter(view -> statistics.isCached(view.name()))
+        .filter(view ->
+            statistics.isCached(view.name()) || ViewMaintenance.isCheap(view, program, statistics))
         .isPresent();
   }
 
@@ -107,7 +109,7 @@ final class MaterializeViews implements Pass {
   private static Definition cached(Definition view, ViewIdentity identity, String label) {
     String digest = StructuralIdentity.digest(identity.digest() + view.form());
     String name = RelationStats.CACHED_PREFIX + digest + "." + label;
-    Seal.Role role = new Seal.Cached(identity.sources());
+    Seal.Role role = new Seal.Cached(identity.sources(), identity.state());
     return view.renamedTo(name, view.clauses())
         .as(
             view.form() instanceof Definition.Keyed keyed

@@ -151,7 +151,7 @@ public final class StageBuilder {
 
   /** An index of only those rows that pass their source's filters. */
   public void build(Index index, Function<Source, List<Step>> filters) {
-    int store = add(storeOf(index), index.rows());
+    int store = add(storeOf(index), index.ownRows());
     List<Integer> row = Lists.upTo(index.columns().size());
     Step last =
         PartialAggregation.removesRepeatsOf(index)
@@ -167,7 +167,7 @@ public final class StageBuilder {
   /** A stage with no other work has room for any index. */
   public boolean hasRoomFor(Index index, double memoryBytes) {
     return stores.isEmpty()
-        || state.plus(storeOf(index), index.rows()).memoryBytes() <= memoryBytes;
+        || state.plus(storeOf(index), index.ownRows()).memoryBytes() <= memoryBytes;
   }
 
   private static Store storeOf(Index index) {
@@ -175,7 +175,7 @@ public final class StageBuilder {
     Table table = index.table();
     Seal.Role role =
         stats.isShared()
-            ? new Seal.Cached(stats.sources(), index.base().isEmpty())
+            ? new Seal.Cached(stats.sources(), index.derivation().state())
             : new Seal.Temporary();
     return new Store(
         "index of " + displayName(stats.name()),

@@ -16,12 +16,15 @@ import org.accrete.core.table.Statistics;
  * A table that holds some columns of a relation, routed and keyed so that it can be probed.
  *
  * @param columns for each of the table's columns, the relation's, or -1 if it has no such column
- * @param base if present, only the rows that were appended since this was built need indexing. Once
- *     they have been, {@code table} is the union of both.
+ * @param base if present, only the rows that were appended since this was built need indexing
  */
 public record Index(RelationStats stats, List<Integer> columns, Table table, Optional<Base> base) {
-  /** An index of the relation as it was before some appends, at that version. */
-  public record Base(Table table, long version) {}
+  /**
+   * An index of the relation as it was before some appends.
+   *
+   * @param kept those of its pieces that the new one does not take in
+   */
+  public record Base(Pieces pieces, List<Table> kept) {}
 
   private static final long UNBUILT = -1;
 
@@ -33,20 +36,12 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
    * An index of an earlier version of the relation, and another like it for what has been added.
    */
   static Index extending(Base base, RelationStats stats, List<Integer> columns) {
-    Table earlier = base.table();
-    Statistics size =
-        Statistics.counted(
-            stats.since(base.version()).stream().mapToLong(RelationSource::rows).sum());
-    return new Index(
-        stats,
-        columns,
-        new Table(UNBUILT, earlier.types(), earlier.route(), earlier.key(), size),
-        Optional.of(base));
-  }
-
-  Index builtAs(Table built) {
-    Table whole = base.map(earlier -> Table.union(List.of(earlier.table(), built))).orElse(built);
-    return new Index(stats, columns, whole, base);
+    Table like = base.kept().getFirst();
+    Table unbuilt = new Table(UNBUILT, like.types(), like.route(), like.key(), Statistics.EMPTY);
+    long rows =
+        new Index(stats, columns, unbuilt, Optional.of(base))
+            .ownRowSources().stream().mapToLong(RelationSource::rows).sum();
+    return new Index(stats, columns, unbuilt.with(Statistics.counted(rows)), Optional.of(base));
   }
 
   /** One that has yet to be built. The key and the route name the relation's columns. */
@@ -68,7 +63,12 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
         base.isEmpty() ? stats.identity() : name(),
         stats.isShared(),
         columns,
-        stats.state().filter(_ -> base.isEmpty()));
+        stats
+            .state()
+            .filter(_ ->
+                base.isPresent()
+                    || (stats.isWorthFollowing() && !(table.route() instanceof Route.Everywhere)))
+            .map(now -> base.map(earlier -> now.following(earlier.kept().getLast())).orElse(now)));
   }
 
   public String name() {
@@ -81,12 +81,21 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
         };
     return stats.identity()
         + ("/" + Lists.commas(columns) + " by " + Lists.commas(key()) + " " + placement)
-        + base.map(earlier -> " after " + earlier.table().id()).orElse("");
+        + base.map(earlier -> " after " + earlier.kept().getLast().id()).orElse("");
   }
 
   /** The rows that go into its own table. */
   public List<RelationSource> ownRowSources() {
-    return base.map(earlier -> stats.since(earlier.version())).orElse(stats.rowSources());
+    if (!(base.orElse(null) instanceof Base(Pieces pieces, List<Table> kept))) {
+      return stats.rowSources();
+    }
+    List<Integer> inTable = Lists.positions(columns, Lists.upTo(stats.types().size()));
+    return Lists.concat(
+        stats.since(pieces.versions()),
+        pieces.tables().stream()
+            .skip(kept.size())
+            .map(piece -> new RelationSource.OfTable(piece, inTable, Optional.empty()))
+            .toList());
   }
 
   public boolean isBuilt() {
@@ -106,6 +115,11 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
     return bindings.stream()
         .map(binding -> new Binding(columns.indexOf(binding.column()), binding.register()))
         .toList();
+  }
+
+  /** Those of the table that is to be built. */
+  public double ownRows() {
+    return base.isPresent() ? (double) table.statistics().rows() : rows();
   }
 
   public double keys() {

@@ -20,9 +20,6 @@ import org.accrete.core.plan.Table;
 public final class IndexCatalogue {
   private static final int PROBES_PER_COPY = 16;
 
-  /** Once more than one row has been appended for so many, an index is built again in one piece. */
-  private static final int BASE_TO_APPENDED = 4;
-
   private final PlanningContext context;
   private final long derivedRows;
   private final Map<String, List<Index>> existing = new HashMap<>();
@@ -179,8 +176,7 @@ public final class IndexCatalogue {
               index.key().equals(extended.key())
                   && index.columns().containsAll(extended.columns()))) {
 
-        Table built = context.sealed().get(extended.name());
-        found.add(built == null ? extended : extended.builtAs(built));
+        found.add(extended);
       }
     }
     String identity = stats.identity();
@@ -192,27 +188,20 @@ public final class IndexCatalogue {
     return found;
   }
 
-  /** Large indexes that lack only a few appended rows, each extended by those; the latest first. */
+  /** Those that have followed the appends, and those that lack only a few appended rows. */
   private List<Index> findOfEarlierStates(RelationStats stats) {
-    Optional<Derivation.State> now = stats.state();
-    if (now.isEmpty()) {
-      return List.of();
-    }
     List<Index> found = new ArrayList<>();
-    long ratio = context.thresholds().requiredRatio(BASE_TO_APPENDED);
-    for (Table table : context.sealed().values()) {
-      if (table.derivation().orElse(null) instanceof Derivation.ByIndexing made
-          && made.state().filter(then -> then.precedes(now.get())).isPresent()
-          && !(table.route() instanceof Route.Everywhere)) {
-        Index.Base base = new Index.Base(table, made.state().orElseThrow().version());
-        Index extended = Index.extending(base, stats, made.columns());
-        long added = extended.table().statistics().rows();
-        if (stats.rows() - added > largeRows() && stats.rows() - added >= ratio * added) {
-          found.add(extended);
-        }
+    Optional<Derivation.State> now = stats.state();
+    for (Pieces pieces : now.map(state -> Pieces.within(state, context)).orElse(List.of())) {
+      var made = (Derivation.ByIndexing) pieces.tables().getFirst().derivation().orElseThrow();
+      long added = stats.since(pieces.versions()).stream().mapToLong(RelationSource::rows).sum();
+      List<Table> kept = pieces.kept(added, context.thresholds());
+      if (added == 0) {
+        found.add(new Index(stats, made.columns(), Table.union(pieces.tables())));
+      } else if (!kept.isEmpty()) {
+        found.add(Index.extending(new Index.Base(pieces, kept), stats, made.columns()));
       }
     }
-    found.sort(Comparator.comparingLong(index -> -index.base().orElseThrow().table().id()));
     return found;
   }
 

@@ -12,6 +12,7 @@ import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.Table;
@@ -48,7 +49,8 @@ public sealed interface RelationSource {
    * What a table is to every query, if it is part of a data set or made of that alone.
    *
    * @param sources the stored relations that it is made of, each named as by a {@link Table.Span}
-   * @param segments the tables that it unites, if it is a stored relation that records its versions
+   * @param segments the tables that it unites, if it is a stored relation or a view that records
+   *     its versions
    */
   record Shared(String identity, List<Long> sources, List<Table> segments) {
     public Shared(String identity, List<Long> sources) {
@@ -84,16 +86,16 @@ public sealed interface RelationSource {
       return whole(Table.union(segments), Optional.of(shared));
     }
 
-    /** Its segments, if it is a stored relation that records its versions. */
-    List<Table> segments() {
+    /** Its segments, if it is a stored relation or a view that records its versions. */
+    public List<Table> segments() {
       return shared.map(Shared::segments).orElse(List.of());
     }
 
-    /** All the rows that were appended after that version, and perhaps some earlier ones. */
-    Optional<OfTable> since(long version) {
+    /** All the rows that came after those versions, and perhaps some earlier ones. */
+    Optional<OfTable> since(Map<Long, Long> versions) {
       List<Table> later =
           segments().stream()
-              .filter(each -> each.span().orElseThrow().lastVersion() > version)
+              .filter(each -> !Derivation.State.areWithin(Pieces.versionsOf(each), versions))
               .toList();
       return later.isEmpty()
           ? Optional.empty()

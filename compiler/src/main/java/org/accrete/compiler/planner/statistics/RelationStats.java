@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Lists;
@@ -219,26 +220,46 @@ public final class RelationStats {
   }
 
   /** Present if all its rows are those of stored relations that record their versions. */
-  Optional<Derivation.State> state() {
+  public Optional<Derivation.State> state() {
     List<RelationSource.OfTable> stored = Lists.ofKind(RelationSource.OfTable.class, rowSources);
     if (!isShared() || stored.stream().anyMatch(source -> source.segments().isEmpty())) {
       return Optional.empty();
     }
     List<String> series = new ArrayList<>();
-    long version = 0;
+    Map<Long, Long> versions = new TreeMap<>();
     for (RelationSource.OfTable source : stored) {
-      Table.Span last = source.segments().getLast().span().orElseThrow();
-      series.add(last.relation() + "(" + Lists.commas(source.columns()) + ")");
-      version = Math.max(version, last.lastVersion());
+      Table last = source.segments().getLast();
+      String whole =
+          last.span()
+              .map(span -> Long.toString(span.relation()))
+              .orElseGet(() -> last.state().orElseThrow().series());
+      series.add(whole + "(" + Lists.commas(source.columns()) + ")");
+      versions.putAll(Pieces.versionsOf(last));
     }
+    // One relation may be read at two versions.
     return Optional.of(
-        new Derivation.State(cachedName(series.stream().sorted().collect(joining("+"))), version));
+            new Derivation.State(
+                cachedName(series.stream().sorted().collect(joining("+"))),
+                versions,
+                Optional.empty()))
+        .filter(_ ->
+            stored.stream()
+                .allMatch(source ->
+                    versions
+                        .entrySet()
+                        .containsAll(Pieces.versionsOf(source.segments().getLast()).entrySet())));
   }
 
-  /** Of a relation that has a {@link #state}: at least the rows that it lacked at that version. */
-  List<RelationSource> since(long version) {
+  /** If not, an index is built again after an append as quickly as it could be extended. */
+  boolean isWorthFollowing() {
+    return rows()
+        > Math.min(context.thresholds().broadcastRows(), context.thresholds().largeRows());
+  }
+
+  /** Of a relation that has a {@link #state}: at least the rows that it lacked then. */
+  List<RelationSource> since(Map<Long, Long> versions) {
     return Lists.ofKind(RelationSource.OfTable.class, rowSources).stream()
-        .<RelationSource>flatMap(source -> source.since(version).stream())
+        .<RelationSource>flatMap(source -> source.since(versions).stream())
         .toList();
   }
 

@@ -92,6 +92,13 @@ public final class Worklist {
     definers.put(name, definer);
   }
 
+  /** As {@link #defineLater}, in place of a definition that gives the same rows. */
+  public void redefineLater(String name, Runnable definer) {
+    sourcesIfCached(name).ifPresent(sources -> cachedSources.put(name, sources));
+    groups.remove(name);
+    defineLater(name, definer);
+  }
+
   /** As {@link #defineLater}, for a definer that wants the sizes of all that the relation reads. */
   public void defineOnceInputsExist(Definition relation, Runnable definer) {
     defineLater(
@@ -348,7 +355,10 @@ public final class Worklist {
 
   private RelationStats statsOf(String name, Table table) {
     Optional<RelationSource.Shared> shared =
-        sourcesIfCached(name).map(sources -> new RelationSource.Shared(name, sources));
+        sourcesIfCached(name)
+            .map(sources ->
+                new RelationSource.Shared(
+                    name, sources, table.state().map(_ -> table).stream().toList()));
     Table placed = table;
     for (Definition definition : groups.getOrDefault(name, List.of())) {
       // Parts of a reduction have the route of the rows that went in, not of those that came out.

@@ -38,7 +38,10 @@ final class RewriteFlaws {
           new Flaw(
               "INDEX_MISSES_AN_APPEND",
               drill("INDEX_FOLLOWS_APPENDS"),
-              edit("RelationSource", "lastVersion() > version", "lastVersion() > version + 1")));
+              edit(
+                  "Pieces",
+                  "Map.of(span.relation(), span.lastVersion())",
+                  "Map.of(span.relation(), span.lastVersion() / 2)")));
 
   private RewriteFlaws() {}
 }

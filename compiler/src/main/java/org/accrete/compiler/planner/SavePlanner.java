@@ -1,0 +1,198 @@
+package org.accrete.compiler.planner;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.context.Saving;
+import org.accrete.compiler.planner.context.StoredNames;
+import org.accrete.compiler.planner.incremental.Maintenance;
+import org.accrete.compiler.planner.incremental.SavedChange;
+import org.accrete.compiler.planner.incremental.SavedIdentities;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.LogicalProgram;
+import org.accrete.compiler.planner.order.SortPlanner;
+import org.accrete.compiler.planner.statistics.RelationSource;
+import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.core.plan.Table;
+
+/**
+ * Plans a query whose outputs are saved. A fresh run also keeps the intermediate relations that a
+ * refresh will need. A refresh continues from those if it can, and stores only what has changed.
+ */
+final class SavePlanner {
+  /** A set that could be virtual is kept if it is so many times smaller than what it is made of. */
+  private static final int WORTHWHILE_REDUCTION = 4;
+
+  /** Intermediates may have so many rows for each of the inputs and outputs, or none is kept. */
+  private static final int MOST_GROWTH = 2;
+
+  private final Program written;
+  private final LogicalPlan plan;
+  private final LogicalProgram program;
+  private final Worklist worklist;
+  private final PlanningContext context;
+  private final Saving saving;
+  private final Map<String, String> identities;
+  private final Map<String, List<Table>> former = new TreeMap<>();
+  private final Maintenance maintenance;
+  private final Optional<String> obstacle;
+  private final SavedTables tables;
+  private Optional<Boolean> isMaintained = Optional.empty();
+
+  /** A query that {@code mayFail} is run afresh, so that it fails just as a fresh run does. */
+  SavePlanner(Program written, LogicalPlan plan, Worklist worklist, boolean mayFail) {
+    this.written = written;
+    this.plan = plan;
+    this.worklist = worklist;
+    program = plan.optimized();
+    plan.statistics().update(program);
+    context = worklist.context();
+    saving = context.saving().orElseThrow();
+    identities = SavedIdentities.of(program, written);
+    identities.forEach((name, identity) ->
+        Optional.ofNullable(context.stored().get(StoredNames.former(identity)))
+            .ifPresent(rows -> former.put(name, rows)));
+    maintenance =
+        new Maintenance(
+            program,
+            plan.statistics(),
+            earlier(),
+            worklist,
+            stratum -> StratumRegistrar.enter(stratum, worklist));
+    obstacle = mayFail ? Optional.of("a rule may have failed") : obstacle();
+    tables = new SavedTables(worklist);
+  }
+
+  boolean continues() {
+    return obstacle.isEmpty();
+  }
+
+  String explain() {
+    return obstacle
+        .map(why -> "Everything is computed afresh, since " + why + ".\n")
+        .orElseGet(() -> "Only what has changed is computed.\n" + maintenance.explain());
+  }
+
+  /** Needs all that must be derived, and says whether it is finished. */
+  boolean needRelations() {
+    if (continues()) {
+      isMaintained = isMaintained.or(() -> Optional.of(maintenance.advance()));
+      return isMaintained.orElseThrow();
+    }
+    return worklist.needAll(Lists.concat(plan.results(), intermediates()));
+  }
+
+  /** Once the relations are finished: the query's end, or else it needs the tables to store. */
+  Optional<NextAction.Done> finish(Supplier<Map<String, Table>> wholeAnswers) {
+    List<Optional<SavedChange>> changes = new ArrayList<>();
+    if (continues()) {
+      former.forEach((name, segments) ->
+          changes.add(tables.changed(target(name, true), segments, maintenance)));
+    } else {
+      boolean isContinuable = isContinuable();
+      Lists.concat(saving.outputs(), isContinuable ? intermediates() : List.of())
+          .forEach(name -> changes.add(tables.whole(target(name, isContinuable))));
+    }
+    if (changes.contains(Optional.<SavedChange>empty())) {
+      return Optional.empty();
+    }
+    List<SavedChange> all = changes.stream().flatMap(Optional::stream).toList();
+    Map<String, Table> answers = new TreeMap<>(continues() ? Map.of() : wholeAnswers.get());
+    all.stream()
+        .filter(each -> each.isOutput() && !SortPlanner.isSorted(written.relation(each.name())))
+        .forEach(each -> answers.replace(each.name(), each.added().orElseThrow()));
+    return Optional.of(new NextAction.Done(answers, all));
+  }
+
+  private SavedTables.Target target(String name, boolean isContinuable) {
+    return new SavedTables.Target(
+        name,
+        saving.outputs().contains(name),
+        Optional.ofNullable(identities.get(name)).filter(_ -> isContinuable));
+  }
+
+  private Maintenance.Earlier earlier() {
+    Map<Long, Long> versions = new HashMap<>();
+    saving
+        .formerInputs()
+        .orElse(Map.of())
+        .values()
+        .forEach(spans -> spans.forEach(span -> versions.put(span.relation(), span.lastVersion())));
+    Map<String, List<RelationSource.OfTable>> rows = new HashMap<>();
+    former.forEach((name, segments) -> rows.put(name, RelationSource.OfTable.stored(segments)));
+    return new Maintenance.Earlier(
+        relation -> versions.getOrDefault(relation, -1L), rows, checks(), "saved");
+  }
+
+  private Optional<String> obstacle() {
+    if (former.isEmpty() || !former.keySet().containsAll(saving.outputs())) {
+      return Optional.of("the last save left nothing to continue from");
+    }
+    for (var input : saving.formerInputs().orElseThrow().entrySet()) {
+      List<Long> present =
+          Table.spansOf(context.stored().getOrDefault(input.getKey(), List.of())).stream()
+              .map(Table.Span::relation)
+              .toList();
+      if (written.neededRelations().contains(input.getKey())
+          && !input.getValue().stream().allMatch(span -> present.contains(span.relation()))) {
+        return Optional.of(input.getKey() + " has been replaced or rewritten");
+      }
+    }
+    return maintenance.obstacle();
+  }
+
+  /** Those that a fresh run keeps. It learns whether a set is worth it only by deriving it. */
+  private List<String> intermediates() {
+    if (StoredNames.spansOfInputs(context.stored()).isEmpty()) {
+      return List.of();
+    }
+    Set<String> unwanted = new HashSet<>(Maintenance.tinyRelations(program, plan.statistics()));
+    unwanted.addAll(Lists.concat(saving.outputs(), checks()));
+    return program.strata().stream()
+        .filter(stratum -> !Maintenance.canBeVirtual(stratum) || isSmallerThanItsInputs(stratum))
+        .flatMap(stratum -> Lists.without(stratum.results(), unwanted).stream())
+        .toList();
+  }
+
+  private boolean isSmallerThanItsInputs(LogicalProgram.Stratum set) {
+    Table table = context.sealed().get(set.names().getFirst());
+    return table != null
+        && (double) table.statistics().rows()
+                * context.thresholds().requiredRatio(WORTHWHILE_REDUCTION)
+            <= plan.statistics().largest(set.inputs());
+  }
+
+  /** An error that was met and cleared might count after an append, without being met again. */
+  private boolean isContinuable() {
+    long stored =
+        Maintenance.inputsOf(program, plan.statistics()).stream()
+                .mapToLong(RelationStats::rows)
+                .sum()
+            + rows(saving.outputs());
+    return context.errors().isEmpty()
+        && rows(intermediates()) <= MOST_GROWTH * stored + PlannerThresholds.DEFAULT.largeRows();
+  }
+
+  private long rows(List<String> relations) {
+    return relations.stream().mapToLong(name -> worklist.known(name).orElseThrow().rows()).sum();
+  }
+
+  private Set<String> checks() {
+    return written.relations().stream()
+        .filter(each -> each.assertion().isPresent())
+        .map(Relation::name)
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,76 @@
+package org.accrete.verification.reference;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.verification.programs.Dialect;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.ExampleSize;
+import org.accrete.verification.programs.SeededRandom;
+import org.junit.jupiter.api.Test;
+
+/**
+ * However the inputs change, a refresh and a query over cached tables give what a fresh run does.
+ */
+class RefreshesAgreeTest {
+  private static final int CHANGES = 6;
+
+  private final AtomicInteger continued = new AtomicInteger();
+
+  @Test
+  void onRandomPrograms() {
+    int first = Integer.getInteger("refreshes.first", 0);
+    int count = Integer.getInteger("refreshes.count", 500);
+    IntStream.range(first, first + count)
+        .parallel()
+        .forEach(seed ->
+            check(
+                Example.draw(
+                    new SeededRandom(seed),
+                    Dialect.WHOLE,
+                    seed % 4 == 0 ? ExampleSize.DEEP : ExampleSize.SMALL),
+                seed));
+    assertTrue(continued.get() > count / 2, () -> "only " + continued + " refreshes continued");
+  }
+
+  void check(Example example, long seed) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    LongSupplier limit = () -> List.of(0, 0, 4, 40, 1 << 20).get(random.nextInt(5));
+    PlannerThresholds thresholds =
+        new PlannerThresholds(
+            limit.getAsLong(),
+            limit.getAsLong(),
+            limit.getAsLong(),
+            limit.getAsLong(),
+            limit.getAsLong(),
+            random.nextInt(5) == 0 ? 4 : 0);
+    InterpretedQuery query = new InterpretedQuery(1 + random.nextInt(4), thresholds, random);
+    ChangingInputs inputs = new ChangingInputs(example, query, random);
+    InterpretedSave save = new InterpretedSave(example.program(), query);
+    int change = 0;
+    try {
+      for (; change <= CHANGES; change++, inputs.change()) {
+        Outcome expected = inputs.expected().orElse(null);
+        if (expected == null) {
+          return;
+        }
+        query.replannings = random.nextInt(4) / 3;
+        save.run(expected, random.nextInt(3));
+        continued.addAndGet(save.hasContinued ? 1 : 0);
+        if (random.nextBoolean()) {
+          PlansAgreeTest.compare(expected, query.run(example.program(), random.nextInt(2)), query);
+          query.forget();
+          FusedTrial.run(
+              example.program(), expected, query, random.nextBoolean() ? 0 : 1 << 20, random);
+        }
+      }
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("seed %d, change %d: %s%n%s".formatted(seed, change, e, example), e);
+    }
+  }
+}
