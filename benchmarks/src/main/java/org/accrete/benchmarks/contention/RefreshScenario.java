@@ -2,6 +2,7 @@ package org.accrete.benchmarks.contention;
 
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.client.api.OutputInfo;

@@ -111,7 +111,8 @@ final class SavePlanner {
     List<SavedChange> all = changes.stream().flatMap(Optional::stream).toList();
     Map<String, Table> answers = new TreeMap<>(continues() ? Map.of() : wholeAnswers.get());
     all.stream()
-        .filter(each -> each.isOutput() && !SortPlanner.isSorted(written.relation(each.name())))
+        .filter(each ->
+            each.isOutput() && !continues() && !SortPlanner.isSorted(written.relation(each.name())))
         .forEach(each -> answers.replace(each.name(), each.added().orElseThrow()));
     return Optional.of(new NextAction.Done(answers, all));
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.accrete.control.state.Catalogue;
@@ -24,7 +25,7 @@ final class SegmentBoundaries {
   private static final int MOST_EACH = 8;
 
   private final Catalogue state;
-  private @Nullable Map<Long, TreeSet<Long>> byRelation;
+  private @Nullable Map<Long, SortedSet<Long>> byRelation;
 
   SegmentBoundaries(Catalogue state) {
     this.state = state;
@@ -43,8 +44,8 @@ final class SegmentBoundaries {
         .toList();
   }
 
-  private Map<Long, TreeSet<Long>> find() {
-    Map<Long, TreeSet<Long>> found = new HashMap<>();
+  private Map<Long, SortedSet<Long>> find() {
+    Map<Long, SortedSet<Long>> found = new HashMap<>();
     BiConsumer<Long, Long> add =
         (relation, version) -> found.computeIfAbsent(relation, _ -> new TreeSet<>()).add(version);
     List<List<Table.Span>> read = new ArrayList<>();

@@ -287,7 +287,8 @@ final class SnapshotManager {
             .map(QueryOutcome::savedAnswers)
             .orElse(Map.of());
     for (RelationSchema schema : submission.outputs()) {
-      if (saved.get(schema.relation()) instanceof QueryOutcome.SavedAnswer answer) {
+      QueryOutcome.SavedAnswer answer = saved.get(schema.relation());
+      if (answer != null) {
         relations.add(answer.locate(schema, state));
         continue;
       } else if (small.get(schema.relation())

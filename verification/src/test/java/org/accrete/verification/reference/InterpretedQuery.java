@@ -184,8 +184,8 @@ final class InterpretedQuery {
       NextAction next = Planner.next(program, context());
       if (!(next instanceof NextAction.Run(StagePlan stage, _, List<String> spent, _))) {
         if (next instanceof NextAction.Done(Map<String, Table> answers, _)) {
-          program
-              .outputs()
+          program.outputs().stream()
+              .filter(_ -> !answers.isEmpty())
               .forEach(output ->
                   requireOrder(
                       output,

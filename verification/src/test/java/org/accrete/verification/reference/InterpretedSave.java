@@ -46,7 +46,9 @@ final class InterpretedSave {
     });
     query.saving =
         Optional.of(new Saving(program.outputs().stream().map(each -> each.name()).toList(), read));
-    Planner.explain(program, query.context());
+    if (losses == 2) {
+      Planner.explain(program, query.context());
+    }
     NextAction end = query.run(program, losses);
     hasContinued = false;
     if (expected instanceof Outcome.Fixpoint(var relations)) {

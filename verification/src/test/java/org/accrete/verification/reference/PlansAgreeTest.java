@@ -230,7 +230,8 @@ class PlansAgreeTest {
       case Outcome.EvaluationFails(Set<Integer> lines) -> {
         String reason = assertInstanceOf(NextAction.Fail.class, actual).reason();
         assertTrue(
-            lines.stream().anyMatch(line -> reason.startsWith(Example.FILE + ":" + line + ":")),
+            lines.stream()
+                .anyMatch(line -> reason.startsWith(":" + line + ":", reason.indexOf(':'))),
             reason + " blames none of " + lines);
       }
     }

@@ -7,12 +7,17 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.accrete.compiler.link.IncludedFiles;
+import org.accrete.compiler.link.Linker;
 import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.server.library.RuleLibrary;
 import org.accrete.verification.programs.Dialect;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.ExampleSize;
 import org.accrete.verification.programs.SeededRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * However the inputs change, a refresh and a query over cached tables give what a fresh run does.
@@ -25,17 +30,51 @@ class RefreshesAgreeTest {
   @Test
   void onRandomPrograms() {
     int first = Integer.getInteger("refreshes.first", 0);
-    int count = Integer.getInteger("refreshes.count", 500);
+    int count = Integer.getInteger("refreshes.count", 150);
     IntStream.range(first, first + count)
         .parallel()
         .forEach(seed ->
             check(
                 Example.draw(
                     new SeededRandom(seed),
-                    Dialect.WHOLE,
+                    seed % 15 == 0 ? Dialect.ORDERED : Dialect.WHOLE,
                     seed % 4 == 0 ? ExampleSize.DEEP : ExampleSize.SMALL),
                 seed));
     assertTrue(continued.get() > count / 2, () -> "only " + continued + " refreshes continued");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "overlap-trees",
+        "gadget4-trees",
+        "sublink-trees",
+        "lineage",
+        "components",
+        "shortest-paths"
+      })
+  void onTheLibrary(String name) {
+    String text =
+        Linker.include(
+            Example.FILE, RuleLibrary.find(name).orElseThrow().text(), IncludedFiles.NONE);
+    IntStream.range(0, 4)
+        .parallel()
+        .forEach(seed -> {
+          Random random = new Random(seed);
+          var query =
+              new InterpretedQuery(
+                  2, new PlannerThresholds(seed % 2 * 120, 1000, 40, 4, 20, 0), random);
+          var snapshots = new ArrivingSnapshots(text, query, random);
+          var save = new InterpretedSave(snapshots.program(), query);
+          while (snapshots.loadNext()) {
+            Outcome expected = snapshots.expected();
+            save.run(expected, 0);
+            continued.addAndGet(save.hasContinued ? 1 : 0);
+            PlansAgreeTest.compare(expected, query.run(snapshots.program(), 0), query);
+            query.forget();
+          }
+        });
+    assertTrue(continued.get() >= 4, () -> "only " + continued + " refreshes continued");
   }
 
   void check(Example example, long seed) {

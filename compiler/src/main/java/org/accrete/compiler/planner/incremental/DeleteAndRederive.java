@@ -38,6 +38,12 @@ final class DeleteAndRederive {
   private static final String SUSPECTS = "suspect rows of";
   private static final String CANDIDATES = "candidates for";
 
+  private static final String MET = "revisited rows of";
+  private static final String FIRST = "first ";
+
+  /** A delta is small with this share of the rows that may be broadcast. */
+  private static final int SMALL_DELTA_RATIO = 8;
+
   /** A recursive clause is repeated for each subset of its recursive atoms. */
   private static final int MOST_RECURSIVE_ATOMS = 3;
 
@@ -89,65 +95,105 @@ final class DeleteAndRederive {
       if (MergedComponents.define(first, first.name(CANDIDATES)) && needAll(CANDIDATES)) {
         compare(first, first.name(CANDIDATES), workspace.nothing(first.types()));
       }
-    } else if (first.isReduced()) {
-      advanceReduced(first);
-    } else if (findSuspects(List.of()) && findCandidates()) {
+    } else if (!stratum.isRecursive()) {
+      advanceWithoutRecursion(first);
+    } else if (findSuspects() && findCandidates()) {
       relations.forEach(each -> compare(each, each.name(CANDIDATES), each.name(SUSPECTS)));
     }
   }
 
-  /** A group that is new has only new derivations, so it needs no look at the older rows. */
-  private void advanceReduced(KeptRelation relation) {
-    String gains = relation.name("new groups of");
-    workspace.define(
-        List.of(
-            like(relation, gains, rules(KeptRelation::before).gains(stratum.clauses())).stored()));
-    if (worklist.need(gains).isEmpty() || !findSuspects(List.of(relation.rowsOf(gains)))) {
+  /** A group that is new has only new derivations, so one stage is usually all that it takes. */
+  private void advanceWithoutRecursion(KeptRelation relation) {
+    DeltaRules rules = rules(KeptRelation::before);
+    List<Clause> gains = rules.gains(stratum.clauses());
+    if (relation.omitsSomeGroups()) {
+      gains = rederiving(relation, relation.defineGroups("changed groups of", gains), rules);
+    }
+    String offers = relation.defineLike("offers to", gains);
+    boolean isSmall =
+        worklist.largest(
+                stratum.inputs().stream().map(name -> workspace.delta(name).gained()).toList())
+            <= worklist.context().thresholds().broadcastRows() / SMALL_DELTA_RATIO;
+    // Joining a small delta twice is quicker than waiting for the offers.
+    List<Clause> touching =
+        (isSmall ? gains : List.of(relation.rowsOf(offers)))
+            .stream().map(relation::formerRowFor).toList();
+    String suspects =
+        relation.define(
+            SUSPECTS,
+            rules.losses(stratum.clauses()).stream()
+                .map(each ->
+                    relation.keepsBest()
+                        ? each.and(
+                            new Goal.Match(Atom.of(relation.before(), each.head().variables())))
+                        : relation.formerRowFor(each))
+                .toList());
+    if (!worklist.needAll(List.of(offers, suspects)) && !isSmall) {
       return;
     }
-    String suspects = relation.name(SUSPECTS);
-    if (workspace.isEmpty(suspects)) {
-      conclude(relation, gains, suspects, suspects);
-    } else if (findCandidates()) {
-      conclude(relation, relation.name(CANDIDATES), suspects, suspects);
+    String touched = relation.define("touched rows of", touching);
+    if (!worklist.needAll(List.of(offers, suspects, touched))) {
+      return;
+    }
+    if (!relation.isReduced() && !relation.keepsBest()) {
+      String rederived =
+          relation.define("rederived rows of", rederiving(relation, suspects, rules));
+      if (worklist.need(rederived).isPresent()) {
+        conclude(
+            relation,
+            List.of(relation.rowsOf(offers, touched)),
+            List.of(relation.rowsOf(suspects, rederived)));
+      }
+      return;
+    }
+    String met = relation.define(MET, List.of(relation.rowsOf(suspects), relation.rowsOf(touched)));
+    String redone = relation.isReduced() ? met : suspects;
+    worklist.need(met);
+    String candidates =
+        workspace.isEmpty(redone)
+            ? offers
+            : relation.defineLike(
+                CANDIDATES, Lists.concat(gains, rederiving(relation, redone, rules)));
+    if (worklist.need(candidates).isPresent()) {
+      conclude(relation, candidates, redone, met);
     }
   }
 
-  private boolean findSuspects(List<Clause> further) {
+  /** Clauses for all that the groups of these rows have now. */
+  private static List<Clause> rederiving(KeptRelation relation, String rows, DeltaRules rules) {
+    return relation.definition().clauses().stream()
+        .map(clause ->
+            clause
+                .onRelations(name -> rules.recursive().getOrDefault(name, name))
+                .and(new Goal.Match(relation.groupIn(rows, clause))))
+        .toList();
+  }
+
+  /** A worse value may have led to the best one, so here the loss of any derivation counts. */
+  private boolean findSuspects() {
     DeltaRules rules = rules(KeptRelation::before);
-    String direct = stratum.isRecursive() ? "first " + SUSPECTS : SUSPECTS;
-    for (KeptRelation relation : relations) {
-      // In a recursion a worse value may have led to the best one, so its loss counts too.
-      boolean onlyIfEqual = relation.keepsBest() && !stratum.isRecursive();
-      List<Clause> clauses =
-          Lists.concat(rules.losses(relation.definition().clauses()), further).stream()
-              .map(each ->
-                  onlyIfEqual
-                      ? each.and(
-                          new Goal.Match(Atom.of(relation.before(), each.head().variables())))
-                      : relation.formerRowFor(each))
-              .toList();
-      workspace.defineSet(relation.name(direct), relation.types(), clauses);
-    }
-    if (!needAll(direct)) {
+    relations.forEach(each ->
+        each.define(
+            FIRST + SUSPECTS,
+            rules.losses(each.definition().clauses()).stream().map(each::formerRowFor).toList()));
+    if (!needAll(FIRST + SUSPECTS)) {
       return false;
-    } else if (stratum.isRecursive()) {
-      List<Definition> closure = new ArrayList<>();
-      for (KeptRelation relation : relations) {
-        List<Clause> steps =
-            relation.definition().clauses().stream()
-                .flatMap(each ->
-                    rules.lossesThrough(each, name -> workspace.name(SUSPECTS, name)).stream())
-                .map(relation::formerRowFor)
-                .toList();
-        closure.add(
-            Workspace.set(
-                relation.name(SUSPECTS),
-                relation.types(),
-                Lists.plus(steps, relation.rowsOf(relation.name(direct)))));
-      }
-      workspace.define(closure);
     }
+    List<Definition> closure = new ArrayList<>();
+    for (KeptRelation relation : relations) {
+      List<Clause> steps =
+          relation.definition().clauses().stream()
+              .flatMap(each ->
+                  rules.lossesThrough(each, name -> workspace.name(SUSPECTS, name)).stream())
+              .map(relation::formerRowFor)
+              .toList();
+      closure.add(
+          Workspace.set(
+              relation.name(SUSPECTS),
+              relation.types(),
+              Lists.plus(steps, relation.rowsOf(relation.name(FIRST + SUSPECTS)))));
+    }
+    workspace.define(closure);
     return needAll(SUSPECTS);
   }
 
@@ -158,25 +204,20 @@ final class DeleteAndRederive {
                 each.name("sound rows of"),
                 each.types(),
                 List.of(each.rowsOf(each.segments(), each.tombstones(), each.name(SUSPECTS)))));
-    String direct = stratum.isRecursive() ? "first " + CANDIDATES : CANDIDATES;
     for (KeptRelation relation : relations) {
-      List<Clause> clauses = new ArrayList<>(rules.gains(relation.definition().clauses()));
-      for (Clause clause : relation.definition().clauses()) {
-        clauses.add(
-            clause
-                .onRelations(name -> rules.recursive().getOrDefault(name, name))
-                .and(new Goal.Match(relation.groupIn(relation.name(SUSPECTS), clause))));
-      }
-      workspace.define(List.of(like(relation, relation.name(direct), clauses).stored()));
+      relation.defineLike(
+          FIRST + CANDIDATES,
+          Lists.concat(
+              rules.gains(relation.definition().clauses()),
+              rederiving(relation, relation.name(SUSPECTS), rules)));
     }
-    if (!needAll(direct)) {
+    if (!needAll(FIRST + CANDIDATES)) {
       return false;
-    } else if (stratum.isRecursive()) {
-      workspace.define(
-          relations.stream()
-              .flatMap(each -> recursion(each, each.name(direct), rules.recursive()))
-              .toList());
     }
+    workspace.define(
+        relations.stream()
+            .flatMap(each -> recursion(each, each.name(FIRST + CANDIDATES), rules.recursive()))
+            .toList());
     return needAll(CANDIDATES);
   }
 
@@ -197,11 +238,9 @@ final class DeleteAndRederive {
         clauses.add(clause.with(clause.head(), body));
       }
     }
-    Definition offers = like(relation, relation.name("offers to"), clauses);
+    Definition offers = relation.like("offers to", clauses);
     return Stream.of(
-        offers,
-        like(relation, relation.name(CANDIDATES), List.of(improving(relation, offers.name())))
-            .stored());
+        offers, relation.like(CANDIDATES, List.of(improving(relation, offers.name()))));
   }
 
   private Clause improving(KeptRelation relation, String offers) {
@@ -229,9 +268,8 @@ final class DeleteAndRederive {
 
   private void compare(KeptRelation relation, String candidates, String suspects) {
     String met =
-        workspace.defineSet(
-            relation.name("revisited rows of"),
-            relation.types(),
+        relation.define(
+            MET,
             List.of(relation.formerRowFor(relation.rowsOf(candidates)), relation.rowsOf(suspects)));
     if (worklist.need(met).isPresent()) {
       conclude(relation, candidates, suspects, met);
@@ -259,8 +297,12 @@ final class DeleteAndRederive {
               differs.and(new Goal.Match(relation.groupIn(suspects, differs))));
       losses = Lists.plus(losses, better.with(former, better.body()));
     }
-    String gained = relation.defineStored("rows added to", gains);
-    String lost = relation.defineStored("rows taken from", losses);
+    conclude(relation, gains, losses);
+  }
+
+  private void conclude(KeptRelation relation, List<Clause> gains, List<Clause> losses) {
+    String gained = relation.define("rows added to", gains);
+    String lost = relation.define("rows taken from", losses);
     if (worklist.needAll(List.of(gained, lost))) {
       workspace.put(relation.name(), relation.conclude(gained, lost));
     }
@@ -273,11 +315,5 @@ final class DeleteAndRederive {
 
   private boolean needAll(String role) {
     return worklist.needAll(relations.stream().map(each -> each.name(role)).toList());
-  }
-
-  /** Merges or reduces its rows as the relation does. */
-  private static Definition like(KeptRelation relation, String name, List<Clause> clauses) {
-    Definition same = relation.definition().renamedTo(name, clauses);
-    return relation.isReduced() ? same : same.by(new Definition.Fixpoint());
   }
 }

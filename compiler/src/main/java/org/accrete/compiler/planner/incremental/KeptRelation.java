@@ -10,6 +10,7 @@ import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.ScalarOperator;
 import org.accrete.core.plan.Store.Merge;
 
@@ -37,6 +38,7 @@ record KeptRelation(
                 .toList());
     workspace.defineVirtual(
         name, types, List.of(Clause.difference(name, segments, List.of(tombstones), types)));
+
     return new KeptRelation(definition, segments, tombstones, name, workspace);
   }
 
@@ -57,6 +59,12 @@ record KeptRelation(
     return definition.merge() == Merge.COUNT || DeleteAndRederive.worksByGroup(definition);
   }
 
+  /** A group of one value has no deviation, so a group without a former row need not be new. */
+  boolean omitsSomeGroups() {
+    return definition.method() instanceof Definition.GroupBy groupBy
+        && groupBy.function() == Reduction.Function.STDDEV;
+  }
+
   boolean keepsBest() {
     return definition.merge() == Merge.MIN || definition.merge() == Merge.MAX;
   }
@@ -68,11 +76,21 @@ record KeptRelation(
 
   /** Asks a relation that has these columns for any row of the group that the clause derives. */
   Atom groupIn(String relation, Clause clause) {
-    List<Integer> group =
-        definition.method() instanceof Definition.RunningTotal totals
-            ? Lists.upTo(totals.columns())
-            : definition.groupColumns();
-    return Atom.of(relation, clause.head().at(group));
+    return Atom.of(relation, clause.head().at(groupColumns()));
+  }
+
+  /** Defines the set of the groups that the clauses derive, and returns its name. */
+  String defineGroups(String role, List<Clause> clauses) {
+    return workspace.defineSet(
+        name(role),
+        Lists.pick(types(), groupColumns()),
+        clauses.stream().map(each -> each.with(groupIn("", each), each.body())).toList());
+  }
+
+  private List<Integer> groupColumns() {
+    return definition.method() instanceof Definition.RunningTotal totals
+        ? Lists.upTo(totals.columns())
+        : definition.groupColumns();
   }
 
   /** The same, with new variables for the row's other columns. */
@@ -101,9 +119,19 @@ record KeptRelation(
             rising.getLast()));
   }
 
-  /** A set that has these columns, and a table of its own unless it is empty. */
-  String defineStored(String role, List<Clause> clauses) {
-    workspace.define(List.of(Workspace.set(name(role), types(), clauses).stored()));
+  /** Defines a set that has these columns, and returns its name. */
+  String define(String role, List<Clause> clauses) {
+    return workspace.defineSet(name(role), types(), clauses);
+  }
+
+  /** A relation that merges or reduces its rows as this one does. */
+  Definition like(String role, List<Clause> clauses) {
+    Definition same = definition.renamedTo(name(role), clauses);
+    return isReduced() ? same : same.by(new Definition.Fixpoint());
+  }
+
+  String defineLike(String role, List<Clause> clauses) {
+    workspace.define(List.of(like(role, clauses)));
     return name(role);
   }
 

@@ -189,6 +189,9 @@ public final class Maintenance {
         formerTiny.put(input.name(), history.defineFormer(input, workspace));
       }
     }
+    program.needed().stream()
+        .filter(each -> earlier.rows().containsKey(each.name()))
+        .forEach(each -> workspace.prepareIndexes(keptOf(each)));
     Set<String> wanted = new HashSet<>(earlier.rows().keySet());
     program.strata().stream()
         .filter(stratum -> wayOf(stratum) != Way.TWICE)
@@ -307,8 +310,7 @@ public final class Maintenance {
         rows.equals(without)
             ? List.of()
             : List.of(Clause.difference(name, rows, List.of(without), types));
-    workspace.define(List.of(Workspace.set(name, types, clauses).stored()));
-    return name;
+    return workspace.defineSet(name, types, clauses);
   }
 
   private void finish(String relation, Delta delta) {

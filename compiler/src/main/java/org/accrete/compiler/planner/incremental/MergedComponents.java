@@ -80,10 +80,7 @@ final class MergedComponents {
     Clause relabelling =
         labelling.and(
             Goal.match(renamed, other, label), Goal.match(labels.before(), vertex, other));
-    workspace.define(
-        List.of(
-            Workspace.set(name, labels.types(), List.of(labels.rowsOf(merged), relabelling))
-                .stored()));
+    workspace.defineSet(name, labels.types(), List.of(labels.rowsOf(merged), relabelling));
     return true;
   }
 }

@@ -1,10 +1,13 @@
 package org.accrete.compiler.planner.incremental;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.logical.Atom;
@@ -14,7 +17,11 @@ import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.compiler.planner.logical.StructuralIdentity;
+import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Store.Merge;
+import org.accrete.core.table.Statistics;
 
 /**
  * Lets clauses read <i>virtual</i> relations, which have clauses but no table, in time that follows
@@ -29,12 +36,12 @@ final class Unfolding {
   private static final int MOST_GOALS = 24;
 
   private final Map<String, List<Clause>> virtual = new HashMap<>();
-  private final Predicate<String> isEmpty;
+  private final Function<String, Optional<RelationStats>> finished;
   private final Consumer<Definition> helpers;
 
   /** {@code helpers} is given each relation that is made up. */
-  Unfolding(Predicate<String> isEmpty, Consumer<Definition> helpers) {
-    this.isEmpty = isEmpty;
+  Unfolding(Function<String, Optional<RelationStats>> finished, Consumer<Definition> helpers) {
+    this.finished = finished;
     this.helpers = helpers;
   }
 
@@ -48,6 +55,7 @@ final class Unfolding {
     return clauses.stream()
         .flatMap(this::withoutEmpty)
         .flatMap(clause -> unfoldAtoms(clause, MOST_CLAUSES))
+        .filter(this::mayHaveRows)
         .map(clause ->
             clause.with(
                 clause.head(),
@@ -61,13 +69,30 @@ final class Unfolding {
     Predicate<Goal> readsNothing =
         goal ->
             goal.relation()
-                .filter(name -> isEmpty.test(name) || List.of().equals(virtual.get(name)))
+                .filter(name ->
+                    finished.apply(name).filter(rows -> rows.rows() == 0).isPresent()
+                        || List.of().equals(virtual.get(name)))
                 .isPresent();
     return Lists.ofKind(Goal.Match.class, clause.body()).stream().anyMatch(readsNothing)
         ? Stream.empty()
         : Stream.of(
             clause.with(
                 clause.head(), clause.body().stream().filter(readsNothing.negate()).toList()));
+  }
+
+  /** Where ids rise with time, the bounds of new rows and old ones show that they cannot join. */
+  private boolean mayHaveRows(Clause clause) {
+    Map<Register, List<Statistics.ColumnBounds>> byVariable = new HashMap<>();
+    for (Atom atom : clause.atoms()) {
+      for (int column : atom.only(variable -> variable.type() == Type.NUMBER).columns()) {
+        finished
+            .apply(atom.relation())
+            .flatMap(rows -> rows.bounds(column))
+            .ifPresent(byVariable.computeIfAbsent(atom.at(column), _ -> new ArrayList<>())::add);
+      }
+    }
+    return byVariable.values().stream()
+        .allMatch(all -> all.stream().allMatch(one -> all.stream().allMatch(one::overlap)));
   }
 
   private Stream<Clause> unfoldAtoms(Clause clause, int most) {

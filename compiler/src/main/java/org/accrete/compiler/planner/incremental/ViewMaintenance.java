@@ -54,10 +54,9 @@ public final class ViewMaintenance {
             Map.of(present, List.of(rowsAs(former))),
             Set.of(),
             former);
-    var beneath =
-        new LogicalProgram(
-            Lists.plus(program.needed(), view.renamedTo(present, view.clauses())),
-            List.of(present));
+    Definition whole = view.renamedTo(present, view.clauses());
+    registrar.accept(new LogicalProgram.Stratum(List.of(whole)));
+    var beneath = new LogicalProgram(Lists.plus(program.needed(), whole), List.of(present));
     maintenance = new Maintenance(beneath, statistics, earlier, worklist, registrar);
   }
 
@@ -157,6 +156,10 @@ public final class ViewMaintenance {
                     ? new Definition.Keyed(
                         cached, like.key().size(), like.route(), Optional.empty())
                     : new Definition.Stored(cached)));
+  }
+
+  private long rows(String relation) {
+    return worklist.known(relation).orElseThrow().rows();
   }
 
   private RelationSource.OfTable rowsAs(String identity) {

@@ -7,13 +7,16 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.stage.StageBuilder;
+import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Store.Merge;
+import org.accrete.core.plan.Table;
 
 /** The relations that one {@link Maintenance} makes up, and the deltas that it has finished. */
 final class Workspace {
@@ -28,7 +31,7 @@ final class Workspace {
     this.registrar = registrar;
     this.worklist = worklist;
     suffix = StageBuilder.version(scope);
-    unfolding = new Unfolding(this::isEmpty, worklist::define);
+    unfolding = new Unfolding(worklist::known, worklist::define);
   }
 
   Worklist worklist() {
@@ -66,6 +69,27 @@ final class Workspace {
   String give(String name, List<Type> types, List<? extends RelationSource> rows) {
     worklist.give(new RelationStats(name, types, rows, worklist.context()));
     return name;
+  }
+
+  /** Has the first stage build the indexes that later ones would each have to wait for. */
+  void prepareIndexes(KeptRelation relation) {
+    RelationStats tombstones = worklist.known(relation.tombstones()).orElseThrow();
+    List<Integer> columns = Lists.upTo(tombstones.types().size());
+    IndexCatalogue indexes = worklist.indexes();
+    List.copyOf(indexes.available(worklist.known(relation.segments()).orElseThrow()))
+        .forEach(indexes::request);
+    for (Table table : tombstones.tables()) {
+      indexes.request(
+          indexes.available(tombstones).stream()
+              .filter(index -> index.key().equals(columns))
+              .findFirst()
+              .orElseGet(() ->
+                  indexes.copiedOrHashed(
+                      tombstones,
+                      columns,
+                      columns,
+                      table.key().isEmpty() ? columns : table.key())));
+    }
   }
 
   String nothing(List<Type> types) {

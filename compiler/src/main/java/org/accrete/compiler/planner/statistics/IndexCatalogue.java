@@ -195,7 +195,12 @@ public final class IndexCatalogue {
     for (Pieces pieces : now.map(state -> Pieces.within(state, context)).orElse(List.of())) {
       var made = (Derivation.ByIndexing) pieces.tables().getFirst().derivation().orElseThrow();
       long added = stats.since(pieces.versions()).stream().mapToLong(RelationSource::rows).sum();
-      List<Table> kept = pieces.kept(added, context.thresholds());
+      // An index of some columns may have far fewer rows than its relation.
+      double share =
+          (double) Table.union(pieces.tables()).statistics().rows()
+              / Math.max(1, stats.rows() - added);
+      List<Table> kept =
+          pieces.kept((long) Math.ceil(added * Math.min(1, share)), context.thresholds());
       if (added == 0) {
         found.add(new Index(stats, made.columns(), Table.union(pieces.tables())));
       } else if (!kept.isEmpty()) {

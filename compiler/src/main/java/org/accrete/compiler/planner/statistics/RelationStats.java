@@ -232,7 +232,7 @@ public final class RelationStats {
       String whole =
           last.span()
               .map(span -> Long.toString(span.relation()))
-              .orElseGet(() -> last.state().orElseThrow().series());
+              .orElse("view " + source.segments().getFirst().id());
       series.add(whole + "(" + Lists.commas(source.columns()) + ")");
       versions.putAll(Pieces.versionsOf(last));
     }
