@@ -102,6 +102,7 @@ public final class FusedPlanner {
   /** The relations that need no deriving: inputs, cached views, and columns of large ones. */
   private final Map<String, RelationStats> finished = new LinkedHashMap<>();
 
+  private final List<Definition> views = new ArrayList<>();
   private final List<Definition> lackingViews = new ArrayList<>();
   private final List<String> checks = new ArrayList<>();
   private final StageBuilder stage = new StageBuilder();
@@ -267,6 +268,7 @@ public final class FusedPlanner {
           && definition.role() instanceof Seal.Cached
           && !ofGivenRows.contains(definition.name())) {
         worklist.define(definition);
+        views.add(definition);
         if (!context.sealed().containsKey(definition.name())) {
           lackingViews.add(definition);
           continue;
@@ -432,7 +434,8 @@ public final class FusedPlanner {
         });
     for (Definition view : lackingViews) {
       Worklist own = logical.worklist();
-      own.need(own.define(view));
+      views.forEach(own::define);
+      own.need(view.name());
       StageBuilder build = own.stage();
       // The next attempt is planned afresh, and would not see a table of the query's own.
       if (build.plan().stores().stream()

@@ -2,6 +2,7 @@ package org.accrete.control.api;
 
 import java.util.List;
 import java.util.Map;
+import org.accrete.compiler.link.Linker;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -35,6 +36,25 @@ public record Recipe(
       List<String> outputs,
       List<Input> superseded) {
     this(version, request, inputs, outputs, superseded, Map.of(), "");
+  }
+
+  /**
+   * The request, to be run again in the data set that has this name now. The linker wrote the
+   * former name into the program, beside each stored relation that it found there.
+   */
+  public QueryRequest requestIn(String dataset) {
+    String program = request.program();
+    int linked = program.lastIndexOf(Linker.STORED_RELATIONS);
+    if (formerDataset.isEmpty() || linked < 0) {
+      return request;
+    }
+    return request.withProgram(
+        program.substring(0, linked)
+            + program
+                .substring(linked)
+                .replace(
+                    "(dataset=" + Linker.quoted(formerDataset),
+                    "(dataset=" + Linker.quoted(dataset)));
   }
 
   public Recipe remembering(Map<String, String> changes) {

@@ -183,7 +183,7 @@ public final class RefreshResults {
       saves.keep(
           name,
           renumbered(result.baseline(), real),
-          new Recipe(version, former.request(), inputs, former.outputs(), List.of()));
+          new Recipe(version, former.requestIn(name), inputs, former.outputs(), List.of()));
     }
     if (!work.results().isEmpty()) {
       CachedPieces.renumber(real, workingState);

@@ -228,7 +228,7 @@ public final class QueryManager implements ClusteringQueries {
     }
     return intake.explain(
         caller,
-        recipe.recipe().request(),
+        recipe.recipe().requestIn(dataset),
         compiled -> refreshes.contextOf(recipe, datasets.named(dataset), compiled));
   }
 

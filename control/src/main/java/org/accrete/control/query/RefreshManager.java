@@ -207,7 +207,8 @@ public final class RefreshManager {
                     .planningPool()
                     .submit(
                         refresh.caller().analyst(),
-                        () -> queryScheduler.compile(recipe.recipe().request())));
+                        () ->
+                            queryScheduler.compile(recipe.recipe().requestIn(refresh.dataset()))));
     if (!compiled.isDone()) {
       return false;
     }
@@ -242,7 +243,7 @@ public final class RefreshManager {
       RecipeEntry recipe,
       List<String> outputs,
       CompiledQuery compiled) {
-    QueryRequest request = recipe.recipe().request();
+    QueryRequest request = recipe.recipe().requestIn(refresh.dataset());
     RecordedSnapshots bound =
         RecordedSnapshots.bind(
             compiled,

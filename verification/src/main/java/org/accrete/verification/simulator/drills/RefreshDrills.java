@@ -119,13 +119,14 @@ final class RefreshDrills {
     cluster.assertAtMost(
         "rows that a refresh handles, once it has its indexes", work, edges.size() / 2.0);
     cluster.advance(10 * SECOND);
+    // An index lacks the last segment, and the last tombstones, until the next refresh.
     cluster.assertAtMost(
         "tables of a relation",
         chain.dataset().allRelations().stream()
             .mapToInt(each -> each.allTables().size())
             .max()
             .orElseThrow(),
-        3);
+        4);
   }
 
   static void tombstonesInAConversion(DrillCluster cluster) {

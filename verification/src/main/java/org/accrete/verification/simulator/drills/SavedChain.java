@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
@@ -77,7 +78,9 @@ final class SavedChain {
     Map<String, List<List<Value>>> rows = new HashMap<>(Map.of("edge", List.copyOf(edges)));
     StringBuilder reading = new StringBuilder();
     for (String program : programs) {
-      Example fresh = Example.of(program, rows, ExampleSize.DRILL);
+      Map<String, List<List<Value>>> read = new HashMap<>(rows);
+      read.keySet().removeIf(name -> Compiler.compile(Example.FILE, program).find(name).isEmpty());
+      Example fresh = Example.of(program, read, ExampleSize.COMPONENTS);
       ((Outcome.Fixpoint) fresh.expected())
           .relations()
           .forEach((name, all) -> rows.put(name, List.copyOf(all)));
@@ -92,7 +95,7 @@ final class SavedChain {
     }
     rows.remove("edge");
     cluster.finish(
-        cluster.submitOver(first, Example.of(reading.toString(), rows, ExampleSize.DRILL)));
+        cluster.submitOver(first, Example.of(reading.toString(), rows, ExampleSize.COMPONENTS)));
   }
 
   DatasetEntry dataset() {

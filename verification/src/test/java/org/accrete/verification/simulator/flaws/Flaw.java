@@ -26,6 +26,7 @@ record Flaw(String name, Catcher catcher, List<SourceEdit> edits) {
             SmallQueryFlaws.ALL,
             SpillFlaws.ALL,
             StateFlaws.ALL,
+            RefreshFlaws.ALL,
             RewriteFlaws.ALL,
             StorageFlaws.ALL,
             WorkerFlaws.ALL)

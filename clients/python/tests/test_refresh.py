@@ -1,0 +1,64 @@
+"""A refresh gives what a fresh run does, however its rows are then read."""
+
+from pathlib import Path
+
+import numpy
+import pytest
+
+import accrete
+
+TIPS = """
+.decl tip(x: number)
+.output tip
+tip(y) :- edge(_, y), !edge(y, _).
+.error "{x} leads to itself" :- edge(x, x).
+"""
+CHAINS = 200_000
+
+
+def grow(cluster: accrete.Cluster, dataset: str, first: int, count: int) -> None:
+    tips = numpy.arange(first, first + count)
+    cluster.load(dataset, {"edge": {"from": tips, "to": tips + CHAINS}}, append=first > 0)
+
+
+def saved(cluster: accrete.Cluster, dataset: str) -> list[int]:
+    return sorted(cluster.query("?- tip(x).", dataset)["answer"]["x"].tolist())
+
+
+def after(grown: int) -> list[int]:
+    return list(range(CHAINS + grown, 2 * CHAINS + grown))
+
+
+def test_queries_pages_and_backups_leave_out_the_rows_that_went(
+    cluster: accrete.Cluster, allowed: Path
+) -> None:
+    grow(cluster, "tips", 0, CHAINS)
+    cluster.query(TIPS, "tips", save_as="tips")
+    for grown in (0, 1000):
+        grow(cluster, "tips", CHAINS + grown, 1000)
+        assert "tip: computed only for the groups" in cluster.explain_refresh("tips")
+        [query] = cluster.refresh("tips")["queries"]
+    assert cluster.refresh("tips")["queries"] == []
+
+    assert saved(cluster, "tips") == after(2000)
+    assert sorted(cluster.attach(query["id"]).answer()["tip"]["x"].tolist()) == after(2000)
+    cluster.backup("tips", allowed / "backups" / "tips")
+    cluster.restore("tips-again", allowed / "backups" / "tips")
+    assert saved(cluster, "tips-again") == after(2000)
+
+    grow(cluster, "tips-again", CHAINS + 2000, 5)
+    assert cluster.refresh("tips-again")["refreshed"] == ["tip"]
+    assert saved(cluster, "tips-again") == after(2005)
+    with pytest.raises(accrete.InputError, match="a refresh has taken rows out of tip"):
+        cluster.load("tips", {"tip": {"x": [CHAINS]}}, append=True)
+
+
+def test_a_check_that_fails_leaves_everything_stale(cluster: accrete.Cluster) -> None:
+    grow(cluster, "looped", 0, CHAINS)
+    cluster.query(TIPS, "looped", save_as="looped")
+    cluster.load("looped", {"edge": {"from": [7], "to": [7]}}, append=True)
+
+    with pytest.raises(accrete.QueryFailed, match="7 leads to itself"):
+        cluster.refresh("looped")
+    with pytest.raises(accrete.InputError, match="`accrete refresh looped` computes only"):
+        saved(cluster, "looped")
