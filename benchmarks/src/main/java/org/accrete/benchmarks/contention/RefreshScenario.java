@@ -123,13 +123,5 @@ record RefreshScenario(ScenarioContext context) {
         status.cpuSeconds(),
         status.networkBytes() / 1e6,
         status.stages().size());
-    if (System.getenv("STAGES") != null) {
-      status
-          .stages()
-          .forEach(s ->
-              System.out.printf(
-                  "    %.2f %.3f cpu %.2f work %d %s%n",
-                  s.atSeconds(), s.seconds(), s.cpuSeconds(), s.work(), s.title()));
-    } // DEBUG
   }
 }

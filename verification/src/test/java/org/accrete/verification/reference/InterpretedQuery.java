@@ -205,7 +205,9 @@ final class InterpretedQuery {
         lost++;
       }
     }
-    throw new AssertionError("the planner never finishes");
+    throw new AssertionError(
+        "the planner never finishes: "
+            + stages.reversed().stream().limit(6).map(StagePlan::title).toList());
   }
 
   /** As if another query had built a cached table anew: its rows lie otherwise. */

@@ -10,6 +10,7 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store.Merge;
 
 /** Finds the relations that need no stage. */
@@ -21,6 +22,7 @@ final class ProjectionInliner {
       Definition definition, Map<String, RelationStats> inputs, PlanningContext context) {
     boolean plain = definition.merge() == Merge.SET && definition.form() instanceof Definition.Free;
     if (definition.form() instanceof Definition.Stored
+        || definition.role() instanceof Seal.Cached
         || !(plain || definition.clauses().isEmpty())) {
       return Optional.empty();
     }
