@@ -85,10 +85,8 @@ public final class ClusteringPlanner {
   }
 
   private static NextAction build(
-      Map<String, Index> indexes,
-      
-      Map<String, ColumnRanges> excluded,
-      PlanningContext context) {
+      Map<String, Index> indexes, Map<String, ColumnRanges> excluded, PlanningContext context) {
+
     Map<String, Table> answers = new TreeMap<>();
     StageBuilder stage = new StageBuilder();
     double memoryBytes = (double) context.thresholds().partitionBytes() * context.partitions();

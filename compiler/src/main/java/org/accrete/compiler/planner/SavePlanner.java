@@ -25,6 +25,7 @@ import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
+import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.Table;
 
 /**
@@ -46,6 +47,7 @@ final class SavePlanner {
   private final Saving saving;
   private final Map<String, String> identities;
   private final Map<String, List<Table>> former = new TreeMap<>();
+  private final Map<Long, Long> formerVersions;
   private final Maintenance maintenance;
   private final Optional<String> obstacle;
   private final SavedTables tables;
@@ -60,6 +62,11 @@ final class SavePlanner {
     plan.statistics().update(program);
     context = worklist.context();
     saving = context.saving().orElseThrow();
+    formerVersions =
+        versionsOf(
+            saving.formerInputs().orElse(Map.of()).values().stream()
+                .flatMap(List::stream)
+                .toList());
     identities = SavedIdentities.of(program, written);
     identities.forEach((name, identity) ->
         Optional.ofNullable(context.stored().get(StoredNames.former(identity)))
@@ -125,33 +132,37 @@ final class SavePlanner {
   }
 
   private Maintenance.Earlier earlier() {
-    Map<Long, Long> versions = new HashMap<>();
-    saving
-        .formerInputs()
-        .orElse(Map.of())
-        .values()
-        .forEach(spans -> spans.forEach(span -> versions.put(span.relation(), span.lastVersion())));
     Map<String, List<RelationSource.OfTable>> rows = new HashMap<>();
     former.forEach((name, segments) -> rows.put(name, RelationSource.OfTable.stored(segments)));
     return new Maintenance.Earlier(
-        relation -> versions.getOrDefault(relation, -1L), rows, checks(), "saved");
+        relation -> formerVersions.getOrDefault(relation, -1L), rows, checks(), "saved");
   }
 
   private Optional<String> obstacle() {
     if (former.isEmpty() || !former.keySet().containsAll(saving.outputs())) {
       return Optional.of("the last save left nothing to continue from");
     }
-    for (var input : saving.formerInputs().orElseThrow().entrySet()) {
-      List<Long> present =
-          Table.spansOf(context.stored().getOrDefault(input.getKey(), List.of())).stream()
-              .map(Table.Span::relation)
-              .toList();
-      if (written.neededRelations().contains(input.getKey())
-          && !input.getValue().stream().allMatch(span -> present.contains(span.relation()))) {
-        return Optional.of(input.getKey() + " has been replaced or rewritten");
-      }
-    }
-    return maintenance.obstacle();
+    return written.neededRelations().stream()
+        .filter(name -> !hasOnlyGrown(name))
+        .map(name -> name + " has been replaced or rewritten")
+        .findFirst()
+        .or(maintenance::obstacle);
+  }
+
+  /** A stored relation that is new to this input must be new to the whole query. */
+  private boolean hasOnlyGrown(String input) {
+    Map<Long, Long> then =
+        versionsOf(saving.formerInputs().orElseThrow().getOrDefault(input, List.of()));
+    Map<Long, Long> now =
+        versionsOf(Table.spansOf(context.stored().getOrDefault(input, List.of())));
+    return Derivation.State.areWithin(then, now)
+        && now.keySet().stream()
+            .allMatch(each -> then.containsKey(each) == formerVersions.containsKey(each));
+  }
+
+  private static Map<Long, Long> versionsOf(List<Table.Span> spans) {
+    return spans.stream()
+        .collect(Collectors.toMap(Table.Span::relation, Table.Span::lastVersion, Math::min));
   }
 
   /** Those that a fresh run keeps. It learns whether a set is worth it only by deriving it. */

@@ -1,7 +1,6 @@
 package org.accrete.compiler.planner.components;
 
 import java.util.List;
-import org.accrete.core.plan.Expression.Register;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.logical.Atom;
@@ -9,6 +8,7 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.core.plan.Expression.Register;
 
 /**
  * Labels the vertices of a {@link Flood} by sending each to its cell. Each cell's seed is then the
