@@ -155,6 +155,7 @@ public final class Engine implements Network.Receiver {
             self,
             heapBudget,
             checkpoints,
+            parts::discard,
             (to, reply) ->
                 network.send(
                     to, Traffic.CHECKPOINTS, Codec.encode(CheckpointMessage.class, reply)));

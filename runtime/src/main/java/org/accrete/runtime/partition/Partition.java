@@ -120,6 +120,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
       sketches.add(
           HeavyHitterSketch.of(store, fragmentedPlan.fires(stores.size()), scratch.vectorRows()));
       stores.add(state);
+      index.ifPresent(_ -> state.enableImages(store));
       if (state instanceof Arrangement arrangement) {
         arrangements.add(arrangement);
       } else if (state instanceof SpillingStore spilling) {

@@ -1,6 +1,8 @@
 package org.accrete.runtime.recovery;
 
+import java.util.List;
 import org.accrete.core.storage.CheckpointStorage.Stream;
+import org.accrete.core.table.Part;
 
 /** What an owner and a backup say to each other about a checkpoint stream. */
 public sealed interface CheckpointMessage {
@@ -31,6 +33,9 @@ public sealed interface CheckpointMessage {
    * The owner has heard nothing for a while. This follows the {@code sent} chunks down their link.
    */
   record StatusRequest(Stream stream, int sent, long atNanos) implements FromOwner {}
+
+  /** No stream lists these runs any more. If this is lost, they stay until the stage ends. */
+  record Obsolete(Stream stream, List<Part> runs) implements FromOwner {}
 
   /** The answer to a status request: the backup had only {@code stored} chunks when it came. */
   record Missing(Stream stream, int stored, StatusRequest request) implements CheckpointMessage {}

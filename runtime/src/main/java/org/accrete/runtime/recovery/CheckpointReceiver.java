@@ -10,11 +10,13 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.CheckpointStorage.Stream;
+import org.accrete.core.table.Part;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.recovery.CheckpointMessage.Chunk;
 import org.accrete.runtime.recovery.CheckpointMessage.FromOwner;
@@ -52,6 +54,7 @@ public final class CheckpointReceiver implements Agent {
   private final NodeId self;
   private final HeapBudget heap;
   private final CheckpointStorage checkpoints;
+  private final Consumer<Part> discard;
   private final BiConsumer<NodeId, CheckpointMessage> post;
 
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
@@ -66,10 +69,12 @@ public final class CheckpointReceiver implements Agent {
       NodeId self,
       HeapBudget heap,
       CheckpointStorage checkpoints,
+      Consumer<Part> discard,
       BiConsumer<NodeId, CheckpointMessage> post) {
     this.self = self;
     this.heap = heap;
     this.checkpoints = checkpoints;
+    this.discard = discard;
     this.post = post;
   }
 
@@ -110,12 +115,11 @@ public final class CheckpointReceiver implements Agent {
     if (stages.contains(stream.stage())
         && isBackupOf(current, stream.partition())
         && current.placement().get(stream.partition()).owner().equals(arrival.from())) {
-      post.accept(
-          arrival.from(),
-          switch (arrival.message()) {
-            case Chunk chunk -> take(chunk);
-            case StatusRequest request -> answer(request);
-          });
+      switch (arrival.message()) {
+        case Chunk chunk -> post.accept(arrival.from(), take(chunk));
+        case StatusRequest request -> post.accept(arrival.from(), answer(request));
+        case CheckpointMessage.Obsolete obsolete -> obsolete.runs().forEach(discard);
+      }
     }
     return 1;
   }

@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fills an empty partition from whatever this node kept as its backup, which may be nothing. Runs
- * are opened where they lie. A missing run ends the stream, just as a torn chunk does. Rows that
- * were read before it stay, which is harmless, since merging is idempotent.
+ * are opened where they lie, and only those of slots are read. A missing run ends the stream, just
+ * as a torn chunk does. Rows that were read before it stay, which is harmless, since merging is
+ * idempotent.
  */
 public final class CheckpointRestorer {
   /** A checkpoint whose runs are being opened. */
@@ -30,6 +31,7 @@ public final class CheckpointRestorer {
   private final Function<Part, CompletableFuture<Optional<MemorySegment>>> opener;
   private Iterator<byte[]> chunks;
   private @Nullable Opening opening;
+  private boolean isLoading;
 
   /** The {@code opener} is as {@link PartStorage#openLocal}. */
   public CheckpointRestorer(
@@ -56,8 +58,11 @@ public final class CheckpointRestorer {
    * the stream of a partition that changes slowly has a great many small ones.
    */
   public boolean step(int budgetBytes) {
+    isLoading = isLoading && loadRuns();
     for (int bytes = 0;
-        !isWaiting() && (opening != null || (bytes < budgetBytes && chunks.hasNext())); ) {
+        !isWaiting()
+            && !isLoading
+            && (opening != null || (bytes < budgetBytes && chunks.hasNext())); ) {
       if (opening != null) {
         finish(opening.ending(), opening.files().join());
         opening = null;
@@ -77,7 +82,7 @@ public final class CheckpointRestorer {
 
   /** A stream that is still being written may have more later. */
   public boolean hasMore() {
-    return opening != null || chunks.hasNext();
+    return isLoading || opening != null || chunks.hasNext();
   }
 
   private Opening open(Ending ending) {
@@ -100,5 +105,11 @@ public final class CheckpointRestorer {
           .ifPresent(bytes -> states.get(run.state()).restore(new StoredRun(run.part(), bytes)));
     }
     partition.restore(ending.metadata());
+    isLoading = !files.isEmpty() && loadRuns();
+  }
+
+  /** No later section may be applied until this has nothing left to do. */
+  private boolean loadRuns() {
+    return partition.checkpointed().stream().anyMatch(Checkpointed::loadRuns);
   }
 }

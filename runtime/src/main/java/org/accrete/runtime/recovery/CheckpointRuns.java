@@ -34,6 +34,11 @@ final class CheckpointRuns {
     runs.add(run);
   }
 
+  /** Only once they have been listed. */
+  List<Part> parts() {
+    return runs.stream().map(run -> run.resultNow().part()).toList();
+  }
+
   boolean isCopying() {
     return copies != null && !copies.isDone();
   }

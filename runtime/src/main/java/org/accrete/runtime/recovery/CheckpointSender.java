@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.CheckpointStorage.Stream;
+import org.accrete.core.table.Part;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.recovery.CheckpointMessage.Chunk;
@@ -67,6 +68,8 @@ public final class CheckpointSender {
   private final ChunkWindow window;
   private final CheckpointGate gate;
   private final RunCopier copier;
+  private final BiConsumer<NodeId, CheckpointMessage> post;
+  private final ObsoleteRuns obsoleteRuns = new ObsoleteRuns();
 
   private State state = State.NO_STREAM;
   private long epoch;
@@ -108,6 +111,7 @@ public final class CheckpointSender {
       BiConsumer<NodeId, CheckpointMessage> post,
       RunCopier copier) {
     this.copier = copier;
+    this.post = post;
     this.stage = stage;
     this.partition = partition;
     this.chunkBytes = chunkBytes;
@@ -150,6 +154,9 @@ public final class CheckpointSender {
       default -> refused(nowNanos);
     }
     noteConfirmation();
+    if (state == State.CONFIRMED) {
+      discardObsoleteRuns(nowNanos);
+    }
   }
 
   private void refused(long nowNanos) {
@@ -269,12 +276,17 @@ public final class CheckpointSender {
     }
     if (checkpoint == null || window.isFull() || checkpoint.runs().isCopying()) {
       return false;
+    } else if (checkpoint.cutRuns()) {
+      return true;
     }
     boolean closed = checkpoint.writeChunk(out, chunkBytes, List.copyOf(window.backups()), copier);
     if (out.size() == 0 && window.hasBegun()) {
       // A first chunk goes even if it is empty, so that a backup which drops runs has a stream to
       // refuse.
       return false;
+    }
+    if (closed) {
+      obsoleteRuns.list(checkpoint.runs().parts());
     }
     Chunk.Effect effect = closed ? completeCheckpoint(nowNanos) : Chunk.Effect.NONE;
     streamBytes += out.size();
@@ -309,6 +321,14 @@ public final class CheckpointSender {
     return streamBytes > allowance || partition.hasOutlivedCheckpoint();
   }
 
+  private void discardObsoleteRuns(long nowNanos) {
+    obsoleteRuns.confirm(nowNanos);
+    List<Part> runs = obsoleteRuns.take(nowNanos);
+    if (!runs.isEmpty()) {
+      backups.forEach(backup -> post.accept(backup, new CheckpointMessage.Obsolete(stream, runs)));
+    }
+  }
+
   private void beginCheckpoint(State writing, long nowNanos) {
     state = writing;
     checkpoint = new IncrementalCheckpoint(partition);
@@ -321,6 +341,7 @@ public final class CheckpointSender {
     long id = Math.max(stream.id() + 1, epoch << STREAMS_PER_EPOCH_BITS);
     stream = new Stream(stage, partition.number(), id);
     streamBytes = 0;
+    obsoleteRuns.beginStream();
     window.reset(backups);
     partition.discardFiredRows();
     partition.checkpointed().forEach(Checkpointed::markAllDirty);

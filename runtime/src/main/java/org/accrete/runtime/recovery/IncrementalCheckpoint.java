@@ -42,6 +42,11 @@ final class IncrementalCheckpoint {
     return state < states.size();
   }
 
+  /** Does a step of what {@link #writeChunk} is waiting for, and says whether there was one. */
+  boolean cutRuns() {
+    return stateBegun && states.get(state).hasRunsToCut() && states.get(state).cutRuns();
+  }
+
   CheckpointRuns runs() {
     return runs;
   }
@@ -54,6 +59,9 @@ final class IncrementalCheckpoint {
       } else if (!stateBegun) {
         states.get(state).beginCheckpoint();
         stateBegun = true;
+      }
+      if (states.get(state).hasRunsToCut()) {
+        return false;
       }
       int start = out.size();
       if (!states.get(state).save(out.putInt(state))) {

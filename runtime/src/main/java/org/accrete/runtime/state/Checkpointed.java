@@ -10,6 +10,18 @@ public interface Checkpointed {
   /** Starts a checkpoint: {@link #save} will now write at least every change made so far. */
   void beginCheckpoint();
 
+  /** Whether {@link #cutRuns} must be called before the checkpoint's first section. */
+  default boolean hasRunsToCut() {
+    return false;
+  }
+
+  /**
+   * Copies a step's worth of rows towards runs. Returns false if it must wait for another thread.
+   */
+  default boolean cutRuns() {
+    return false;
+  }
+
   /** Writes one section of the checkpoint, or returns false when there are no more. */
   boolean save(ByteSink out);
 
@@ -29,6 +41,13 @@ public interface Checkpointed {
    */
   default List<CompletableFuture<StoredRun>> takeUnsavedRuns() {
     return List.of();
+  }
+
+  /**
+   * Reads a step's worth of the runs that were taken back, if they must be read and any is left.
+   */
+  default boolean loadRuns() {
+    return false;
   }
 
   /** Takes back one of those runs. */

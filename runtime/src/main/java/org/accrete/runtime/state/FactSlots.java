@@ -137,9 +137,33 @@ final class FactSlots implements AutoCloseable {
     touched = sum;
   }
 
+  /** Whether they are dense, and have spilled or take turns in memory. */
+  boolean isOutOfMemory() {
+    return dense && size > 0 && (slots.isSpilled() || memory.pager().isUnderPressure());
+  }
+
+  /** As {@link SlotArrays#readRange}, for dense slots. */
+  int readRange(int fromSlot, int count, long[][] rows) {
+    if (cache != null) {
+      cache.writeBack(fromSlot, fromSlot + count);
+    }
+    return slots.readRange(fromSlot, count, rows);
+  }
+
+  /** As {@link SlotArrays#fillRange}, for dense slots. */
+  void fillRange(long[][] rows, int count) {
+    dropCache();
+    slots.fillRange(rows, count);
+    size += count;
+  }
+
   /** From now on other threads may read the slots, so they must not move. */
   void share() {
     shared = true;
+    dropCache();
+  }
+
+  private void dropCache() {
     if (cache != null) {
       cache.writeBackAll();
       cache.close();

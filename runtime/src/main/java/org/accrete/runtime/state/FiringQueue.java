@@ -139,6 +139,11 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   /** Sets a stamp from a checkpoint. A {@link #rewind} must follow before anything fires. */
   void restore(int fact, long saved) {
     facts.setStamp(fact, Integer.rotateRight((int) saved, 1));
+    noteRestoredStamps();
+  }
+
+  /** Stamps have been set from a checkpoint, so the next rewind must go through them all. */
+  void noteRestoredStamps() {
     latest = PENDING;
   }
 

@@ -58,7 +58,9 @@ public final class FirstValueStore extends KeyedStore {
   @Override
   public void merge(long[][] columns, int count) {
     offers.add(columns, count);
-    while (offers.size() > PASS_SPREAD * wantedBacklog) {
+    // Long passes would take a tenth as much memory as the slots, and crowd out their cache.
+    int most = (facts.slots().isOutOfMemory() ? 1 : PASS_SPREAD) * wantedBacklog;
+    while (offers.size() > most) {
       settleSomeOffers();
     }
   }

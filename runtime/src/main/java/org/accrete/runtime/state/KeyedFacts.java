@@ -332,8 +332,20 @@ final class KeyedFacts implements AutoCloseable {
     }
   }
 
-  void allChanged() {
-    markAllSlots();
+  /** Only as long as no fact is added. */
+  FactSlots slots() {
+    return slots;
+  }
+
+  /** If the slots are saved as an image, only their later changes count. */
+  void allChanged(boolean hasImage) {
+    if (hasImage) {
+      tracksChanges = true;
+      dirtySlots.close();
+      dirtySlots.reserve(slots.capacity());
+    } else {
+      markAllSlots();
+    }
     for (int row = 0; row < rows.size(); row++) {
       dirtyRows.mark(row);
     }
@@ -344,12 +356,12 @@ final class KeyedFacts implements AutoCloseable {
     dirtySlots.markWhere(slots.capacity(), slots::isUsed);
   }
 
-  /** Starts a pass over at least the facts that have changed so far. */
-  void beginChanges() {
+  /** Starts a pass over at least the facts that have changed so far, and are in no image. */
+  void beginChanges(boolean hasImage) {
     if (!tracksChanges) {
       markAllSlots();
     }
-    dirtySlots.beginPass(slots.capacity());
+    dirtySlots.beginPass(hasImage ? 0 : slots.capacity());
     dirtyRows.beginPass(rows.size());
   }
 

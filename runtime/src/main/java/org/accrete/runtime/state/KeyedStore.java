@@ -3,11 +3,14 @@ package org.accrete.runtime.state;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.RowList;
+import org.accrete.core.plan.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,8 @@ abstract non-sealed class KeyedStore implements StoreState {
   final FiringQueue firingQueue;
   final boolean fires;
   final ScratchBuffers scratch;
+  private @Nullable SlotImage image;
+  private boolean imageIsDue;
   private final List<Type> savedTypes;
   private final List<Type> savedTypesWithoutKeys = new ArrayList<>(List.of(Type.NUMBER));
 
@@ -62,7 +67,11 @@ abstract non-sealed class KeyedStore implements StoreState {
 
   @Override
   public void beginCheckpoint() {
-    facts.beginChanges();
+    if (image != null) {
+      image.begin(imageIsDue ? facts.slots().capacity() : 0);
+    }
+    facts.beginChanges(imageIsDue);
+    imageIsDue = false;
   }
 
   @Override
@@ -95,7 +104,43 @@ abstract non-sealed class KeyedStore implements StoreState {
 
   @Override
   public void markAllDirty() {
-    facts.allChanged();
+    imageIsDue = image != null && facts.slots().isOutOfMemory();
+    facts.allChanged(imageIsDue);
+  }
+
+  @Override
+  public void enableImages(Store planned) {
+    image = scratch.flusher.map(flusher -> new SlotImage(planned, flusher)).orElse(null);
+  }
+
+  @Override
+  public boolean hasRunsToCut() {
+    return image != null && image.isSaving();
+  }
+
+  @Override
+  public boolean cutRuns() {
+    return image != null && image.save(facts.slots());
+  }
+
+  @Override
+  public List<CompletableFuture<StoredRun>> takeUnsavedRuns() {
+    return image == null ? List.of() : image.runs();
+  }
+
+  @Override
+  public void restore(StoredRun run) {
+    if (facts.slots().size() > 0) {
+      throw new IllegalStateException("an image would overwrite slots that are newer");
+    }
+    facts.expectAllKeys();
+    firingQueue.noteRestoredStamps();
+    Objects.requireNonNull(image).restore(run);
+  }
+
+  @Override
+  public boolean loadRuns() {
+    return image != null && image.load(facts.slots());
   }
 
   @Override
@@ -135,6 +180,7 @@ abstract non-sealed class KeyedStore implements StoreState {
   @Override
   public void close() {
     facts.close();
+    Optional.ofNullable(image).ifPresent(SlotImage::close);
     firingQueue.close();
   }
 }

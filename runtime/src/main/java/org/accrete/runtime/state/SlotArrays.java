@@ -1,7 +1,9 @@
 package org.accrete.runtime.state;
 
+import java.util.Arrays;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
+import org.accrete.core.memory.RowList;
 
 /**
  * A value, a stamp and perhaps an age for each slot. A slot is eight bytes, so that one cache miss
@@ -126,6 +128,45 @@ final class SlotArrays implements AutoCloseable {
       end += hasStamp(slots.get(slot));
     }
     return end;
+  }
+
+  /** Gives the number, value and saved stamp of each used slot in a range, and says how many. */
+  int readRange(int fromSlot, int count, long[][] rows) {
+    long[] words = new long[count];
+    long[] pairs = new long[(fromSlot + count + 1) / 2 - fromSlot / 2];
+    slots.read(fromSlot, count, words, 0);
+    if (wide) {
+      highHalves.read(fromSlot / 2, pairs.length, pairs, 0);
+    }
+    int used = 0;
+    for (int slot = fromSlot; slot < fromSlot + count; slot++) {
+      long word = words[slot - fromSlot];
+      long highHalf = pairs[slot / 2 - fromSlot / 2] >>> (slot % 2 * Integer.SIZE);
+      rows[0][used] = slot;
+      rows[1][used] = (int) word ^ highHalf << Integer.SIZE;
+      rows[2][used] = Integer.rotateLeft((int) (word >>> Integer.SIZE), 1);
+      used += hasStamp(word);
+    }
+    return used;
+  }
+
+  /** Takes such rows, in order. All slots from the first of them to the last must be free. */
+  void fillRange(long[][] rows, int count) {
+    long[] words = new long[RowList.BLOCK_ROWS];
+    for (int row = 0; row < count; ) {
+      int first = (int) rows[0][row];
+      int length = 0;
+      for (; row < count && rows[0][row] - first < words.length; row++) {
+        int slot = (int) rows[0][row];
+        long value = rows[1][row];
+        long stamp = Integer.rotateRight((int) rows[2][row], 1);
+        setHighHalf(slot, (int) ((value ^ (int) value) >>> Integer.SIZE));
+        words[slot - first] = stamp << Integer.SIZE | (value & 0xFFFFFFFFL);
+        length = slot - first + 1;
+      }
+      slots.write(first, words, 0, length);
+      Arrays.fill(words, 0, length, 0);
+    }
   }
 
   private static int hasStamp(long word) {

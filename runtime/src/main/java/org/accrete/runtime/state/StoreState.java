@@ -58,6 +58,9 @@ public sealed interface StoreState extends Checkpointed, AutoCloseable
   /** What sealing reads. A store that is fired or probed has numbered {@code Rows}. */
   RowList facts();
 
+  /** Lets facts that lie beside an index be saved as runs of this store. See {@link SlotImage}. */
+  default void enableImages(Store planned) {}
+
   /** Its facts are final, and another thread is about to read them. */
   default void freeze() {}
 

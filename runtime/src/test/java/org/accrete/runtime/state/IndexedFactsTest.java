@@ -20,6 +20,7 @@ import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.KeyedProbe;
 import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.RowCursor;
@@ -70,6 +71,65 @@ class IndexedFactsTest {
     backup.pending().rewind(1, 1);
     assertEquals(least, facts(backup));
     assertEquals(late, fireAll(backup, 3));
+  }
+
+  @Test
+  void spilledSlotsAreSavedAsRunsAndTheirLaterChangesAsSections() {
+    FakeFlusher flusher = new FakeFlusher(new RunContext(new NativeMemory(), symbols));
+    StoreState store = spilledStore(flusher);
+    StoreState backup = spilledStore(flusher);
+    mergeSome(store, 500, Long.MAX_VALUE);
+    fireAll(store, 1);
+
+    saveImage(store, backup, flusher, 1);
+
+    Map<List<Long>, Long> late = fireAll(store, 2);
+    checkpoint(store, backup);
+    backup.pending().rewind(1, 1);
+
+    assertTrue(flusher.rowsWritten > 1_000 && store.takeUnsavedRuns().isEmpty());
+    assertEquals(least, facts(backup));
+    assertEquals(late, fireAll(backup, 3));
+  }
+
+  @Test
+  void factsThatArePendingInAnImageFireThoughNoSectionFollows() {
+    FakeFlusher flusher = new FakeFlusher(new RunContext(new NativeMemory(), symbols));
+    StoreState store = spilledStore(flusher);
+    StoreState backup = spilledStore(flusher);
+    for (int key = 0; key < 1_000; key++) {
+      store.merge(new long[][] {{key / INDEXED}, {2L * (key % INDEXED)}, {5}}, 1);
+    }
+    saveImage(store, backup, flusher, 0);
+
+    backup.pending().rewind(1, 1);
+    assertEquals(1_000, fireAll(backup, 2).size());
+  }
+
+  private void saveImage(
+      StoreState store, StoreState backup, FakeFlusher flusher, int vectorsPerStep) {
+    store.markAllDirty();
+    store.beginCheckpoint();
+    while (store.hasRunsToCut()) {
+      store.cutRuns();
+      flusher.runOne();
+      mergeSome(store, vectorsPerStep, Long.MAX_VALUE);
+    }
+    for (ByteSink out = new ByteSink(); store.save(out); ) {
+      backup.restore(ColumnCodec.reader(out.take()));
+    }
+    store.takeUnsavedRuns().forEach(run -> backup.restore(run.join()));
+    while (backup.loadRuns()) {}
+  }
+
+  private StoreState spilledStore(RunFlusher flusher) {
+    Memory memory = new SpilledMemory();
+    ScratchBuffers scratch =
+        new ScratchBuffers(new ScratchBuffers(memory, symbols, VECTOR), memory, flusher);
+    StoreState store = new BestValueStore(TYPES, Merge.MIN, true, Optional.of(index()), scratch);
+    store.enableImages(
+        new Store("facts", TYPES, Merge.MIN, new Route.Anywhere(), List.of(), Optional.empty()));
+    return store;
   }
 
   @Test

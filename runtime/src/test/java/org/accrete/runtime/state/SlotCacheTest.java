@@ -3,12 +3,10 @@ package org.accrete.runtime.state;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import java.lang.foreign.Arena;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.accrete.core.memory.Memory;
-import org.accrete.core.memory.MemoryBlock;
 import org.accrete.core.memory.NativeMemory;
 import org.junit.jupiter.api.Test;
 
@@ -16,22 +14,7 @@ final class SlotCacheTest {
   private static final int KEYS = 1_000;
 
   private final Memory plain = new NativeMemory();
-  private final Memory spilling =
-      new Memory() {
-        @Override
-        public MemoryBlock allocate(long bytes) {
-          MemoryBlock block =
-              new MemoryBlock(
-                  Arena.ofAuto()
-                      .allocate(bytes + MemoryBlock.LINE_BYTES, Long.BYTES)
-                      .asSlice(0, bytes));
-          block.addChecksums(plain.allocate(block.checksumBytes()), true);
-          return block;
-        }
-
-        @Override
-        public void free(MemoryBlock block) {}
-      };
+  private final Memory spilling = new SpilledMemory();
 
   @Test
   void spilledSlotsReadAsThoseInMemoryDo() {

@@ -33,6 +33,20 @@ final class SpillFlaws {
                   "knownAhead - position, 0, rows",
                   "knownAhead - position, 0, Integer.MAX_VALUE")),
           new Flaw(
+              "AN_IMAGE_IS_LOADED_IN_PART",
+              drill("RUN_OF_CRASHES_WITH_SPILLED_STATE"),
+              edit("CheckpointRestorer", "isLoading && loadRuns()", "false")),
+          new Flaw(
+              "CACHED_SLOTS_ARE_NOT_SEALED",
+              Catcher.test("SlotCacheTest", "spilledSlotsReadAsThoseInMemoryDo"),
+              edit("FactSlots", "cache.writeBackAll();", "")),
+          // This one was made.
+          new Flaw(
+              "AN_IMAGES_FACTS_ARE_NOT_QUEUED",
+              Catcher.test(
+                  "IndexedFactsTest", "factsThatArePendingInAnImageFireThoughNoSectionFollows"),
+              edit("KeyedStore", "firingQueue.noteRestoredStamps();", "")),
+          new Flaw(
               "FLUSHED_FACTS_ARE_NOT_PENDING",
               CRASHES,
               edit("Partition", "pending += store.unscanned();", "")));

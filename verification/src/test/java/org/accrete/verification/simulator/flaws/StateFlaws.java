@@ -71,11 +71,7 @@ final class StateFlaws {
           new Flaw(
               "DENSE_FACTS_ARE_LEFT_OUT_OF_A_FULL_CHECKPOINT",
               transcript("memory-dense-state-restored"),
-              edit(
-                  "KeyedFacts",
-                  "void allChanged() { markAllSlots();",
-                  "void allChanged() { tracksChanges = true;"
-                      + " dirtySlots.reserve(slots.capacity());")),
+              edit("KeyedFacts", "if (hasImage) {", "if (true) {")),
           new Flaw(
               "A_CHECKPOINT_MISSES_FACTS_THAT_MOVE",
               test(
