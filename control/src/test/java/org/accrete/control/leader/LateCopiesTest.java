@@ -74,6 +74,9 @@ class LateCopiesTest extends QueryScenario {
     copies.put(
         new LeaderRequest.Drop(ADA, "relation", "net", Optional.of("edge")),
         decided(ADA, "relation", new Versioned.Dataset("net")));
+    cluster.ask(new LeaderRequest.AddTag(ADA, "first", "sky", "paper"), LeaderReply.Done.class);
+    copies.put(
+        new LeaderRequest.RemoveTag(ADA, "untag", "sky", "paper"), decided(ADA, "untag", SKY));
     copies.put(limit(1000), decided(OPERATOR, "short", LIMITS));
     copies.put(drain(true), decided(OPERATOR, "drain", DRAIN));
     copies.forEach(this::assertActs);
@@ -86,6 +89,7 @@ class LateCopiesTest extends QueryScenario {
     assertActs(limit(9000), decided(OPERATOR, "long", LIMITS));
     dropTenThousandTimes();
     cluster.load("web", 10);
+    cluster.ask(new LeaderRequest.AddTag(ADA, "second", "sky", "paper"), LeaderReply.Done.class);
     cluster.load("net", 10);
     cluster.pass(Duration.ofDays(1).toMillis());
     cluster.replaceLeader();

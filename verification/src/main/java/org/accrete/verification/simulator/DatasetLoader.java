@@ -9,10 +9,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.RelationSchema;
@@ -95,8 +97,14 @@ final class DatasetLoader {
             !clusterBy.isEmpty() || (requestId & 1) == 0,
             Optional.empty(),
             keys);
+    return load(service -> service.beginLoad(caller, request), relations);
+  }
+
+  CompletableFuture<Void> load(
+      Function<ClusterService, CompletableFuture<Long>> begin,
+      Map<Relation, List<List<Value>>> relations) {
     return client
-        .call("the start of a load", service -> service.beginLoad(caller, request))
+        .call("the start of a load", begin)
         .thenCompose(load -> putAndCommit(load, relations))
         .thenRun(() ->
             relations.forEach((relation, rows) ->

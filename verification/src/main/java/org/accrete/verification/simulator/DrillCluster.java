@@ -221,6 +221,11 @@ public final class DrillCluster {
     return submit("drill" + ++requests, Objects.requireNonNull(submissions.get(query)));
   }
 
+  /** Submits a program over a data set or a tag that is stored already. */
+  public long submitOver(String dataset, Example example) {
+    return submit("drill" + ++requests, new Submission(example, Optional.of(dataset)));
+  }
+
   /** Submits another program over the same data set. */
   public long submitOver(long query, Example example) {
     Optional<String> dataset = Objects.requireNonNull(submissions.get(query)).dataset();
@@ -260,6 +265,13 @@ public final class DrillCluster {
         new DatasetLoader(client, random, Caller.OPERATOR, dataset, () -> 1)
             .append(Map.of(input, rows)));
     monitor.count("appends beside a query", 1);
+  }
+
+  /** Begins a load in this way, and does not wait. */
+  public CompletableFuture<Void> load(
+      Function<ClusterService, CompletableFuture<Long>> begin,
+      Map<Relation, List<List<Value>>> rows) {
+    return new DatasetLoader(client, random, Caller.OPERATOR, "", () -> 3).load(begin, rows);
   }
 
   /** Drops what is cached for the query's data set. */

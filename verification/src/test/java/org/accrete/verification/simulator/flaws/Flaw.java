@@ -28,6 +28,7 @@ record Flaw(String name, Catcher catcher, List<SourceEdit> edits) {
             StateFlaws.ALL,
             RefreshFlaws.ALL,
             RewriteFlaws.ALL,
+            VersionFlaws.ALL,
             StorageFlaws.ALL,
             WorkerFlaws.ALL)
         .flatMap(List::stream)
