@@ -34,6 +34,18 @@ The restore's commit replays the history. Clients already pass relations on unre
 
 ## Taking snapshots out
 It is a load whose clustering stage also scans the old segments, through a filter. So it is recovered like any stage, and is atomic by the load's commit. A drop is such a load with no blocks.
+The first version committed at two copies, as a load does. That took a copy from rows that had three, so the commit now waits for the last one.
+
+Four nodes of one thread on four shared cores, with 30 million rows in 900 snapshots:
+
+| | seconds | processor seconds | MB sent | MB written |
+| --- | --- | --- | --- | --- |
+| the second load of all the rows | 7.4 | 26.0 | 804 | 1,096 |
+| dropping one snapshot, three times | 3.3, 2.8, 2.6 | 11.2, 9.4, 9.1 | 526 | 815 |
+| dropping twelve, with the leader killed after 1.5 s | 4.2 | 14.9 | 1,029 | 1,433 |
+| a tag | 0.04 | | | |
+
+These are from `6cdfc00c`, before the wait for the last copy.
 
 Rewriting only the segments that hold the snapshot was considered. Compaction mixes snapshots, so that is usually the largest segment. Also, the untouched segments would need a new span while a tag still has them under the old one.
 Tombstones would cost one snapshot's work, but must cancel exactly one row each, and loaded segments may repeat rows. Replacements are rare, so the whole relation is written.

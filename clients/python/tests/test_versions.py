@@ -256,3 +256,16 @@ def test_a_parquet_file_says_how_to_get_its_rows_again(
     status = cluster._connection.json("POST", "queries", {"request_id": name, **again})
     rerun = cluster.attach(status["id"]).wait().status["outputs"]["answer"]
     assert output == {"relation": "answer", "rows": 2, "digest": rerun["digest"]}
+
+
+def test_the_console_shows_a_tag_and_queries_it(browser: Any, cluster: Any, name: str) -> None:
+    cluster.load(name, {"n": {"x": [4711]}})
+    tag = cluster.tag(name, "paper")
+    cluster.load(name, {"n": {"x": [815]}}, replace=True)
+    browser.sign_in(cluster)
+    browser.go(f"/datasets/{name}")
+    browser.sees(".heading a", tag)
+    browser.go(f"/datasets/{tag}")
+    browser.sees(".output td", "4711")
+    browser.click("Query it")
+    browser.sees("option:checked", tag)

@@ -1,6 +1,7 @@
 package org.accrete.control.data;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -106,6 +107,21 @@ record LoadClustering(
     return clusterings.isRunning(load.query());
   }
 
+  /**
+   * Rows that stay must not go from three copies to two. But the last copy is not waited for if
+   * lost data or a full disk keeps the copies from ever being complete.
+   */
+  boolean awaitsLastCopy(LoadEntry load) {
+    Collection<Long> rewritten = clusterings.answers(load.query()).values();
+    return !load.request().removedSnapshots().isEmpty()
+        && !rewritten.isEmpty()
+        && replicaTracker.unavailable().isEmpty()
+        && replicaTracker.nodeWithoutRoom().isEmpty()
+        && replicaTracker.diskFault().isEmpty()
+        && (!rewritten.stream().allMatch(workingState.state()::isIrreplaceable)
+            || replicaTracker.underReplicated() > 0);
+  }
+
   Optional<String> failure(LoadEntry load) {
     return clusterings.failure(load.query());
   }
@@ -119,7 +135,8 @@ record LoadClustering(
     }
     return new LeaderReply.Clustering(
         new ClusteringStatus(
-            (load.phase() != LoadEntry.Phase.OPEN && !isRunning(load)) || hasLostBothCopies(load),
+            (load.phase() != LoadEntry.Phase.OPEN && !isRunning(load) && !awaitsLastCopy(load))
+                || hasLostBothCopies(load),
             lost));
   }
 

@@ -260,7 +260,9 @@ public final class LoadManager {
         return Optional.of(
             fail(load, "the rows that stay could not be rewritten: " + failure.get()));
       }
-      if (clustering.isRunning(load) || clustering.fallsBack(load)) {
+      if (clustering.isRunning(load)
+          || clustering.fallsBack(load)
+          || clustering.awaitsLastCopy(load)) {
         return Optional.empty();
       }
 
@@ -299,7 +301,8 @@ public final class LoadManager {
 
   /** Nothing has been promised yet, so a load that lost both copies of a block is given up. */
   private LeaderReply whyUnsafe(LoadEntry load) {
-    if (clustering.isRunning(load) && !clustering.hasLostBothCopies(load)) {
+    if ((clustering.isRunning(load) || clustering.awaitsLastCopy(load))
+        && !clustering.hasLostBothCopies(load)) {
       return unavailable("the rows are still being clustered; repeat the commit");
     }
     Optional<String> failure =

@@ -49,15 +49,16 @@ public final class ReplicationPolicy {
             .find(RunningStage.class, load.query())
             .filter(stage -> !state.isIrreplaceable(stage.id()) && hasRoomAtOnce(stage))
             .ifPresent(stage -> mark(stage.openTables().boxed().toList()));
+        if (!load.request().removedSnapshots().isEmpty()) {
+          markAnswers(load.query());
+        }
       }
     }
     for (Rewrite rewrite : state.all(Rewrite.class)) {
       if (state.hasTable(rewrite.id())) {
         mark(List.of(rewrite.id()));
       }
-      state
-          .find(QueryOutcome.class, rewrite.query())
-          .ifPresent(done -> mark(List.copyOf(done.answers().values())));
+      markAnswers(rewrite.query());
     }
     if (markedVersion != state.counters().lastVersion()) {
       markedVersion = state.counters().lastVersion();
@@ -168,6 +169,12 @@ public final class ReplicationPolicy {
     return nodes.stream()
         .flatMap(node -> replicaTracker.disk(node).stream())
         .allMatch(disk -> disk.freeBytes() > neededBytes);
+  }
+
+  private void markAnswers(long query) {
+    state
+        .find(QueryOutcome.class, query)
+        .ifPresent(done -> mark(List.copyOf(done.answers().values())));
   }
 
   private void mark(List<Long> tables) {

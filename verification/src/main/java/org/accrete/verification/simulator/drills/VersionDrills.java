@@ -42,6 +42,10 @@ final class VersionDrills {
               "APPENDS_RACE_REPLACEMENTS",
               DrillSettings.slow(4),
               VersionDrills::appendsRaceReplacements),
+          new Drill(
+              "THREE_COPIES_THROUGH_A_DROP",
+              DrillSettings.slow(5),
+              VersionDrills::threeCopiesThroughADrop),
           new Drill("MANY_TAGS", DrillSettings.of(4), VersionDrills::manyTags),
           new Drill(
               "TAGS_IN_A_CONVERSION",
@@ -76,10 +80,7 @@ final class VersionDrills {
     }
     cluster.advance(12 * SECOND);
     cluster.settle();
-    cluster.assertAtMost(
-        "parts with fewer than three copies",
-        cluster.copies().stored().stream().filter(part -> cluster.copies().hosts(part) < 3).count(),
-        0);
+    requireThreeCopies(cluster);
     history.tags().forEach(history::check);
     history.tags().forEach(history::untag);
     cluster.deleteEverything();
@@ -100,6 +101,15 @@ final class VersionDrills {
                   : CompletableFuture.failedFuture(failure)));
       history.checkPresent();
     }
+  }
+
+  static void threeCopiesThroughADrop(DrillCluster cluster) {
+    SnapshotHistory history = new SnapshotHistory(cluster, 8);
+    for (int number = 0; number < 6; number++) {
+      cluster.await(history.drop(number));
+      requireThreeCopies(cluster);
+    }
+    history.checkPresent();
   }
 
   static void manyTags(DrillCluster cluster) {
@@ -139,6 +149,13 @@ final class VersionDrills {
     cluster.assertAtMost("copies of a row", copiesOfARow(cluster), before);
     history.checkPresent();
     history.tags().forEach(history::check);
+  }
+
+  private static void requireThreeCopies(DrillCluster cluster) {
+    cluster.assertAtMost(
+        "parts with fewer than three copies",
+        cluster.copies().stored().stream().filter(part -> cluster.copies().hosts(part) < 3).count(),
+        0);
   }
 
   private static void awaitCommits(DrillCluster cluster, int commits) {

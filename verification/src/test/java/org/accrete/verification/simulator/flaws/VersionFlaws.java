@@ -28,6 +28,10 @@ final class VersionFlaws {
               drill("APPENDS_RACE_REPLACEMENTS"),
               edit("Removals", "target, stored.version(),", "target, 0,")),
           new Flaw(
+              "DROP_COMMITS_BEFORE_THE_THIRD_COPY",
+              drill("THREE_COPIES_THROUGH_A_DROP"),
+              edit("LoadClustering", "&& !rewritten.isEmpty()", "&& false")),
+          new Flaw(
               "COMPACTION_IGNORES_TAGS",
               drill("MANY_TAGS"),
               edit("RewriteManager", "tagEnds = tagEnds();", "tagEnds = Set.of();")),
