@@ -35,6 +35,7 @@ The restore's commit replays the history. Clients already pass relations on unre
 ## Taking snapshots out
 It is a load whose clustering stage also scans the old segments, through a filter. So it is recovered like any stage, and is atomic by the load's commit. A drop is such a load with no blocks.
 The first version committed at two copies, as a load does. That took a copy from rows that had three, so the commit now waits for the last one.
+Making that copy during the stage, as loads do, failed the drill in one seed of 15, apparently because a report from before the seal passed for a copy. Made after the seal, it passed all of 60.
 
 Four nodes of one thread on four shared cores, with 30 million rows in 900 snapshots:
 

@@ -54,7 +54,8 @@ public record Recipe(
                 .substring(linked)
                 .replace(
                     "(dataset=" + Linker.quoted(formerDataset),
-                    "(dataset=" + Linker.quoted(dataset)));
+                    "(dataset=" + Linker.quoted(dataset))
+                .replace("(dataset=\"" + formerDataset + "@", "(dataset=\"" + dataset + "@"));
   }
 
   public Recipe remembering(Map<String, String> changes) {

@@ -107,7 +107,8 @@ final class RenewalAdvice {
     String former = Pattern.quote(recipe.formerDataset());
     String qualifier = Pattern.quote(recipe.formerDataset().replaceAll("\\W", "_"));
     String written = recipe.request().program().split(Pattern.quote(Linker.STORED_RELATIONS), 2)[0];
-    return recipe.inputs().stream().anyMatch(input -> !input.dataset().equals(dataset))
+    return recipe.inputs().stream()
+            .anyMatch(input -> !DatasetName.parse(input.dataset()).dataset().equals(dataset))
         || Pattern.compile("dataset\\s*=\\s*\"?" + former + "|" + qualifier + "\\.\\w+\\s*\\(")
             .matcher(written)
             .find();

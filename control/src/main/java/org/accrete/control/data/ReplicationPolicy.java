@@ -44,14 +44,15 @@ public final class ReplicationPolicy {
     for (LoadEntry load : state.all(LoadEntry.class)) {
       if (load.phase() == LoadEntry.Phase.CLOSING && !load.replacesBlocks()) {
         mark(load.tables());
+      } else if (!load.request().removedSnapshots().isEmpty()) {
+        // Its commit waits for the cold replicas, whose reports count only from a mark on a sealed
+        // table.
+        markAnswers(load.query());
       } else if (load.phase() == LoadEntry.Phase.CLOSING) {
         state
             .find(RunningStage.class, load.query())
             .filter(stage -> !state.isIrreplaceable(stage.id()) && hasRoomAtOnce(stage))
             .ifPresent(stage -> mark(stage.openTables().boxed().toList()));
-        if (!load.request().removedSnapshots().isEmpty()) {
-          markAnswers(load.query());
-        }
       }
     }
     for (Rewrite rewrite : state.all(Rewrite.class)) {

@@ -100,20 +100,20 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
    */
   Binding bind(
       Optional<DatasetEntry> usual, Function<String, DatasetEntry> datasets, Catalogue state) {
-    Map<String, List<Long>> tables = new TreeMap<>();
+    StoredInputs tables = new StoredInputs(Map.of(), state);
     Set<Recipe.Input> read = new LinkedHashSet<>();
     Set<String> needed = program.neededRelations();
     for (Relation input : program.inputs()) {
       List<Source> sources =
           supplied.containsKey(input.name()) ? List.of() : sourcesOf(input, usual, datasets);
-      sources.forEach(each -> StoredInputs.add(tables, input.name(), each.stored(), state));
+      sources.forEach(each -> tables.add(input.name(), each.stored()));
       if (needed.contains(input.name())) {
         sources.forEach(each ->
             read.add(
                 new Recipe.Input(each.dataset(), each.stored().name(), each.stored().version())));
       }
     }
-    return new Binding(tables, List.copyOf(read));
+    return new Binding(tables.ids(), List.copyOf(read));
   }
 
   private List<Source> sourcesOf(

@@ -18,6 +18,7 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.data.RefreshResults;
 import org.accrete.control.data.SavedRelations;
+import org.accrete.control.data.StoredInputs;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
@@ -130,17 +131,14 @@ final class QueryFinisher {
   /** {@code rows} has those of each answer at least. */
   private List<String> notes(ActiveQuery run, Map<String, Long> rows) {
     CompiledQuery compiled = run.compiled.resultNow();
-    Map<String, List<Table>> stored = new HashMap<>();
-    run.submission
-        .stored()
-        .forEach((relation, ids) -> stored.put(relation, ids.stream().map(state::table).toList()));
+    Map<String, List<Table>> stored = StoredInputs.tables(run.submission.stored(), state);
+    Set<String> names = Set.copyOf(stored.keySet());
     // The statistics of a relation that has tombstones count rows that it lacks.
     stored
         .entrySet()
         .removeIf(input ->
             Table.spansOf(input.getValue()).stream()
-                .anyMatch(span ->
-                    run.submission.stored().containsKey(StoredNames.removed(span.relation()))));
+                .anyMatch(span -> names.contains(StoredNames.removed(span.relation()))));
     List<Table> indexes =
         state.all(CachedIndex.class).stream().map(index -> state.table(index.table())).toList();
     List<String> merged =
@@ -163,11 +161,10 @@ final class QueryFinisher {
         .supplied()
         .forEach((relation, blocks) ->
             blocks.stream().filter(block -> block.rows() > 0).forEach(_ -> given.add(relation)));
-    run.submission
-        .stored()
+    StoredInputs.tables(run.submission.stored(), state)
         .forEach((relation, tables) ->
             tables.stream()
-                .filter(table -> state.table(table).statistics().rows() > 0)
+                .filter(table -> table.statistics().rows() > 0)
                 .forEach(_ -> given.add(relation)));
     Map<String, Long> counted = new HashMap<>();
     state.get(QueryHistoryEntry.class, run.id()).stages().stream()

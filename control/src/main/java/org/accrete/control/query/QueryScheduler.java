@@ -16,6 +16,7 @@ import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.data.StoredInputs;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
@@ -210,8 +211,7 @@ final class QueryScheduler {
   /** What the planner needs to know about a query with these inputs and tables of its own. */
   PlanningContext planningContext(
       CompiledQuery compiled, Map<String, List<Long>> inputs, SealedWork work) {
-    Map<String, List<Table>> stored = new TreeMap<>();
-    inputs.forEach((name, ids) -> stored.put(name, ids.stream().map(state::table).toList()));
+    Map<String, List<Table>> stored = StoredInputs.tables(inputs, state);
     Map<String, Table> sealed = new TreeMap<>();
     state
         .all(CachedIndex.class)

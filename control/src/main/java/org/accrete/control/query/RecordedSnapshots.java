@@ -15,9 +15,11 @@ import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Recipe;
 import org.accrete.control.data.DatasetManager;
+import org.accrete.control.data.StoredInputs;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.QueryOutcome;
+import org.accrete.core.plan.Table;
 import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotList;
@@ -41,10 +43,10 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
     Map<String, DatasetEntry> used = new TreeMap<>();
     Function<String, DatasetEntry> using = name -> used.computeIfAbsent(name, datasets);
     CompiledQuery.Binding others = compiled.bind(request.dataset().map(using), using, state);
-    Map<String, List<Long>> inputs = others.tables();
+    Map<String, List<Table>> inputs = StoredInputs.tables(others.tables(), state);
     Set<Recipe.Input> read = new LinkedHashSet<>(others.read());
     Set<String> needed = program.neededRelations();
-    Map<String, List<Long>> stored = new TreeMap<>(inputs);
+    StoredInputs stored = new StoredInputs(others.tables(), state);
     List<String> notes = new ArrayList<>();
     for (Relation input : program.relations()) {
       List<Optional<DatasetEntry>> origins =
@@ -52,7 +54,8 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
               .flatMap(directive -> directive.snapshotsOf().stream())
               .filter(particles -> program.find(particles).filter(Relation::isInput).isPresent())
               .map(particles ->
-                  simulationWith(inputs.getOrDefault(particles, List.of()), used.values()))
+                  simulationWith(
+                      Table.segmentsOf(inputs.getOrDefault(particles, List.of())), used.values()))
               .distinct()
               .toList();
       if (needed.contains(input.name()) && origins.size() == 1 && origins.getFirst().isPresent()) {
@@ -60,13 +63,14 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
         DatasetEntry.StoredRelation scale = dataset.find(SimulationLoad.SCALE).orElseThrow();
         DatasetManager.checkSchema(
             dataset.name(), scale.schema(), CompiledQuery.schema(input, input.types()));
-        stored.put(input.name(), scale.tables());
+        stored.add(input.name(), scale);
         read.add(new Recipe.Input(dataset.name(), scale.name(), scale.version()));
         note(dataset).ifPresent(notes::add);
       }
     }
     return new RecordedSnapshots(
-        new CompiledQuery.Binding(stored, List.copyOf(read)), notes.stream().distinct().toList());
+        new CompiledQuery.Binding(stored.ids(), List.copyOf(read)),
+        notes.stream().distinct().toList());
   }
 
   private static Optional<DatasetEntry> simulationWith(

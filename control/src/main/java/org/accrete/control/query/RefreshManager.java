@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.compiler.planner.context.PlanningContext;
@@ -279,7 +278,7 @@ public final class RefreshManager {
   /** What has been lost is left out, and so is derived again. */
   private Map<String, List<Long>> withFormer(
       Map<String, List<Long>> inputs, RecipeEntry recipe, DatasetEntry dataset) {
-    Map<String, List<Long>> all = new TreeMap<>(inputs);
+    StoredInputs all = new StoredInputs(inputs, state);
     recipe
         .baseline()
         .relations()
@@ -288,9 +287,8 @@ public final class RefreshManager {
                 .findAmongAll(name)
                 .filter(former -> former.created() == recipe.recipe().version())
                 .filter(datasets::isAvailable)
-                .ifPresent(
-                    former -> StoredInputs.add(all, StoredNames.former(identity), former, state)));
-    return all;
+                .ifPresent(former -> all.add(StoredNames.former(identity), former)));
+    return all.ids();
   }
 
   private static Optional<DatasetEntry> inSnapshot(RefreshEntry.Work work, String name) {

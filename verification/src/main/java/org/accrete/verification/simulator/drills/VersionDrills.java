@@ -5,17 +5,25 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.core.table.Part;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.ExampleSize;
 import org.accrete.verification.programs.SeededRandom;
+import org.accrete.verification.reference.Outcome;
+import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.FaultType;
@@ -46,6 +54,10 @@ final class VersionDrills {
               "THREE_COPIES_THROUGH_A_DROP",
               DrillSettings.slow(5),
               VersionDrills::threeCopiesThroughADrop),
+          new Drill(
+              "TAGS_AMONG_REFRESHES",
+              DrillSettings.of(4).withLargeRows(100),
+              VersionDrills::tagsAmongRefreshes),
           new Drill("MANY_TAGS", DrillSettings.of(4), VersionDrills::manyTags),
           new Drill(
               "TAGS_IN_A_CONVERSION",
@@ -110,6 +122,48 @@ final class VersionDrills {
       requireThreeCopies(cluster);
     }
     history.checkPresent();
+  }
+
+  /** Each refresh gives the leaves other tombstones, and queries read two versions at once. */
+  static void tagsAmongRefreshes(DrillCluster cluster) {
+    SeededRandom random = cluster.random();
+    List<List<Value>> edges = DrillPrograms.tree(random, 1081, 20);
+    String leaves = ".decl leaf(x: number) .output leaf\nleaf(y) :- edge(_, y, _), !edge(y, _, _).";
+    SavedChain chain =
+        new SavedChain(cluster, edges.subList(0, 1000), List.of(DrillPrograms.EDGES + leaves));
+    String name = chain.dataset().name();
+    IntFunction<List<List<Value>>> leavesAt =
+        count ->
+            List.copyOf(
+                ((Outcome.Fixpoint) DrillPrograms.over(edges.subList(0, count), leaves).expected())
+                    .relations()
+                    .getOrDefault("leaf", Set.of()));
+    for (int count = 1000; count < edges.size(); count += 10) {
+      String tag = Integer.toString(count);
+      cluster.ask(service -> service.tag(Caller.OPERATOR, tag, name, tag));
+      chain.append(edges.subList(count, count + 10));
+      long refresh = chain.beginRefresh();
+      cluster.inject(random.pick(FAULTS), random.pick(cluster.nodes()), 2 * SECOND);
+      chain.await(refresh);
+      cluster.advance(3 * SECOND);
+      cluster.settle();
+      int earlier = 10 * random.between(100, count / 10);
+      String comparison =
+          """
+          .decl leaf(x: number) .decl old(x: number) .decl either(x: number) .decl gone(x: number)
+          .input leaf .input old(dataset="%1$s@%2$d", relation="leaf")
+          .input either(dataset="%1$s@%2$d", relation="leaf")
+          .input either(dataset="%1$s", relation="leaf")
+          .output leaf, old, either, gone
+          gone(x) :- old(x), !leaf(x).
+          """
+              .formatted(name, earlier);
+      List<List<Value>> old = leavesAt.apply(earlier);
+      List<List<Value>> now = leavesAt.apply(count + 10);
+      var rows = Map.of("leaf", now, "old", old, "either", Lists.concat(old, now));
+      cluster.finish(
+          cluster.submitOver(name, Example.of(comparison, rows, ExampleSize.COMPONENTS)));
+    }
   }
 
   static void manyTags(DrillCluster cluster) {

@@ -32,6 +32,10 @@ final class VersionFlaws {
               drill("THREE_COPIES_THROUGH_A_DROP"),
               edit("LoadClustering", "&& !rewritten.isEmpty()", "&& false")),
           new Flaw(
+              "TWO_VERSIONS_SHARE_THEIR_TOMBSTONES",
+              drill("TAGS_AMONG_REFRESHES"),
+              edit("StoredInputs", "= hasOtherVersion(source, relation)", "= false")),
+          new Flaw(
               "COMPACTION_IGNORES_TAGS",
               drill("MANY_TAGS"),
               edit("RewriteManager", "tagEnds = tagEnds();", "tagEnds = Set.of();")),
