@@ -67,10 +67,6 @@ final class BlockDescriptor {
     return (layout >>> OFFSET_SHIFT) * Byte.SIZE;
   }
 
-  static long bitOf(long layout, int residual) {
-    return firstBit(layout) + (long) residual * width(layout);
-  }
-
   /** Where the marks begin, in a block of so many values. */
   static long firstMarkBit(long layout, int values) {
     return firstBit(layout) - (long) Math.ceilDiv(values, VALUES_PER_MARK) * MARK_BITS;

@@ -12,9 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CachedSeries implements Series {
   /** Unpacking so many values takes as long as it then saves in reading one. */
-  private static final int UNPACKED_PER_PROBE = Integer.getInteger("x.unpack", 8);
-  private static final int COPIED = Integer.getInteger("x.copy", 16);
-  private @Nullable CopiedSeries copied;
+  private static final int UNPACKED_PER_PROBE = 8;
 
   /** While the copy is being made, each value that is probed adds so many to it. */
   private static final int ADDED_PER_PROBE = 256;
@@ -42,8 +40,6 @@ final class CachedSeries implements Series {
       pager.giveBack(copy.block);
     }
     copy = null;
-    if (copied != null) pager.giveBack(copied.block);
-    copied = null;
     probes = 0;
   }
 
@@ -80,10 +76,6 @@ final class CachedSeries implements Series {
           UnpackedSeries.begin(packed, signed, bytes -> pager.borrow(bytes, this::release))
               .orElse(null);
     }
-    if (copied == null && probes * COPIED > packed.residualBytes()) {
-      copied = CopiedSeries.begin(packed, bytes -> pager.borrow(bytes, this::release)).orElse(null);
-      if (copied == null) probes = 0;
-    }
-    return copy != null && copy.extend((long) count * ADDED_PER_PROBE) ? copy : copied != null && copied.extend(count * 2048L) ? copied : packed;
+    return copy != null && copy.extend((long) count * ADDED_PER_PROBE) ? copy : packed;
   }
 }

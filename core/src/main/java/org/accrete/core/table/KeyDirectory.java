@@ -12,20 +12,15 @@ final class KeyDirectory {
   static final int FENCE_WORDS = 3;
 
   private static final int GROUPS_PER_BUCKET = 2;
-  private static final int BLOCKS_PER_GUESS = 16;
-  private static final int FRACTION_BITS = 12;
-  private static final int WHOLE = 1 << FRACTION_BITS;
+  private static final int GUESSES_PER_BLOCK = 16;
 
   private final long[] fences;
   private final int blocks;
   private final int buckets;
   private final int bucketsPerBlock;
 
-  /**
-   * For each of some equal steps of the hash, the block in which it begins, with a fraction for how
-   * far in. They are few, so that they stay in the processor's cache.
-   */
-  private final long[] guesses;
+  /** For each of some equal steps of the hash, the first block that ends in it or later. */
+  private final int[] guesses;
 
   private final long guessFactor;
 
@@ -36,18 +31,13 @@ final class KeyDirectory {
     blocks = fences.length / FENCE_WORDS;
     buckets = bucketsFor(groups);
     bucketsPerBlock = bucketsFor(1 << blockBits);
-    int steps = Math.min(Math.ceilDiv(blocks, BLOCKS_PER_GUESS), Integer.MAX_VALUE / WHOLE);
-    guesses = new long[steps + 1];
+    guesses = new int[blocks * GUESSES_PER_BLOCK];
     // The first and last blocks may reach far out, to hubs.
-    long span = lastHash(Math.max(0, blocks - 2)) - fences[1];
-    guessFactor = factor(span, steps * WHOLE);
-    for (int step = 0, block = 0; step <= steps; step++) {
-      long hash = fences[1] + Long.divideUnsigned(span, steps) * step;
-      block = blockOf(hash, block);
-      long first = block == 0 ? fences[1] : lastHash(block - 1);
-      guesses[step] =
-          (long) block * WHOLE
-              + interpolate(hash, first, factor(lastHash(block) - first, WHOLE), WHOLE);
+    guessFactor = factor(lastHash(Math.max(0, blocks - 2)) - fences[1], guesses.length - 1);
+    for (int block = 0, step = 0; block < blocks; block++) {
+      int end = block == blocks - 1 ? guesses.length : stepOf(lastHash(block)) + 1;
+      Arrays.fill(guesses, step, end, block);
+      step = end;
     }
   }
 
@@ -79,18 +69,10 @@ final class KeyDirectory {
 
   void bucketsOf(long[] hashes, int from, int count, int[] out) {
     for (int i = 0; i < count; i++) {
-      out[i] = guess(hashes[from + i]);
-    }
-    // A branch on a fence that is not in the cache would keep the misses from overlapping.
-    for (int i = 0; i < count; i++) {
-      int guess = out[i];
-      long hash = hashes[from + i];
-      int later = (int) ((lastHash(guess) - hash) >>> 63);
-      int earlier = (int) ((hash - lastHash(Math.max(0, guess - 1))) >>> 63);
-      out[i] = Math.max(0, Math.min(guess + later - earlier, blocks - 1));
+      out[i] = blockOf(hashes[from + i]);
     }
     for (int i = 0; i < count; i++) {
-      out[i] = bucketIn(blockOf(hashes[from + i], out[i]), hashes[from + i]);
+      out[i] = bucketIn(out[i], hashes[from + i]);
     }
   }
 
@@ -109,25 +91,15 @@ final class KeyDirectory {
 
   /** The first block that reaches the hash, or else the last. */
   private int blockOf(long hash) {
-    return blockOf(hash, guess(hash));
-  }
-
-  private int blockOf(long hash, int guess) {
-    int block = guess;
-    while (Long.compareUnsigned(lastHash(block), hash) < 0 && block < blocks - 1) {
+    int block = guesses[stepOf(hash)];
+    while (lastHash(block) + Long.MIN_VALUE < hash + Long.MIN_VALUE && block < blocks - 1) {
       block++;
-    }
-    while (block > 0 && Long.compareUnsigned(lastHash(block - 1), hash) >= 0) {
-      block--;
     }
     return block;
   }
 
-  private int guess(long hash) {
-    int place = interpolate(hash, fences[1], guessFactor, (guesses.length - 1) * WHOLE);
-    long before = guesses[place >>> FRACTION_BITS];
-    long rise = guesses[(place >>> FRACTION_BITS) + 1] - before;
-    return (int) ((before + (rise * (place & (WHOLE - 1)) >>> FRACTION_BITS)) >>> FRACTION_BITS);
+  private int stepOf(long hash) {
+    return interpolate(hash, fences[1], guessFactor, guesses.length);
   }
 
   private long lastHash(int block) {

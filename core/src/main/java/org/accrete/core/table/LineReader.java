@@ -81,7 +81,7 @@ final class LineReader {
   }
 
   /** Copies one stretch, and returns its place in the copy. */
-  int fetch(long firstBit, int length, ReadBuffer buffer) {
+  private int fetch(long firstBit, int length, ReadBuffer buffer) {
     long first = firstBit / BODY_BITS;
     int place = (int) (firstBit % BODY_BITS);
     int count = Math.ceilDiv(place + length, BODY_BITS);

@@ -1,7 +1,4 @@
 package org.accrete.core.table;
-import static org.accrete.core.table.BlockDescriptor.bitOf;
-import org.accrete.core.memory.MemoryBlock;
-import java.lang.foreign.MemorySegment;
 
 import static org.accrete.core.table.BlockDescriptor.BASE;
 import static org.accrete.core.table.BlockDescriptor.GREATEST;
@@ -38,7 +35,7 @@ final class PackedSeries implements Series {
 
   /** The descriptors, and whether any block is in runs. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Blocks(long[] words, boolean hasRuns, long residualBytes) {}
+  private record Blocks(long[] words, boolean hasRuns) {}
 
   private final LineReader body;
   private final long descriptorOffset;
@@ -77,55 +74,12 @@ final class PackedSeries implements Series {
   private Blocks readBlocks() {
     long[] words = body.words(descriptorOffset, descriptorWords(size, blockBits));
     long flags = 0;
-    long residualWords = 0;
     for (int at = LAYOUT; at < words.length; at += WORDS) {
       flags |= words[at];
-      residualWords += residualWords(words[at], at / WORDS);
     }
-    Blocks read = new Blocks(words, (flags & RUN_LENGTH) != 0, residualWords * Long.BYTES);
+    Blocks read = new Blocks(words, (flags & RUN_LENGTH) != 0);
     blocks = read;
     return read;
-  }
-
-  int blockBits() {
-    return blockBits;
-  }
-
-  /** What {@link #copyResiduals} needs for all blocks. */
-  long residualBytes() {
-    return blocks().residualBytes;
-  }
-
-  private int residualWords(long layout, int block) {
-    return Math.ceilDiv(lengthOf(block) * BlockDescriptor.width(layout), Long.SIZE);
-  }
-
-  /** Copies the first words of a block's descriptor. */
-  void copyDescriptor(int block, long[] out, int at, int count) {
-    System.arraycopy(blocks().words, block * WORDS, out, at, count);
-  }
-
-  /** Writes a block's residuals, packed but not in runs, and says how many bytes they take. */
-  int copyResiduals(int block, MemoryBlock out, long offset) {
-    long layout = blocks().words[block * WORDS + LAYOUT];
-    int width = BlockDescriptor.width(layout);
-    int length = lengthOf(block);
-    byte[] bytes = ReadBuffer.ofThread().bytes;
-    for (int done = 0, some; done < length && width > 0; done += some) {
-      some = Math.min(PIECE, length - done);
-      int start = 0;
-      if ((layout & RUN_LENGTH) == 0) {
-        start = body.fetch(bitOf(layout, done), some * width, ReadBuffer.ofThread()) / Byte.SIZE;
-      } else {
-        long[] residuals = new long[some];
-        readRuns(layout, length, done, some, residuals, 0);
-        BitPacker.pack(residuals, some, 0, width, bytes, 0);
-      }
-      out.write(
-          offset + BitPacker.bytes(done, width),
-          MemorySegment.ofArray(bytes).asSlice(start, BitPacker.bytes(some, width)));
-    }
-    return residualWords(layout, block) * Long.BYTES;
   }
 
   /** Bounds that hold for these values: those of the blocks that they are in. */
@@ -404,6 +358,10 @@ final class PackedSeries implements Series {
       positions[from + i] = position;
       wanted[from + i] = difference;
     }
+  }
+
+  private static long bitOf(long layout, int residual) {
+    return BlockDescriptor.firstBit(layout) + (long) residual * BlockDescriptor.width(layout);
   }
 
   private int descriptorOf(int position) {

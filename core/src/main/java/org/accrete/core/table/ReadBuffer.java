@@ -18,7 +18,6 @@ final class ReadBuffer {
   /** For each stretch: its first bit in the body, its length, and its first bit in the copy. */
   final long[] firstBits = new long[MOST_STRETCHES];
 
-  final long[] sought = new long[512];
   final int[] lengths = new int[MOST_STRETCHES];
   final int[] places = new int[MOST_STRETCHES];
   final byte[] bytes = new byte[(MOST_LINES + 1) * Lines.LINE_BYTES];

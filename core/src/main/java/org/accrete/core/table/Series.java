@@ -1,7 +1,7 @@
 package org.accrete.core.table;
 
 /** A sequence of longs in a run, as a probe reads it: a column, or a part of the index. */
-sealed interface Series permits CachedSeries, CopiedSeries, PackedSeries, UnpackedSeries {
+sealed interface Series permits CachedSeries, PackedSeries, UnpackedSeries {
   /** Reads consecutive values to {@code out[at..]}. */
   void read(long from, int count, long[] out, int at);
 
