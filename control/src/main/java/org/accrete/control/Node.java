@@ -146,7 +146,9 @@ public final class Node implements Network.Receiver {
             memory,
             settings.tuning().storage(),
             RunLimits.forVectorsOf(settings.tuning().limits().vectorRows()));
-    router = new Router(self.id(), settings.tuning().routing(), watched, this::dispatch);
+    router =
+        new Router(
+            self.id(), settings.tuning().routing(), watched, network::prepareLink, this::dispatch);
     heap = new HeapBudget(settings.tuning().limits().heapBytes());
     UsageMeter meter = new UsageMeter(totals);
     engine =

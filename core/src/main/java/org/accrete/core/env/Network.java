@@ -62,6 +62,14 @@ public interface Network {
    */
   void send(NodeId to, Traffic traffic, byte[] frame);
 
+  /**
+   * Whether facts can go straight to the node without waiting for a connection. If not, one may be
+   * opened for later frames.
+   */
+  default boolean prepareLink(NodeId to) {
+    return true;
+  }
+
   /** The node that facts for the destination go to first: a relay, or the destination itself. */
   default NodeId nextHop(NodeId to) {
     return to;

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
@@ -34,14 +35,21 @@ public final class Router implements Network, Network.Receiver {
   private final NodeId self;
   private final RoutingPolicy routing;
   private final Network links;
+  private final Predicate<NodeId> prepareLink;
   private final Receiver receiver;
   private volatile RelayGrid grid = new RelayGrid(List.of(), List.of(), 1);
 
   /** Frames that arrive by {@code links} go to {@link #receive}, and from there to the receiver. */
-  public Router(NodeId self, RoutingPolicy routing, Network links, Receiver receiver) {
+  public Router(
+      NodeId self,
+      RoutingPolicy routing,
+      Network links,
+      Predicate<NodeId> prepareLink,
+      Receiver receiver) {
     this.self = self;
     this.routing = routing;
     this.links = links;
+    this.prepareLink = prepareLink;
     this.receiver = receiver;
   }
 
@@ -68,8 +76,8 @@ public final class Router implements Network, Network.Receiver {
 
   @Override
   public void send(NodeId to, Traffic traffic, byte[] frame) {
-    NodeId hop = traffic == Traffic.FACTS && isWorthRelaying(frame) ? nextHop(to) : to;
-    if (hop.equals(to)) {
+    NodeId hop = traffic == Traffic.FACTS ? nextHop(to) : to;
+    if (hop.equals(to) || skipsRelay(to, frame)) {
       links.send(to, traffic, frame);
     } else {
       byte[] envelope = Codec.encode(Envelope.class, new Envelope(self, to));
@@ -81,9 +89,11 @@ public final class Router implements Network, Network.Receiver {
     }
   }
 
-  private boolean isWorthRelaying(byte[] frame) {
-    return frame.length
-        < (grid.size() > ClusterSize.MOST_FULLY_MESHED ? MAX_RELAYED_BYTES : LEAST_BULK_BYTES);
+  private boolean skipsRelay(NodeId to, byte[] frame) {
+    return frame.length >= MAX_RELAYED_BYTES
+        || (frame.length >= LEAST_BULK_BYTES
+            && grid.size() <= ClusterSize.MOST_FULLY_MESHED
+            && prepareLink.test(to));
   }
 
   @Override

@@ -29,6 +29,7 @@ class RouterTest {
   private final List<NodeId> members = new ArrayList<>();
   private final List<NodeId> up = new ArrayList<>();
   private int delivered;
+  private boolean linksAreOpen = true;
 
   @ParameterizedTest
   @ValueSource(ints = {17, 50, 289, 1000})
@@ -52,6 +53,13 @@ class RouterTest {
     up.subList(200, 289).clear();
     routers.values().forEach(router -> router.update(up, up, up.size()));
     assertEquals(199, mostLinksAfterExchange(Traffic.FACTS, 8192));
+  }
+
+  @Test
+  void largeFramesAreRelayedUntilTheirLinksAreOpen() {
+    form(196);
+    linksAreOpen = false;
+    assertEquals(26, mostLinksAfterExchange(Traffic.FACTS, 8192));
   }
 
   @Test
@@ -89,7 +97,7 @@ class RouterTest {
             assertArrayEquals(letter(from, self, frame.length), frame);
             delivered++;
           };
-      Router router = new Router(self, ROUTING, wire, receiver);
+      Router router = new Router(self, ROUTING, wire, _ -> linksAreOpen, receiver);
       router.update(members, up, members.size());
       routers.put(self, router);
     }

@@ -117,7 +117,7 @@ final class ChannelSender implements AutoCloseable {
   /** Works harder at dropping rows, as is worth while when they take two hops. */
   void alwaysCombine() {
     if (combiner != null) {
-      combiner.neverBypass();
+      combiner.seldomBypass();
     }
   }
 

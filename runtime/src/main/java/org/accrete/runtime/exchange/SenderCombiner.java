@@ -25,6 +25,7 @@ final class SenderCombiner implements AutoCloseable {
   private static final int MEMORY_DIVISOR = 32;
   private static final int TRIAL_ROWS = 1 << 17;
   private static final int WORTHWHILE_ONE_IN = 8;
+  private static final int WORTHWHILE_ONE_IN_IF_RELAYED = 128;
 
   /** While bypassed it still filters a few vectors, since rows may begin to pour into a hub. */
   private static final int VECTORS_PER_SAMPLE = 16;
@@ -51,7 +52,7 @@ final class SenderCombiner implements AutoCloseable {
   private int slotBits;
   private long passed;
   private long rowsToBypass;
-  private boolean neverBypasses;
+  private int worthwhileOneIn = WORTHWHILE_ONE_IN;
   private boolean bypassed;
   private long vectorsBypassed;
   private int tried;
@@ -92,9 +93,9 @@ final class SenderCombiner implements AutoCloseable {
     placeOfZeros = places[0];
   }
 
-  /** Is never bypassed, for rows that cost far more to send than to filter. */
-  void neverBypass() {
-    neverBypasses = true;
+  /** For rows that cost far more to send than to filter. */
+  void seldomBypass() {
+    worthwhileOneIn = WORTHWHILE_ONE_IN_IF_RELAYED;
   }
 
   /** Whether the next {@code count} rows should be filtered. */
@@ -199,7 +200,7 @@ final class SenderCombiner implements AutoCloseable {
     tried += rows;
     dropped += hits;
     if (tried >= TRIAL_ROWS) {
-      bypassed = !neverBypasses && dropped < tried / WORTHWHILE_ONE_IN;
+      bypassed = dropped < tried / worthwhileOneIn;
       rowsToBypass = bypassed ? 8L * TRIAL_ROWS : 0;
       tried = 0;
       dropped = 0;

@@ -61,9 +61,9 @@ final class PeerLink {
   private final WriteCoalescer coalescer;
   private final AtomicBoolean turnQueued = new AtomicBoolean();
   private final AtomicBoolean overflowed = new AtomicBoolean();
-  private @Nullable Channel channel;
+  private volatile @Nullable Channel channel;
   private boolean dialling;
-  private boolean authenticated;
+  private volatile boolean authenticated;
   private boolean carriedFrames;
   private int probesLeft;
   private long wroteAtNanos = System.nanoTime();
@@ -87,6 +87,21 @@ final class PeerLink {
     if (!queue.isSmall()) {
       coalescer.end();
     }
+  }
+
+  /** Safe for any thread. */
+  boolean isOpen() {
+    return channel != null && authenticated;
+  }
+
+  /** Dials once, though no frame waits. If that fails, nothing has been lost. */
+  void open() {
+    onLoop(() -> {
+      if (channel == null && !dialling) {
+        probesLeft = Math.max(probesLeft, 1);
+        scheduleFlush();
+      }
+    });
   }
 
   /** Ends the connection, if there is one. The next frame dials afresh. */
@@ -183,9 +198,9 @@ final class PeerLink {
   }
 
   private void connected(Channel open) {
+    authenticated = false;
     channel = open;
     dialling = false;
-    authenticated = false;
 
     long idleNanos = lane.idleNanos(shared.longestIdle());
     Future<?> check =

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.accrete.core.env.Network;
@@ -29,6 +30,9 @@ public final class TcpTransport implements Network, AutoCloseable {
   /** Connections that have not yet said what they are. A large cluster dials hundreds at once. */
   private static final int MOST_SILENT = 2048;
 
+  /** Links that no frame needs are opened so slowly that their handshakes starve nothing. */
+  private static final long NANOS_PER_DIAL = 25_000_000;
+
   private record Destination(NodeId peer, TrafficClass lane) {}
 
   private record Listening(Receiver receiver, PeerLink.Shared shared) {}
@@ -39,6 +43,7 @@ public final class TcpTransport implements Network, AutoCloseable {
   private final Sockets sockets;
   private final AnonymousConnections silent = new AnonymousConnections(MOST_SILENT);
   private final Map<Destination, PeerLink> links = new ConcurrentHashMap<>();
+  private final AtomicLong nextDialNanos = new AtomicLong(System.nanoTime());
   private final LongAdder bytesSent = new LongAdder();
   private final WriteRateLimiter budget =
       new WriteRateLimiter(
@@ -118,11 +123,30 @@ public final class TcpTransport implements Network, AutoCloseable {
       now.receiver().receive(to, traffic, frame);
       return;
     }
-    links
-        .computeIfAbsent(
-            new Destination(to, TrafficClass.of(traffic)),
-            key -> new PeerLink(now.shared(), to, key.lane()))
-        .send(traffic, frame);
+    link(now, to, TrafficClass.of(traffic)).send(traffic, frame);
+  }
+
+  @Override
+  public boolean prepareLink(NodeId to) {
+    Listening now = listening;
+    if (now == null) {
+      return false;
+    }
+    PeerLink link = link(now, to, TrafficClass.FACTS);
+    if (link.isOpen()) {
+      return true;
+    }
+    long due = nextDialNanos.get();
+    long nowNanos = System.nanoTime();
+    if (nowNanos - due >= 0 && nextDialNanos.compareAndSet(due, nowNanos + NANOS_PER_DIAL)) {
+      link.open();
+    }
+    return false;
+  }
+
+  private PeerLink link(Listening now, NodeId to, TrafficClass lane) {
+    return links.computeIfAbsent(
+        new Destination(to, lane), _ -> new PeerLink(now.shared(), to, lane));
   }
 
   /**

@@ -80,6 +80,24 @@ class TcpTransportTest {
   }
 
   @Test
+  void aLinkIsPreparedWithoutAFrameAndItsFailureBreaksNothing() throws Exception {
+    RecordingEndpoint sender = open();
+    RecordingEndpoint receiver = open();
+    NodeId absent = new NodeId("127.0.0.1:" + TestPorts.next());
+
+    assertFalse(sender.transport.prepareLink(absent));
+    assertEquals(absent, sender.refused.take());
+    assertFalse(sender.transport.prepareLink(receiver.id));
+    while (!sender.transport.prepareLink(receiver.id)) {
+      Thread.sleep(5);
+    }
+
+    assertTrue(sender.broken.isEmpty());
+    assertTrue(receiver.received.isEmpty());
+    assertReaches(sender, receiver);
+  }
+
+  @Test
   void factsNeverHoldUpTheThreadThatTakesConnections() throws Exception {
     RecordingEndpoint receiver = open();
     open().transport.send(receiver.id, Traffic.FACTS, new byte[1]);
