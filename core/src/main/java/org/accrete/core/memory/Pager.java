@@ -42,6 +42,11 @@ public interface Pager {
     return isUnderPressure();
   }
 
+  /** Whether the page cache has room for mapped files of this size. */
+  default boolean canCache(long bytes) {
+    return !isThrashing();
+  }
+
   /**
    * Lends spare memory to a cache, if there is enough. The block never spills, and counts towards
    * no quota. Before anything else would spill, {@code recall} is run on any thread, and must

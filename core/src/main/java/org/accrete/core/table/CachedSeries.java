@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * memory on any thread, and reads then go to the file again.
  */
 final class CachedSeries implements Series {
-  /** Unpacking so many values takes as long as it then saves in reading one. */
-  private static final int UNPACKED_PER_PROBE = 8;
+  /** Unpacking so many bytes, into fresh memory, takes as long as it then saves in one read. */
+  private static final int BYTES_UNPACKED_PER_PROBE = 20;
 
   /** While the copy is being made, each value that is probed adds so many to it. */
   private static final int ADDED_PER_PROBE = 256;
@@ -22,6 +22,9 @@ final class CachedSeries implements Series {
   private Pager pager = Pager.NONE;
   private @Nullable UnpackedSeries copy;
   private long probes;
+
+  /** The bytes of an unpacked value, or 0 until that matters. */
+  private int width;
 
   /** It is {@code signed} if its bounds are those of its values as signed numbers. */
   CachedSeries(PackedSeries packed, boolean signed) {
@@ -68,9 +71,17 @@ final class CachedSeries implements Series {
     forProbes(count).seek(positions, ends, count, wanted);
   }
 
+  private boolean wouldHavePaid() {
+    long bytes = probes * BYTES_UNPACKED_PER_PROBE;
+    if (bytes > packed.size() && width == 0) {
+      width = Math.max(1, UnpackedSeries.width(packed, signed));
+    }
+    return width > 0 && bytes > packed.size() * width;
+  }
+
   private Series forProbes(int count) {
     probes += count;
-    if (copy == null && probes * UNPACKED_PER_PROBE > packed.size()) {
+    if (copy == null && wouldHavePaid() && !packed.isReadByPage()) {
       probes = 0;
       copy =
           UnpackedSeries.begin(packed, signed, bytes -> pager.borrow(bytes, this::release))

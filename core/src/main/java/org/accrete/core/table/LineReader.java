@@ -24,6 +24,7 @@ import org.accrete.core.memory.RowList;
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after an exception.
 final class LineReader {
   private static final int BODY_BITS = BODY_BYTES * Byte.SIZE;
+  private static final int LINES_PER_PAGE = 4096 / LINE_BYTES;
 
   /** By the number of lines. Sound lines have the CRC that zeros would. */
   private static final int[] SOUND_CRCS =
@@ -41,6 +42,7 @@ final class LineReader {
   private final long lines;
   private final int[] salts;
   private final Consumer<MemorySegment> readAhead;
+  private volatile boolean byPage;
 
   LineReader(Part part, MemorySegment file, Footer footer, Consumer<MemorySegment> readAhead) {
     this.readAhead = readAhead;
@@ -61,6 +63,15 @@ final class LineReader {
 
   long bytes() {
     return bytes;
+  }
+
+  /** See {@link TableFile#readByPage}. Left to itself, the system reads megabytes at each fault. */
+  void readByPage(boolean asksForPages) {
+    byPage = asksForPages;
+  }
+
+  boolean isReadByPage() {
+    return byPage;
   }
 
   /** Unpacks at most {@link RowList#BLOCK_ROWS} consecutive values to {@code out[at..]}. */
@@ -86,6 +97,9 @@ final class LineReader {
     int place = (int) (firstBit % BODY_BITS);
     int count = Math.ceilDiv(place + length, BODY_BITS);
     Objects.checkFromIndexSize(first, count, lines);
+    if (byPage && count <= 2) {
+      request(first, first + count);
+    }
     NativeAccess.getBytes(address + first * LINE_BYTES, buffer.bytes, count * LINE_BYTES);
     for (int i = 0; i < count; i++) {
       Lines.toggle(buffer.bytes, i, tag(first + i));
@@ -100,6 +114,9 @@ final class LineReader {
   void fetchEach(int count, ReadBuffer buffer) {
     long sizes = listLines(count, buffer);
     int listed = (int) sizes;
+    if (byPage) {
+      requestEach(buffer.lines, listed);
+    }
     buffer.touched = touch(buffer.lines, listed);
     copyLines(buffer.lines, listed, buffer.bytes);
     verify(buffer.bytes, listed, buffer.lines[0]);
@@ -128,6 +145,21 @@ final class LineReader {
       last = line | goesOn;
     }
     return (long) continuations << Integer.SIZE | size;
+  }
+
+  /** Lines that rise by less than a page share a request. */
+  private void requestEach(long[] listed, int count) {
+    for (int first = 0, last = 0; first < count; first = ++last) {
+      while (last + 1 < count
+          && Long.compareUnsigned(listed[last + 1] - listed[last], LINES_PER_PAGE) <= 0) {
+        last++;
+      }
+      request(listed[first], listed[last] + 1);
+    }
+  }
+
+  private void request(long firstLine, long endLine) {
+    readAhead.accept(file.asSlice(firstLine * LINE_BYTES, (endLine - firstLine) * LINE_BYTES));
   }
 
   /** So short a loop lets the processor overlap the cache misses. */
@@ -170,9 +202,7 @@ final class LineReader {
 
   /** Begins to bring a stretch in from the disk. */
   void readAhead(long firstBit, long endBit) {
-    long first = firstBit / BODY_BITS;
-    long end = Math.min(lines, Math.ceilDiv(endBit, BODY_BITS));
-    readAhead.accept(file.asSlice(first * LINE_BYTES, (end - first) * LINE_BYTES));
+    request(firstBit / BODY_BITS, Math.min(lines, Math.ceilDiv(endBit, BODY_BITS)));
   }
 
   private int tag(long line) {

@@ -28,7 +28,7 @@ final class PackedSeries implements Series {
   private static final ThreadLocal<long[]> SCRATCH =
       ThreadLocal.withInitial(() -> new long[2 * PIECE]);
 
-  private static final int MOST_SOUGHT = ReadBuffer.SHORT_BITS / Long.SIZE;
+  private static final int MOST_SOUGHT = 4;
 
   /** Starting to read consecutive values takes as long as gathering so many. */
   private static final int GATHERED_PER_READ = 12;
@@ -59,6 +59,10 @@ final class PackedSeries implements Series {
 
   long size() {
     return size;
+  }
+
+  boolean isReadByPage() {
+    return body.isReadByPage();
   }
 
   /** How many words the descriptors take for so many values. */
@@ -252,7 +256,7 @@ final class PackedSeries implements Series {
       int some = Math.min(ReadBuffer.MOST_STRETCHES, count - from);
       locateFew(words, positions, ends, from, some, buffer);
       body.fetchEach(some, buffer);
-      match(words, positions, from, some, buffer, wanted);
+      match(words, positions, ends, from, some, buffer, wanted);
     }
   }
 
@@ -270,9 +274,8 @@ final class PackedSeries implements Series {
     for (int i = 0; i < count; i++) {
       int position = positions[from + i];
       long layout = words[descriptorOf(position) + LAYOUT];
-      int values = Math.min(ends[from + i] - position, indexInBlock(~position) + 1);
       buffer.firstBits[i] = bitOf(layout, indexInBlock(position));
-      buffer.lengths[i] = Math.min(values, MOST_SOUGHT) * BlockDescriptor.width(layout);
+      buffer.lengths[i] = soughtFrom(position, ends[from + i]) * BlockDescriptor.width(layout);
     }
   }
 
@@ -334,8 +337,19 @@ final class PackedSeries implements Series {
     }
   }
 
+  private int soughtFrom(int position, int end) {
+    return Math.min(MOST_SOUGHT, Math.min(end - position, indexInBlock(~position) + 1));
+  }
+
+  /** It has no branch, so it also compares bits past each stretch, and ignores the outcome. */
   private void match(
-      long[] words, int[] positions, int from, int count, ReadBuffer buffer, long[] wanted) {
+      long[] words,
+      int[] positions,
+      int[] ends,
+      int from,
+      int count,
+      ReadBuffer buffer,
+      long[] wanted) {
     for (int i = 0; i < count; i++) {
       int position = positions[from + i];
       int at = (position >>> blockBits) * WORDS;
@@ -348,15 +362,17 @@ final class PackedSeries implements Series {
           ((layout & HASHED) == 0 ? wanted[from + i] : Hashing.ofOne(wanted[from + i]))
               - words[at + BASE];
       int place = buffer.places[i];
-      int end = place + buffer.lengths[i];
-      long difference;
-      while ((difference = sought - (line >> shift) - (buffer.bitsFrom(place) & mask)) != 0
-          && (place += BlockDescriptor.width(layout)) < end) {
-        line += slope;
-        position++;
+      int width = BlockDescriptor.width(layout);
+      int misses = 0;
+      for (int tried = 0; tried < MOST_SOUGHT; tried++, place += width, line += slope) {
+        long difference = sought - (line >> shift) - (buffer.bitsFrom(place) & mask);
+        misses |= (int) ((difference | -difference) >>> 63) << tried;
       }
-      positions[from + i] = position;
-      wanted[from + i] = difference;
+      int passed =
+          Math.min(
+              soughtFrom(position, ends[from + i]) - 1, Integer.numberOfTrailingZeros(~misses));
+      positions[from + i] = position + passed;
+      wanted[from + i] = misses >>> passed & 1;
     }
   }
 

@@ -8,10 +8,8 @@ final class ReadBuffer {
   /** So many stay in the processor's nearest cache. */
   static final int MOST_LINES = 256;
 
+  /** None is longer than a line, so each lies in at most two. */
   static final int MOST_STRETCHES = MOST_LINES / 2;
-
-  /** The longest of several stretches. Each then lies in at most two lines. */
-  static final int SHORT_BITS = Lines.BODY_BYTES * Byte.SIZE;
 
   private static final ThreadLocal<ReadBuffer> OF_THREAD = ThreadLocal.withInitial(ReadBuffer::new);
 

@@ -70,6 +70,11 @@ final class Run implements TableFile {
   }
 
   @Override
+  public void readByPage(boolean byPage) {
+    body.readByPage(byPage);
+  }
+
+  @Override
   public long bytes() {
     return part.bytes();
   }

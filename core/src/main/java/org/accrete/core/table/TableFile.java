@@ -48,6 +48,12 @@ public sealed interface TableFile permits Run, LegacyFile {
    */
   default void cacheIn(Pager pager) {}
 
+  /**
+   * Says whether probes should ask for just the pages that they need, many at once. That costs a
+   * system call for each, so it is for a file that does not stay in the page cache.
+   */
+  default void readByPage(boolean byPage) {}
+
   long bytes();
 
   int rows();

@@ -42,10 +42,16 @@ final class UnpackedSeries implements Series {
   /** An empty copy, if there is room for it in memory that never spills. */
   static Optional<UnpackedSeries> begin(
       PackedSeries packed, boolean signed, LongFunction<Optional<MemoryBlock>> room) {
-    Statistics.ColumnBounds bounds = packed.bounds(0, packed.size());
-    int width = signed ? ColumnCodec.width(bounds.greatest() - bounds.least()) : Long.BYTES;
+    long base = packed.bounds(0, packed.size()).least();
+    int width = width(packed, signed);
     return room.apply(packed.size() * width + SPARE_BYTES)
-        .map(block -> new UnpackedSeries(packed, bounds.least(), width, block));
+        .map(block -> new UnpackedSeries(packed, base, width, block));
+  }
+
+  /** In bytes. */
+  static int width(PackedSeries packed, boolean signed) {
+    Statistics.ColumnBounds bounds = packed.bounds(0, packed.size());
+    return signed ? ColumnCodec.width(bounds.greatest() - bounds.least()) : Long.BYTES;
   }
 
   /** Unpacks so many more values, and says whether it has all. Only then may it be read. */

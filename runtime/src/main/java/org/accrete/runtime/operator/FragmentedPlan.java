@@ -19,6 +19,7 @@ import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
+import org.accrete.core.table.KeyColumns;
 import org.accrete.runtime.exchange.Channel;
 
 /**
@@ -194,6 +195,23 @@ public final class FragmentedPlan {
   /** The index beside which the store keeps its facts, if there is one. */
   public Optional<KeyedProbe> keyedProbe(int store) {
     return keyedProbes.get(store);
+  }
+
+  /**
+   * The stores that lie beside an index of more than so many rows, each with the columns by whose
+   * hash that is ordered. A flood's store is left out, since it orders its offers itself.
+   */
+  public Map<Integer, KeyColumns> keysOfIndexesOver(long rows) {
+    Map<Integer, KeyColumns> keys = new TreeMap<>();
+    for (int number = 0; number < keyedProbes.size(); number++) {
+      Store store = plan.stores().get(number);
+      Optional<KeyedProbe> probe =
+          keyedProbe(number).filter(each -> each.table().statistics().rows() > rows);
+      if (probe.isPresent() && store.merge() != Store.Merge.FIRST) {
+        keys.put(number, new KeyColumns(store.types(), probe.get().storeColumns()));
+      }
+    }
+    return keys;
   }
 
   /**

@@ -218,6 +218,13 @@ public final class DeltaScheduler {
         .sum();
   }
 
+  /** See {@link FiringQueue#wastesNothing}. */
+  public boolean wastesNothing() {
+    return stores.stream()
+        .flatMap(store -> queuesOf(store.number))
+        .allMatch(FiringQueue::wastesNothing);
+  }
+
   /** Moves the horizon of the stores that have one. */
   public FrontierStats setHorizon(long horizon) {
     return windowedQueues.stream()

@@ -41,6 +41,7 @@ public final class SpillScheduler implements AutoCloseable {
   private final Outbox outbox;
   private final WorkCounters counters;
   private final OutOfCoreRecovery recovery;
+  private final PagedProbes pagedProbes;
 
   /** No store is updated at random, so only the probes of tables could need turns. */
   private final boolean onlyCollects;
@@ -71,11 +72,19 @@ public final class SpillScheduler implements AutoCloseable {
     onlyAppends = onlyCollects && fragmentedPlan.onlyMovesRows();
     partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
     queue = new ArrayDeque<>(ownedPartitions);
+    pagedProbes =
+        new PagedProbes(context.memory().pager(), context.workers(), fragmentedPlan, partitions);
+  }
+
+  /** See {@link PagedProbes#onWave}. */
+  public void onWave(long circulatingRows) {
+    pagedProbes.onWave(begun ? Long.MAX_VALUE : circulatingRows);
   }
 
   /** Says whether the partitions take turns, as they then will for the rest of the epoch. */
   public boolean beginIfShort() {
-    if (!begun && isShort()) {
+    boolean onlyRereads = pagedProbes.isInUse() && context.memory().pager().isThrashing();
+    if (!begun && !onlyRereads && isShort()) {
       begun = true;
       LOG.log(Level.INFO, "memory is short, so partitions take turns in " + title);
     }
@@ -164,6 +173,7 @@ public final class SpillScheduler implements AutoCloseable {
 
   @Override
   public void close() {
+    pagedProbes.close();
     endResidency();
   }
 }

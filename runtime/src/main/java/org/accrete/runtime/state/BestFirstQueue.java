@@ -159,12 +159,12 @@ final class BestFirstQueue implements AutoCloseable {
 
   /**
    * Removes up to {@code limit} of the best entries, all from one bucket and none with a rank above
-   * the horizon, and says how many.
+   * the horizon, and says how many. They are any of the best {@code among}, or so.
    */
-  int take(int limit, long horizon, long[] facts) {
+  int take(int limit, int among, long horizon, long[] facts) {
     settle();
     dropEmptyBuckets();
-    while (needsSplitting(buckets[best], limit)) {
+    while (needsSplitting(buckets[best], among)) {
       split(sampledPivot(buckets[best].entries));
     }
     while (buckets[best].least <= horizon && buckets[best].greatest > horizon) {

@@ -29,6 +29,13 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   private static final int TO_SWEEP = PENDING | FOR_RESTORED;
 
+  /**
+   * After so many vectors of new facts among which no value improved, the first values seem final.
+   */
+  private static final int VECTORS_WITHOUT_WASTE = 32;
+
+  private static final int UNORDERED_VECTORS = 16;
+
   private final KeyedFacts facts;
   private final @Nullable LongUnaryOperator ranking;
   private final ScratchBuffers scratch;
@@ -52,6 +59,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   private long furthest = Long.MIN_VALUE;
   private long firedLately;
   private long supersededLately;
+  private long queuedSinceSuperseded;
 
   /** With no ranking, facts fire in no particular order. */
   FiringQueue(KeyedFacts facts, @Nullable LongUnaryOperator ranking, ScratchBuffers scratch) {
@@ -72,6 +80,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     int stamp = facts.replace(fact, value, PENDING);
     long oldRank = rankOf(oldValue);
     long rank = rankOf(value);
+    queuedSinceSuperseded = 0;
     supersededLately += stamp != PENDING && oldRank <= horizon ? 1 : 0;
     if (stamp != PENDING || oldRank != rank) {
       enqueue(fact, stamp, rank);
@@ -109,6 +118,11 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     return toSweep > 0 || (pending > 0 && queue.leastRank() <= horizon);
   }
 
+  /** Whether no value has improved for long, as in a forest, so that order saves no firing. */
+  public boolean wastesNothing() {
+    return queuedSinceSuperseded > (long) VECTORS_WITHOUT_WASTE * scratch.vectorRows;
+  }
+
   /** The fact is new, or has a better rank. */
   void improved(int fact) {
     int stamp = facts.stamp(fact);
@@ -120,6 +134,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   private void enqueue(int fact, int stamp, long rank) {
     if (stamp != PENDING) {
       pending++;
+      queuedSinceSuperseded++;
       firing -= isFiring(stamp) ? 1 : 0;
       toSweep -= stamp == TO_SWEEP ? 1 : 0;
     } else if (ranking == null || byAge) {
@@ -182,8 +197,10 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   /** A fact that improved while it was pending has several entries, of which the first fires it. */
   private void takeBest(int limit) {
+    // Ordering by rank would undo the order of arrival, which is that of the index.
+    int among = wastesNothing() ? limit * UNORDERED_VECTORS : limit;
     while (takenCount == 0 && isDue()) {
-      int entries = queue.take(limit, horizon, scratch.values);
+      int entries = queue.take(limit, among, horizon, scratch.values);
       for (int i = 0; i < entries; i++) {
         taken[i] = (int) scratch.values[i];
       }
@@ -398,9 +415,8 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   private void deferAllButWorst(long worst) {
     while (pending > worst) {
-      int entries =
-          queue.take(
-              (int) Math.min(scratch.vectorRows, pending - worst), Long.MAX_VALUE, scratch.values);
+      int limit = (int) Math.min(scratch.vectorRows, pending - worst);
+      int entries = queue.take(limit, limit, Long.MAX_VALUE, scratch.values);
       Arrays.setAll(scratch.rows, i -> (int) scratch.values[i]);
       int deferred = facts.restamp(scratch.rows, entries, PENDING, FIRING);
       pending -= deferred;

@@ -4,12 +4,15 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.plan.Store;
+import org.accrete.core.table.KeyColumns;
 import org.accrete.core.table.Part;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
@@ -58,6 +61,9 @@ final class EpochEvaluation implements AutoCloseable {
 
   private static final int ROWS_COPIED_PER_ROW_MERGED = 16;
 
+  /** While no firing is wasted, arrivals gather for so many steps, for a denser pass. */
+  private static final int STEPS_PER_PASS = 4;
+
   /** An exchange's channel, and the batch that is passing through its fragment. */
   private static final class ExchangeReader {
     final int channel;
@@ -81,11 +87,13 @@ final class EpochEvaluation implements AutoCloseable {
   private final DeltaScheduler deltaScheduler;
   private final List<SliceAggregator> aggregators;
   private final BatchCoalescer coalescer;
+  private final boolean mergesInPasses;
   private final List<ExchangeReader> exchangeReaders = new ArrayList<>();
   private final ScratchBuffers scratch;
   private final WorkCounters counters;
 
   private final FlushPolicy flushPolicy;
+  private final LongSupplier clock;
   private final ReplayProgress replay;
   private final long overdueNanos;
   private int draining = Rewind.NOTHING;
@@ -94,6 +102,7 @@ final class EpochEvaluation implements AutoCloseable {
   private boolean awaitsFlush;
   private boolean steppedSinceWave;
   private boolean waiting;
+  private int stepsUntilMerge;
 
   private final HeapBudget.Account heap;
   private long heapBytes;
@@ -118,6 +127,7 @@ final class EpochEvaluation implements AutoCloseable {
 
     this.counters = counters;
     heap = assignment.heap;
+    clock = context.scheduler()::nanos;
     partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
     RuntimeLimits limits =
         assignment.fragmentedPlan.firesBestFirst()
@@ -127,7 +137,8 @@ final class EpochEvaluation implements AutoCloseable {
         new FlushPolicy(
             limits,
             assignment.orders.members().size(),
-            (double) partitions.size() / assignment.orders.placement().size());
+            (double) partitions.size() / assignment.orders.placement().size(),
+            !assignment.fragmentedPlan.isShallow());
     overdueNanos = OVERDUE_GENERATIONS * limits.generationNanos();
     channels = assignment.fragmentedPlan.channels();
     inbox = assignment.inboxes.get(worker);
@@ -172,7 +183,7 @@ final class EpochEvaluation implements AutoCloseable {
             limits.stepRows(),
             limits.firingNanos(),
             backoff,
-            context.scheduler()::nanos);
+            clock);
     assignment
         .fragmentedPlan
         .fragmentsByExchange()
@@ -182,9 +193,14 @@ final class EpochEvaluation implements AutoCloseable {
     partitions.forEach(partition -> byNumber[partition.number()] = partition);
 
     aggregators = slices.beginEpoch(assignment, partitions);
+    Map<Integer, KeyColumns> orderedChannels =
+        assignment.fragmentedPlan.keysOfIndexesOver(
+            (long) byNumber.length * limits.vectorRows() * limits.vectorRows());
+    mergesInPasses = !orderedChannels.isEmpty();
     coalescer =
         new BatchCoalescer(
             limits.vectorRows(),
+            orderedChannels,
             this::unpack,
             (first, columns, count) ->
                 byNumber[first.partition()].merge(first.channel(), columns, count));
@@ -224,18 +240,21 @@ final class EpochEvaluation implements AutoCloseable {
     outbox.collectCredit(inbox);
     int paging = spillScheduler.step(mayFire);
     makeRoom();
-    int work = merge(budgetRows);
+    int work = --stepsUntilMerge > 0 ? 0 : merge(budgetRows);
     for (Partition partition : spillScheduler.active()) {
       work += mergeBacklog(partition, budgetRows - work / 2);
     }
     work += flushScheduler.scanRuns((budgetRows - work) / 2, spillScheduler.active());
     work += relay(budgetRows - work);
     work += runExchanges(budgetRows - work);
-    work += mayFire ? deltaScheduler.fireBest(budgetRows - work, spillScheduler.active()) : 0;
+    int fired = mayFire ? deltaScheduler.fireBest(budgetRows - work, spillScheduler.active()) : 0;
+    work += fired;
+    work += planNextMerge(fired, budgetRows - work);
 
     for (SliceAggregator aggregator : aggregators) {
       work += mayFire ? aggregator.run(budgetRows - work, spillScheduler.active(), outbox) : 0;
     }
+    flushPolicy.worked(work > 0 ? clock.getAsLong() - nowNanos : 0);
     if (flushPolicy.isDue(budgetRows, work == 0, outbox.rowsSinceFlush(), nowNanos)) {
       work += outbox.flush();
     }
@@ -244,6 +263,18 @@ final class EpochEvaluation implements AutoCloseable {
     counters.effort += work;
     counters.bytesSent += outbox.takeBytesSent();
     return work;
+  }
+
+  /** A step that left its arrivals waiting, and then ran out of facts, is not idle. */
+  private int planNextMerge(int fired, int unspentRows) {
+    int waitedSteps = stepsUntilMerge;
+    if (unspentRows > 0 || fired == 0) {
+      stepsUntilMerge = 0;
+      return waitedSteps > 0 ? 1 : 0;
+    } else if (waitedSteps <= 0) {
+      stepsUntilMerge = mergesInPasses && deltaScheduler.wastesNothing() ? STEPS_PER_PASS : 0;
+    }
+    return 0;
   }
 
   boolean holdsRows() {
@@ -381,7 +412,8 @@ final class EpochEvaluation implements AutoCloseable {
     }
     overdue = wave.drained() < draining && nowNanos - drainingSinceNanos > overdueNanos;
     outbox.enterGeneration(wave.generation());
-    flushPolicy.onWave(wave.circulatingRows());
+    flushPolicy.onWave(wave.circulatingRows(), nowNanos);
+    spillScheduler.onWave(wave.circulatingRows());
     // No consequence may hide in a buffer while the wave counts batches.
     outbox.flush();
     updateReplayProgress();

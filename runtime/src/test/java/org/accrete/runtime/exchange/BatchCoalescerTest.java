@@ -1,12 +1,17 @@
 package org.accrete.runtime.exchange;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.Type;
+import org.accrete.core.table.KeyColumns;
 import org.junit.jupiter.api.Test;
 
 class BatchCoalescerTest {
@@ -16,6 +21,7 @@ class BatchCoalescerTest {
     BatchCoalescer coalescer =
         new BatchCoalescer(
             8,
+            Map.of(),
             batch ->
                 new long[][] {
                   LongStream.range(0, 8).map(row -> batch.generation() + row).toArray()
@@ -45,6 +51,37 @@ class BatchCoalescerTest {
             "1.0 [50, 51]",
             "1.1 [70]"),
         merged);
+  }
+
+  @Test
+  void ordersSeveralVectorsByHash() {
+    List<Long> merged = new ArrayList<>();
+    BatchCoalescer coalescer =
+        new BatchCoalescer(
+            64,
+            Map.of(0, KeyColumns.leading(List.of(Type.NUMBER), 1)),
+            batch -> {
+              long[] keys = LongStream.range(0, 64).map(row -> batch.generation() + row).toArray();
+              return new long[][] {keys, Arrays.stream(keys).map(key -> -key).toArray()};
+            },
+            (_, columns, count) -> {
+              for (int row = 0; row < count; row++) {
+                assertEquals(-columns[0][row], columns[1][row]);
+                merged.add(columns[0][row]);
+              }
+            });
+    for (int first = 0; first < 500; first += 50) {
+      coalescer.add(batch(0, 0, first, 50));
+    }
+    coalescer.flush();
+
+    assertEquals(LongStream.range(0, 500).boxed().toList(), merged.stream().sorted().toList());
+    int furthest = 0;
+    for (long key : merged) {
+      int bin = Hashing.partition(Hashing.ofOne(key), 64);
+      assertTrue(bin >= furthest - 1);
+      furthest = Math.max(furthest, bin);
+    }
   }
 
   /** Its generation stands for its first value. */

@@ -137,6 +137,11 @@ public final class BudgetedMemory implements Memory, Pager {
   }
 
   @Override
+  public boolean canCache(long bytes) {
+    return pressure.hasRoomFor(bytes, spilledBytes());
+  }
+
+  @Override
   public boolean isThrashing() {
     return isUnderPressure() && pressure.isThrashing();
   }
@@ -209,7 +214,7 @@ public final class BudgetedMemory implements Memory, Pager {
 
   @Override
   public void readAhead(MemorySegment mapped) {
-    long start = mapped.address() & -RegionBacking.UNIT_BYTES;
+    long start = mapped.address() & -Libc.PAGE_BYTES;
     Libc.readAhead(start, mapped.address() + mapped.byteSize() - start);
   }
 

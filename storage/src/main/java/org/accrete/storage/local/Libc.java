@@ -56,6 +56,8 @@ final class Libc {
   private static final @Nullable MethodHandle FALLOCATE =
       LINUX ? link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG) : null;
 
+  static final long PAGE_BYTES = call(() -> (int) link("getpagesize", JAVA_INT).invokeExact());
+
   private Libc() {}
 
   /** Zeroed memory, or 0 if there is none. */

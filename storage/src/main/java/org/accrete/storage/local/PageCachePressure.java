@@ -32,6 +32,8 @@ final class PageCachePressure {
   private volatile long nextLookNanos = System.nanoTime();
   private volatile boolean high;
   private volatile boolean thrashing;
+  private volatile long roomBytes = Long.MAX_VALUE;
+  private volatile boolean wantsRoom;
   private long faults;
   private long refaults;
   private int faultingLooks;
@@ -44,11 +46,24 @@ final class PageCachePressure {
 
   /** Cheap, but for a few calls a second. */
   boolean isHigh(long spilledBytes) {
+    lookIfDue(spilledBytes);
+    return high;
+  }
+
+  /** As of the last look. If not, the next one first gives the cache what memory it can. */
+  boolean hasRoomFor(long bytes, long spilledBytes) {
+    lookIfDue(spilledBytes);
+    if (bytes > roomBytes) {
+      wantsRoom = true;
+    }
+    return bytes <= roomBytes;
+  }
+
+  private void lookIfDue(long spilledBytes) {
     long nowNanos = System.nanoTime();
     if (nowNanos - nextLookNanos >= 0) {
       look(nowNanos, spilledBytes);
     }
-    return high;
   }
 
   /** Whether the second sign was there at the last look. */
@@ -59,6 +74,10 @@ final class PageCachePressure {
   private synchronized void look(long nowNanos, long spilledBytes) {
     if (nowNanos - nextLookNanos >= 0) {
       nextLookNanos = nowNanos + LOOK_NANOS;
+      if (wantsRoom) {
+        wantsRoom = false;
+        var _ = makeRoom.getAsLong();
+      }
       judge(
           KernelMemoryStats.majorFaults(),
           KernelMemoryStats.refaults(),
@@ -77,6 +96,7 @@ final class PageCachePressure {
       // What a smaller cache could not hold says nothing about this one.
       rereadBytes = 0;
     }
+    roomBytes = availableBytes;
     refaults = refaultsSoFar;
     faults = faultsSoFar;
     thrashing = faultingLooks >= FAULTING_LOOKS && rereadBytes > availableBytes;
