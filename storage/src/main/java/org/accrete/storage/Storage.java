@@ -96,6 +96,7 @@ public final class Storage implements PartStorage {
    */
   public void identifyStages(Map<Long, Long> terms) {
     checkpoints.identifyStages(terms);
+    agent.setStagesAreRunning(!terms.isEmpty());
   }
 
   /** They are asked on the agent's thread, whenever a part is offered that this node lacks. */

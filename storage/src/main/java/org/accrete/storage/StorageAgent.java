@@ -58,6 +58,7 @@ final class StorageAgent implements Agent {
   private final LocalParts local;
   private final DiskMonitor monitor;
   private final BackgroundSync backgroundSync;
+  private volatile boolean stagesAreRunning;
   private volatile ReplicaReport report =
       new ReplicaReport(
           Manifest.UNKNOWN.version(), Set.of(), Set.of(), Set.of(), DiskUsage.UNLIMITED);
@@ -102,7 +103,7 @@ final class StorageAgent implements Agent {
       uploads.advance();
       chunkServer.advance();
       reads.advance();
-      repair.advance(monitor.usage());
+      repair.advance(monitor.usage(), stagesAreRunning, io.nanos());
       fetcher.advance();
       downloads.advance();
       gc.advance();
@@ -136,12 +137,17 @@ final class StorageAgent implements Agent {
     fetcher.useRecipes(recipes);
   }
 
+  /** Safe for any thread. */
+  void setStagesAreRunning(boolean running) {
+    stagesAreRunning = running;
+  }
+
   void update(Manifest next) {
     Manifest previous = view.manifest();
     if (next.version() < previous.version()) {
       return;
     }
-    repair.recheck(view.update(next));
+    repair.recheck(view.update(next), io.nanos());
     // Files that were staged count as copies of input only once a check has fsynced them.
     previous.staged().stream()
         .filter(table -> !next.staged().contains(table) && next.irreplaceable().contains(table))

@@ -36,6 +36,9 @@ final class HandoverScheduler {
   /** A drain makes no stage quicker, but its operator waits. That is valued as such a speed-up. */
   private static final double DRAIN_GAIN = 1 / 3.0;
 
+  /** Moves that make no stage quicker would only take the network from those that are running. */
+  private static final long MILLIS_BEFORE_MOVING_BACKUPS = 60_000;
+
   private final LeaderContext context;
   private final WorkingState workingState;
   private final Catalogue state;
@@ -143,8 +146,7 @@ final class HandoverScheduler {
       return;
     }
     if (!targetsAreBackups) {
-      if (state.count(SealedWork.class) == 0
-          || workingState.millis() - targetChosenAtMillis >= RunningStage.LONG_MILLIS) {
+      if (workingState.millis() - targetChosenAtMillis >= millisBeforeCopying(stages)) {
         addTargetsAsBackups(state.view().placement());
       }
       return;
@@ -158,6 +160,13 @@ final class HandoverScheduler {
     }
     awaitsSeal = sealing;
     handOverIfWorthwhile();
+  }
+
+  private long millisBeforeCopying(List<RunningStage> stages) {
+    if (speedUp == 1 && !stages.isEmpty()) {
+      return MILLIS_BEFORE_MOVING_BACKUPS;
+    }
+    return state.count(SealedWork.class) == 0 ? 0 : RunningStage.LONG_MILLIS;
   }
 
   /** What the other holders have reported stays true, so this needs no new report version. */

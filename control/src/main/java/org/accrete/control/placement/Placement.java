@@ -69,7 +69,8 @@ public final class Placement {
   /**
    * Reassigns the replicas of nodes that are no longer live, moving nothing else. A backup takes
    * over from an owner that was lost or has restarted, since the backup has its checkpoints. If
-   * both were lost, a cold replica does.
+   * both were lost, a cold replica does. One that is whole also replaces a lost backup, even beyond
+   * its share, since that needs no copying.
    *
    * @param whole whether a node is known to have all of a partition's parts
    */
@@ -92,6 +93,13 @@ public final class Placement {
         replicaSet.cold().stream()
             .filter(counts::isLive)
             .min(Comparator.comparing(node -> !whole.test(node, replicaSet.partition())))
+            .ifPresent(holders::add);
+      }
+      if (holders.size() == 1 && !replicaSet.backups().isEmpty()) {
+        replicaSet.cold().stream()
+            .filter(node -> counts.couldBack(holders.getFirst(), node))
+            .filter(node -> whole.test(node, replicaSet.partition()))
+            .findFirst()
             .ifPresent(holders::add);
       }
       holders.stream().limit(1).forEach(counts::countOwner);

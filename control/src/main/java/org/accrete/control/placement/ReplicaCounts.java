@@ -130,6 +130,13 @@ final class ReplicaCounts {
     return least.member.id();
   }
 
+  /** Whether the node is willing, and far enough from the owner, whatever its share. */
+  boolean couldBack(NodeId owner, NodeId backup) {
+    return isLive(backup)
+        && backers.contains(holder(backup))
+        && apart(holder(owner), holder(backup));
+  }
+
   /**
    * Whether the node could back one more of the owner's partitions and still have only its share.
    */

@@ -3,22 +3,31 @@ package org.accrete.storage.download;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Part;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.StorageIo;
 
 /**
  * Fetches the parts that this node should keep as a cold replica, oldest first. It has downloads of
  * its own, so no stream of new tables can hold it up. Nobody waits for these copies, so it leaves
  * the last of the disk to loads and queries.
+ *
+ * <p>Copying a lost node's share can take longer than the query that is recovering beside it. So
+ * after one loss it waits, for a minute at most, until no stage is running.
  */
 final class ColdRepair {
   /** Further parts are fetched once their load lists them. */
   private static final int MAX_ANNOUNCED = 4096;
+
+  private static final long LONGEST_WAIT_NANOS = 60 * StorageIo.SECOND;
 
   private final ManifestView view;
   private final LocalParts local;
@@ -28,6 +37,12 @@ final class ColdRepair {
 
   /** Blocks of open loads. Fetched at once, they are still in their holders' page caches. */
   private final Set<Part> announced = new LinkedHashSet<>();
+
+  private Set<NodeId> up = Set.of();
+  private OptionalLong lossNanos = OptionalLong.empty();
+
+  /** The tables that were committed before the loss. */
+  private Set<Long> waiting = Set.of();
 
   ColdRepair(ManifestView view, LocalParts local, PartFetcher fetcher) {
     this.view = view;
@@ -64,11 +79,34 @@ final class ColdRepair {
     }
   }
 
-  void advance(DiskUsage disk) {
+  /** A second loss soon after the first leaves no slack, and ends the wait. */
+  void noteMembers(long nowNanos) {
+    Set<NodeId> before = up;
+    up = view.manifest().hosts().keySet();
+    long lost = before.stream().filter(node -> !up.contains(node)).count();
+    if (lost > 0) {
+      boolean hasSlack = lost == 1 && missing.isEmpty() && !followsLoss(nowNanos);
+      waiting =
+          hasSlack
+              ? view.manifest().irreplaceable().stream()
+                  .filter(table -> !view.manifest().open().contains(table))
+                  .collect(Collectors.toSet())
+              : Set.of();
+      lossNanos = OptionalLong.of(nowNanos);
+    }
+  }
+
+  private boolean followsLoss(long nowNanos) {
+    return lossNanos.isPresent() && nowNanos - lossNanos.getAsLong() < LONGEST_WAIT_NANOS;
+  }
+
+  void advance(DiskUsage disk, boolean stagesAreRunning, long nowNanos) {
+    boolean yields = followsLoss(nowNanos) && stagesAreRunning;
     RepairSlots slots = new RepairSlots(fetcher);
     for (Part part : missing) {
+      boolean mayFetch = disk.hasRoomToSpare() && !(yields && waiting.contains(part.table()));
       // A file that is here already needs only a check.
-      if ((disk.hasRoomToSpare() || local.has(part)) && !slots.request(part)) {
+      if ((mayFetch || local.has(part)) && !slots.request(part)) {
         return;
       }
     }

@@ -33,7 +33,8 @@ public final class ReplicaRepair {
   }
 
   /** Looks afresh at these tables, committed or not any more. */
-  public void recheck(Set<Long> tables) {
+  public void recheck(Set<Long> tables, long nowNanos) {
+    cold.noteMembers(nowNanos);
     cold.recheck(tables);
     tables.forEach(missingByTable::remove);
     // The number of partitions may have changed, and with it the partition of each part.
@@ -46,7 +47,7 @@ public final class ReplicaRepair {
     }
   }
 
-  public void advance(DiskUsage disk) {
+  public void advance(DiskUsage disk, boolean stagesAreRunning, long nowNanos) {
     for (Part part : local.takeChanges()) {
       if (view.keeps(part) && view.isCommitted(part)) {
         reconsider(part);
@@ -59,7 +60,7 @@ public final class ReplicaRepair {
         .filter(part -> !view.keeps(part) && !view.keepsCold(part) && view.isCommitted(part))
         .limit(RepairSlots.MAX_STUCK)
         .forEach(fetcher::repair);
-    cold.advance(disk);
+    cold.advance(disk, stagesAreRunning, nowNanos);
     RepairSlots slots = new RepairSlots(fetcher);
     for (Set<Part> missing : missingByTable.values()) {
       for (Part part : missing) {

@@ -18,6 +18,7 @@ import org.accrete.compiler.Compiler;
 import org.accrete.control.api.QueryReport;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.Graphs;
 import org.accrete.verification.programs.SeededRandom;
@@ -84,6 +85,11 @@ final class SweepDrills {
               "PACKETS_OF_A_WIDE_FRONTIER",
               DrillSettings.of(8).at(QUICK_FACTS),
               SweepDrills::packetsOfAWideFrontier),
+          new Drill("THIRD_COPIES_WAIT_FOR_A_SWEEP", withHopsOf(25), SweepDrills::beforeTheRepair),
+          new Drill(
+              "SWEEP_AMONG_RELAYS",
+              DrillSettings.of(56).at(withHopsOf(12).latencies()).withVectorsOf(256),
+              SweepDrills::amongRelays),
           new Drill("HOPS_OF_5_MS", withHopsOf(5), cluster -> overManyRoutes(cluster, 5, 140, 3)),
           new Drill(
               "HOPS_OF_25_MS", withHopsOf(25), cluster -> overManyRoutes(cluster, 25, 260, 1.5)));
@@ -148,6 +154,43 @@ final class SweepDrills {
         "percent of the time without a crash", 100 * ended.seconds() / calm.seconds(), 125);
     cluster.assertAtMost(
         "percent of the rows merged without a crash", 100.0 * merged(ended) / merged(calm), 140);
+  }
+
+  /** The survivors have two copies of all input, so none is copied until the query has ended. */
+  static void beforeTheRepair(DrillCluster cluster) {
+    long query =
+        cluster.submitClustered(
+            distances(DrillPrograms.tree(cluster.random(), 20_000, 60)), "from");
+    cluster.settle();
+    cluster.advance(SECOND);
+    long[] copied = {0};
+    cluster
+        .network()
+        .watch(frame -> copied[0] += frame.traffic() == Traffic.PARTS ? frame.bytes().length : 0);
+    cluster.destroy(List.of(cluster.random().pick(cluster.workers())));
+    cluster.advance(4 * SECOND);
+    long input = cluster.copies().stored().stream().mapToLong(Part::bytes).sum();
+    cluster.assertAtMost(
+        "percent of the input copied meanwhile", 100.0 * (double) copied[0] / (double) input, 1);
+    cluster.finish(query);
+    cluster.advance(5 * SECOND);
+    ThirdCopyDrills.requireAtLeast(cluster, 3);
+  }
+
+  /** A layer takes two links, since its rows are merged at a relay. One relay is lost. */
+  static void amongRelays(DrillCluster cluster) {
+    int depth = 30;
+    List<List<Value>> edges = layers(cluster.random(), depth, 600);
+    long first = cluster.submitClustered(distances(edges), "from");
+    QueryReport calm = cluster.finish(first);
+    cluster.assertAtMost("joins for 100 edges", 100.0 * calm.tuplesJoined() / edges.size(), 600);
+    cluster.assertAtMost("milliseconds for each layer", 1000 * calm.seconds() / depth, 60);
+
+    long query = cluster.submitAgain(first);
+    cluster.advance((long) (calm.seconds() * SECOND) * cluster.random().between(20, 80) / 100);
+    cluster.destroy(List.of(cluster.random().pick(cluster.workers())));
+    cluster.assertAtMost(
+        "seconds that the loss cost", cluster.finish(query).seconds() - calm.seconds(), 60);
   }
 
   /**

@@ -192,7 +192,7 @@ final class ThirdCopyDrills {
     return cluster.rackOf(cluster.random().pick(cluster.nodes()));
   }
 
-  private static void requireAtLeast(DrillCluster cluster, int copies) {
+  static void requireAtLeast(DrillCluster cluster, int copies) {
     cluster.assertAtMost(
         "parts that lack a copy",
         cluster.copies().stored().stream()

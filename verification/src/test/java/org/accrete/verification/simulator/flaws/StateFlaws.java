@@ -95,6 +95,14 @@ final class StateFlaws {
               drill("PACKETS_OF_A_WIDE_FRONTIER"),
               edit("FlushPolicy", "SHARE_HELD = 0.5", "SHARE_HELD = 0")),
           new Flaw(
+              "THIRD_COPIES_COMPETE_WITH_A_RECOVERY",
+              drill("THIRD_COPIES_WAIT_FOR_A_SWEEP"),
+              edit("ColdRepair", "followsLoss(nowNanos) && stagesAreRunning", "false")),
+          new Flaw(
+              "THIRD_COPIES_WAIT_IN_AN_IDLE_CLUSTER",
+              drill("THIRD_COPIES_WAIT_FOR_A_SWEEP"),
+              edit("ColdRepair", " && stagesAreRunning", "")),
+          new Flaw(
               "A_LATER_REWIND_ENDS_A_SWEEP",
               test("IndexedFactsTest", "aSweepThatWasCutShortGoesOnAfterARestoreAndALaterRewind"),
               edit("FiringQueue", "generation <= point", "stamp <= point")));
