@@ -40,13 +40,14 @@ final class BenchmarkOptions {
       split = ",",
       paramLabel = "NAME",
       description =
-          "Instead of the workloads: respellings of each program, or its passes off in turn.")
+          "Instead of the workloads: each program beside its respellings, with its passes off in"
+ + " turn, or beside a version tuned by hand (respellings, passes, tuned).")
   List<OptimiserBenchmark.Comparison> comparisons = List.of();
 
   @Option(
       names = "--library",
       description =
-          "Instead of the workloads: first runs of the library's programs, beside DuckDB.")
+          "Instead of the workloads: first runs of the library and of analysts' programs, beside DuckDB.")
   boolean library;
 
   @Option(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.accrete.benchmarks.optimiser.BenchmarkData;
+import org.accrete.benchmarks.optimiser.OptimiserBenchmark;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.TemporaryCluster;
 import org.accrete.cli.terminal.CommandFailure;
@@ -27,18 +28,19 @@ import org.accrete.server.library.RuleLibrary;
 import org.accrete.workloads.direct.OutputDigest;
 
 /**
- * First runs of every program in the library, by Accrete and by DuckDB, which must agree. Both hold
+ * First runs of every program in the library, and of those that an analyst might write for a catalogue, by Accrete and by DuckDB, which must agree. Both hold
  * the data already, and neither has an index. Of several runs, the quickest counts.
  */
 record LibraryComparison(
     BenchmarkOptions options, Client client, TemporaryCluster temporary, Terminal terminal) {
 
   void run() throws IOException {
-    List<Double> ratios = new ArrayList<>();
+    List<Double> library = new ArrayList<>();
+List<Double> others = new ArrayList<>();
     for (BenchmarkData data : BenchmarkData.values()) {
       List<String> programs =
           data.programs().stream()
-              .filter(name -> name.matches(options.programs) && RuleLibrary.find(name).isPresent())
+              .filter(name -> name.matches(options.programs)).filter(name -> data == BenchmarkData.CATALOGUE || RuleLibrary.find(name).isPresent())
               .toList();
       if (programs.isEmpty()) {
         continue;
@@ -49,20 +51,28 @@ record LibraryComparison(
       Path input = temporary.scratch();
       WorkloadFiles.write(input, sources, ".parquet");
       for (String program : programs) {
-        ratios.add(compare(program, dataset, input));
+        (RuleLibrary.find(program).isPresent() ? library : others).add(compare(program, dataset, input));
       }
       client.drop(dataset);
       Folders.delete(input);
     }
+    summarise("the library", library);
+    summarise("other programs", others);
+  }
+
+  private void summarise(String programs, List<Double> ratios) {
+    if (ratios.isEmpty()) {
+      return;
+    }
     double mean = Math.exp(ratios.stream().mapToDouble(Math::log).average().orElse(0));
     terminal.result(
-        Map.of("geometric_mean", mean),
-        String.format(Locale.ROOT, "DuckDB takes %.2f times as long, as a geometric mean", mean));
+        Map.of("programs", programs, "geometric_mean", mean),
+        String.format(Locale.ROOT, "On %s DuckDB takes %.2f times as long, as a geometric mean", programs, mean));
   }
 
   /** Returns DuckDB's time over Accrete's. */
   private double compare(String name, String dataset, Path input) throws IOException {
-    ProgramText text = RuleLibrary.find(name).orElseThrow();
+    ProgramText text = RuleLibrary.find(name).orElse(new ProgramText(name + ".dl", OptimiserBenchmark.text(name)));
     double ours = Double.POSITIVE_INFINITY;
     Map<String, OutputDigest> answers = new TreeMap<>();
     for (int run = 0; run < options.repeats; run++) {
@@ -93,7 +103,7 @@ record LibraryComparison(
     double theirs = times.seconds().stream().skip(1).min(Double::compare).orElseThrow();
     terminal.result(
         Map.of("program", name, "accrete", ours, "duckdb", theirs),
-        String.format(Locale.ROOT, "%-17s %6.2f s, DuckDB %6.2f s", name, ours, theirs));
+        String.format(Locale.ROOT, "%-18s %6.2f s, DuckDB %6.2f s", name, ours, theirs));
     return theirs / ours;
   }
 

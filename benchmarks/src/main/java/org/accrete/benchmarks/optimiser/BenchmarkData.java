@@ -20,7 +20,10 @@ public enum BenchmarkData {
   UNIVERSE("lineage merger-counts nearby-snapshots"),
   CATALOGUE(
       "progenitors main-branch merger-tree formation-time mergers infall forests ex-situ"
-          + " particle-lineage from-galacticus"),
+          + " particle-lineage from-galacticus mass-function satellite-counts tully-fisher mass-loss"
+          + " newborn-haloes heaviest-haloes major-pairs progenitor-mass star-formation"
+          + " lone-centrals merger-rate overweight-haloes stripped-particles velocity-grid"
+          + " early-giants"),
   PARTICLES("descendants sublink-trees gadget4-trees overlap-trees"),
   CITATIONS("transitive-closure cited-by-few"),
   FAMILIES("same-generation"),
@@ -28,7 +31,11 @@ public enum BenchmarkData {
   CLASSES("call-graph call-graph-split"),
   NETWORK("intrusion"),
   COMMUNITIES("cliques"),
-  POWER_LAW("triangles squares");
+  POWER_LAW("triangles squares"),
+  POINTS("band-join range-join"),
+  GROUPS("none-is-greater"),
+  CHAINS("least-of-closure closure-with-counter closure-in-its-readers-recursion"),
+  TREES("closure-with-a-second-rule");
 
   private static final long SNAPSHOTS = 64;
   private static final long PARTICLES_PER_HALO = 16;
@@ -57,6 +64,11 @@ public enum BenchmarkData {
       case NETWORK -> network(rows / 15);
       case POWER_LAW -> List.of(powerLaw(rows / 6));
       case COMMUNITIES -> List.of(communities(rows / 3));
+      case POINTS ->
+          List.of(FormulaRelation.of("point id x", rows / 200, id -> id, BenchmarkData::spread));
+      case GROUPS -> List.of(groups(rows / 10));
+      case CHAINS -> chains(rows / 50);
+      case TREES -> trees(rows / 5_000);
     };
   }
 
@@ -212,6 +224,44 @@ public enum BenchmarkData {
         edges,
         row -> Math.min(end.applyAsLong(row), end.applyAsLong(~row)),
         row -> Math.max(end.applyAsLong(row), end.applyAsLong(~row)));
+  }
+
+  /** Groups of ten, and one that has a fiftieth of all items. */
+  private static RowSource groups(long items) {
+    return FormulaRelation.of(
+        "item group id mass",
+        items,
+        id -> id % 50 == 0 ? 0 : 1 + id / 10,
+        id -> id,
+        BenchmarkData::spread);
+  }
+
+  /** Chains of 200 vertices. */
+  private static List<RowSource> chains(long links) {
+    LongUnaryOperator from = row -> row + row / 199;
+    return List.of(
+        FormulaRelation.of("link from to", links, from, row -> from.applyAsLong(row) + 1),
+        FormulaRelation.of("seed vertex", 20, row -> row * 2_000));
+  }
+
+  /** Ternary trees of 1,000 vertices, in each of which one vertex has a second name. */
+  private static List<RowSource> trees(long trees) {
+    return List.of(
+        FormulaRelation.of(
+            "up child parent",
+            trees * 999,
+            row -> scattered(row / 999 * 1_000 + row % 999 + 1),
+            row -> scattered(row / 999 * 1_000 + row % 999 / 3)),
+        FormulaRelation.of(
+            "alias name vertex", trees, tree -> -tree - 1, tree -> scattered(tree * 1_000 + 500)));
+  }
+
+  private static long scattered(long id) {
+    return (id * 134_217_689) & 0xf_ffff_ffffL;
+  }
+
+  private static long spread(long id) {
+    return id * 2_654_435_761L % 100_000_007;
   }
 
   static long random(long seed, long bound) {

@@ -31,13 +31,16 @@ import org.accrete.server.library.RuleLibrary;
  */
 public record OptimiserBenchmark(Client client, Terminal terminal, long rows, int repeats) {
   private static final double TIME_LIMIT_SECONDS = 30;
+  private static final String BY_HAND = "-by-hand";
 
   /** What the variants of a program are. */
   public enum Comparison {
     /** Each {@link Respelling} that changes it, against the quickest of them. */
     RESPELLINGS,
     /** The program with each pass that changes it switched off, against the program with all on. */
-    PASSES
+    PASSES,
+    /** The program against one with the same answer that was tuned by hand, if there is one. */
+    TUNED
   }
 
   /** A run that met the time limit has no answer. */
@@ -46,7 +49,8 @@ public record OptimiserBenchmark(Client client, Terminal terminal, long rows, in
   public void run(List<Comparison> comparisons, String pattern) throws IOException {
     for (BenchmarkData data : BenchmarkData.values()) {
       List<String> programs =
-          data.programs().stream().filter(name -> name.matches(pattern)).toList();
+          data.programs().stream().filter(name -> name.matches(pattern))
+.filter(name -> !comparisons.equals(List.of(Comparison.TUNED)) || isTunedByHand(name)).toList();
       if (programs.isEmpty()) {
         continue;
       }
@@ -54,15 +58,23 @@ public record OptimiserBenchmark(Client client, Terminal terminal, long rows, in
       client.load(dataset, false, terminal.progressListener("Loading")).upload(data.sources(rows));
       for (String name : programs) {
         for (Comparison comparison : comparisons) {
-          compare(name, variants(text(name), comparison, dataset), comparison, dataset);
+          if (comparison != Comparison.TUNED || isTunedByHand(name)) {
+            compare(name, variants(name, comparison, dataset), comparison, dataset);
+          }
         }
       }
       client.drop(dataset);
     }
   }
 
-  private Map<String, String> variants(String text, Comparison comparison, String dataset) {
+  private Map<String, String> variants(String name, Comparison comparison, String dataset) throws IOException {
+    String text = text(name);
     Map<String, String> variants = new LinkedHashMap<>();
+    if (comparison == Comparison.TUNED) {
+      variants.put("as written", text);
+      variants.put("by hand", text(name + BY_HAND));
+      return variants;
+    }
     if (comparison == Comparison.RESPELLINGS) {
       Spelling written = Spelling.of(text);
       for (Respelling respelling : Respelling.values()) {
@@ -178,13 +190,21 @@ public record OptimiserBenchmark(Client client, Terminal terminal, long rows, in
         null);
   }
 
+  private static boolean isTunedByHand(String name) {
+    return OptimiserBenchmark.class.getResource(path(name + BY_HAND)) != null;
+  }
+
+  private static String path(String name) {
+    return "/org/accrete/benchmarks/programs/" + name + ".dl";
+  }
+
   /** One of the library's programs, or else of the benchmarks' own. */
-  static String text(String name) throws IOException {
+  public static String text(String name) throws IOException {
     Optional<ProgramText> example = RuleLibrary.find(name);
     if (example.isPresent()) {
       return example.get().text();
     }
-    String path = "/org/accrete/benchmarks/programs/" + name + ".dl";
+    String path = path(name);
     try (InputStream in =
         Objects.requireNonNull(OptimiserBenchmark.class.getResourceAsStream(path), path)) {
       return new String(in.readAllBytes(), UTF_8);
