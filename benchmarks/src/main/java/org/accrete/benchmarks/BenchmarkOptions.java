@@ -41,13 +41,14 @@ final class BenchmarkOptions {
       paramLabel = "NAME",
       description =
           "Instead of the workloads: each program beside its respellings, with its passes off in"
- + " turn, or beside a version tuned by hand (respellings, passes, tuned).")
+              + " turn, or beside a version tuned by hand (respellings, passes, tuned).")
   List<OptimiserBenchmark.Comparison> comparisons = List.of();
 
   @Option(
       names = "--library",
       description =
-          "Instead of the workloads: first runs of the library and of analysts' programs, beside DuckDB.")
+          "Instead of the workloads: first runs of the library and of analysts' programs, beside"
+              + " DuckDB.")
   boolean library;
 
   @Option(

@@ -28,19 +28,21 @@ import org.accrete.server.library.RuleLibrary;
 import org.accrete.workloads.direct.OutputDigest;
 
 /**
- * First runs of every program in the library, and of those that an analyst might write for a catalogue, by Accrete and by DuckDB, which must agree. Both hold
- * the data already, and neither has an index. Of several runs, the quickest counts.
+ * First runs of every program in the library, and of those that an analyst might write for a
+ * catalogue, by Accrete and by DuckDB, which must agree. Both hold the data already, and neither
+ * has an index. Of several runs, the quickest counts.
  */
 record LibraryComparison(
     BenchmarkOptions options, Client client, TemporaryCluster temporary, Terminal terminal) {
 
   void run() throws IOException {
     List<Double> library = new ArrayList<>();
-List<Double> others = new ArrayList<>();
+    List<Double> others = new ArrayList<>();
     for (BenchmarkData data : BenchmarkData.values()) {
       List<String> programs =
           data.programs().stream()
-              .filter(name -> name.matches(options.programs)).filter(name -> data == BenchmarkData.CATALOGUE || RuleLibrary.find(name).isPresent())
+              .filter(name -> name.matches(options.programs))
+              .filter(name -> data == BenchmarkData.CATALOGUE || RuleLibrary.find(name).isPresent())
               .toList();
       if (programs.isEmpty()) {
         continue;
@@ -51,7 +53,8 @@ List<Double> others = new ArrayList<>();
       Path input = temporary.scratch();
       WorkloadFiles.write(input, sources, ".parquet");
       for (String program : programs) {
-        (RuleLibrary.find(program).isPresent() ? library : others).add(compare(program, dataset, input));
+        (RuleLibrary.find(program).isPresent() ? library : others)
+            .add(compare(program, dataset, input));
       }
       client.drop(dataset);
       Folders.delete(input);
@@ -67,12 +70,17 @@ List<Double> others = new ArrayList<>();
     double mean = Math.exp(ratios.stream().mapToDouble(Math::log).average().orElse(0));
     terminal.result(
         Map.of("programs", programs, "geometric_mean", mean),
-        String.format(Locale.ROOT, "On %s DuckDB takes %.2f times as long, as a geometric mean", programs, mean));
+        String.format(
+            Locale.ROOT,
+            "On %s DuckDB takes %.2f times as long, as a geometric mean",
+            programs,
+            mean));
   }
 
   /** Returns DuckDB's time over Accrete's. */
   private double compare(String name, String dataset, Path input) throws IOException {
-    ProgramText text = RuleLibrary.find(name).orElse(new ProgramText(name + ".dl", OptimiserBenchmark.text(name)));
+    ProgramText text =
+        RuleLibrary.find(name).orElse(new ProgramText(name + ".dl", OptimiserBenchmark.text(name)));
     double ours = Double.POSITIVE_INFINITY;
     Map<String, OutputDigest> answers = new TreeMap<>();
     for (int run = 0; run < options.repeats; run++) {

@@ -20,8 +20,8 @@ public enum BenchmarkData {
   UNIVERSE("lineage merger-counts nearby-snapshots"),
   CATALOGUE(
       "progenitors main-branch merger-tree formation-time mergers infall forests ex-situ"
-          + " particle-lineage from-galacticus mass-function satellite-counts tully-fisher mass-loss"
-          + " newborn-haloes heaviest-haloes major-pairs progenitor-mass star-formation"
+          + " particle-lineage from-galacticus mass-function satellite-counts tully-fisher"
+          + " mass-loss newborn-haloes heaviest-haloes major-pairs progenitor-mass star-formation"
           + " lone-centrals merger-rate overweight-haloes stripped-particles velocity-grid"
           + " early-giants"),
   PARTICLES("descendants sublink-trees gadget4-trees overlap-trees"),

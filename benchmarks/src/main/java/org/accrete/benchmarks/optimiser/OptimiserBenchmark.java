@@ -49,8 +49,10 @@ public record OptimiserBenchmark(Client client, Terminal terminal, long rows, in
   public void run(List<Comparison> comparisons, String pattern) throws IOException {
     for (BenchmarkData data : BenchmarkData.values()) {
       List<String> programs =
-          data.programs().stream().filter(name -> name.matches(pattern))
-.filter(name -> !comparisons.equals(List.of(Comparison.TUNED)) || isTunedByHand(name)).toList();
+          data.programs().stream()
+              .filter(name -> name.matches(pattern))
+              .filter(name -> !comparisons.equals(List.of(Comparison.TUNED)) || isTunedByHand(name))
+              .toList();
       if (programs.isEmpty()) {
         continue;
       }
@@ -67,7 +69,8 @@ public record OptimiserBenchmark(Client client, Terminal terminal, long rows, in
     }
   }
 
-  private Map<String, String> variants(String name, Comparison comparison, String dataset) throws IOException {
+  private Map<String, String> variants(String name, Comparison comparison, String dataset)
+      throws IOException {
     String text = text(name);
     Map<String, String> variants = new LinkedHashMap<>();
     if (comparison == Comparison.TUNED) {

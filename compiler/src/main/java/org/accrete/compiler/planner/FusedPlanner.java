@@ -117,7 +117,7 @@ public final class FusedPlanner {
         new LogicalPlan(
             SortPlanner.withoutFinalLimits(template.program()),
             context,
-            List.of("match-components"));
+            List.of("match-components", "correlate-counts"));
     statistics = logical.statisticsWithTombstones();
     worklist = logical.worklist();
   }

@@ -110,15 +110,15 @@ public final class Planner {
   }
 
   /**
-   * Whether the recursions of the next stage would cost far less in other join orders, given the
-   * rows that their stores have been seen to hold.
+   * Whether the next stage would cost far less in other join orders, given the rows that it has
+   * been seen to hold or to join.
    */
   public static boolean isWorthReplanning(
       Program program, PlanningContext context, Map<String, Long> observedRows) {
     LogicalPlan plan = new LogicalPlan(program, context);
     Worklist worklist = plan.worklist();
     goal(plan, worklist, savePlanner(program, plan, worklist)).getAsBoolean();
-    return worklist.regret(observedRows).isGreat(context.thresholds());
+    return worklist.isWorthReplanning(observedRows);
   }
 
   /** The stages that are left, as they would be if the estimates came true. */

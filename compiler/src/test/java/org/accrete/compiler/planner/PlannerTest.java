@@ -245,9 +245,9 @@ final class PlannerTest {
   void aClosureOfAllPairsIsNamedUnlessItIsTheAnswer() {
     load("a", LARGE, row -> row + 1);
     String closure = "R(x, y) :- a(x, y). R(x, z) :- R(x, y), a(y, z).";
-    String least = ".decl r(x: number, y: number) out(x, m) :- r(x, _), m = min y : { r(x, y) }.";
+    String counted = ".decl r(x: number, y: number) out(x, n) :- r(x, _), n = count : { r(x, _) }.";
     assertTrue(
-        stages(least + closure.replace("R", "r")).stream()
+        stages(counted + closure.replace("R", "r")).stream()
             .anyMatch(stage -> stage.title().contains("is a closure of all pairs")));
     assertEquals("out", stages(closure.replace("R", "out")).getLast().title());
   }
@@ -333,7 +333,7 @@ final class PlannerTest {
             .collect(joining());
     Program program =
         compile(".decl r0(x: number)\nr0(x) :- a(x, _). out(x, x) :- r2000(x).\n" + chain);
-    assertEquals("r1", run(program).stage().title());
+    assertEquals("r22", run(program).stage().title(), "the first 21 are inlined");
   }
 
   @Test
@@ -372,6 +372,7 @@ final class PlannerTest {
     Program program =
         compile(
             """
+            .pragma "disable-passes" "inline-relations"
             .decl first, second(x: number, y: number)
             first(x + 1, y) :- a(x, y). second(x + 1, y) :- first(x, y). out(x + 1, y) :- second(x, y).
             """);

@@ -36,6 +36,7 @@ final class ActiveQuery {
   final SubmissionEntry submission;
   final CompletableFuture<CompiledQuery> compiled;
   final EstimateReview review = new EstimateReview();
+  final ExplosionReview explosions = new ExplosionReview();
   final HandoverCost handoverCost = new HandoverCost();
   final ScanCounts scanCounts = new ScanCounts();
   final QuerySpace space = new QuerySpace();

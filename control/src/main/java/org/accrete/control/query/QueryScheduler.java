@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.accrete.compiler.ProgramCache;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
@@ -259,28 +260,32 @@ final class QueryScheduler {
   /** Whatever the stage's age or faults, or a crash could leave it in the slower order for good. */
   private void replanIfMisestimated(ActiveQuery run, RunningStage stage) {
     Optional<StageProgress> progress = context.progress().apply(stage.id());
-    if (progress.isEmpty()
-        || run.compiled.state() != Future.State.SUCCESS
-        || stages.isShownToItsOwner(stage)) {
+    if (progress.isEmpty() || run.compiled.state() != Future.State.SUCCESS) {
       return;
     }
     SealedWork work = state.get(SealedWork.class, run.id());
-    if (run.review.isDue(stage, progress.get(), work, context.thresholds())) {
-      CompiledQuery compiled = run.compiled.resultNow();
-      PlanningContext planningContext =
-          planningContext(compiled, run.submission.stored(), work).with(run.submission.saving());
-      run.review.start(
-          stage,
-          progress.get(),
-          rows ->
-              context
-                  .planningPool()
-                  .submit(
-                      run.analyst(),
-                      () -> Planner.isWorthReplanning(compiled.program(), planningContext, rows)));
+    Function<Map<String, Long>, Future<Boolean>> planner =
+        rows -> {
+          CompiledQuery compiled = run.compiled.resultNow();
+          PlanningContext planningContext =
+              planningContext(compiled, run.submission.stored(), work)
+                  .with(run.submission.saving());
+          return context
+              .planningPool()
+              .submit(
+                  run.analyst(),
+                  () -> Planner.isWorthReplanning(compiled.program(), planningContext, rows));
+        };
+    // Snapshots stand still until the new plan ends, which for a recursion may be far off.
+    boolean isWatched = stages.isShownToItsOwner(stage);
+    if (!isWatched && run.review.isDue(stage, progress.get(), work, context.thresholds())) {
+      run.review.start(stage, progress.get(), planner);
     }
     run.review
         .sizesToReplanWith(stage)
+        .filter(_ -> !isWatched)
+        .or(() ->
+            run.explosions.advance(stage, progress.get(), work, context.thresholds(), planner))
         .ifPresent(rows -> {
           workingState.put(work.withObservedRows(rows));
           stages.abandon(run, "its relations' sizes favour another join order");

@@ -210,6 +210,10 @@ public final class ExactSum {
       return (limbs[POSITIVE_INFINITIES] > 0 ? Double.POSITIVE_INFINITY : 0)
           + (limbs[NEGATIVE_INFINITIES] > 0 ? Double.NEGATIVE_INFINITY : 0);
     }
+    double quick = dividedIn128Bits(divisor);
+    if (!Double.isNaN(quick)) {
+      return quick;
+    }
     BigInteger total = integer();
     if (total.signum() == 0) {
       return 0;
@@ -217,6 +221,44 @@ public final class ExactSum {
     BigInteger[] division =
         total.abs().shiftLeft(SPARE_BITS).divideAndRemainder(BigInteger.valueOf(divisor));
     return total.signum() * rounded(division[0], -SPARE_BITS, division[1].signum() != 0);
+  }
+
+  /**
+   * The same without allocation, for terms of like size. It is NaN where that would not be exact.
+   */
+  private double dividedIn128Bits(long divisor) {
+    int first = FIRST_DIGIT;
+    int last = limbs.length - 1;
+    while (first < last && limbs[first] == 0) {
+      first++;
+    }
+    while (last > first && limbs[last] == 0) {
+      last--;
+    }
+    long high = 0;
+    long low = 0;
+    for (int limb = last; limb >= first; limb--) {
+      if (Math.abs(high) >= 1L << (DIGIT_BITS - 2)) {
+        return Double.NaN;
+      }
+      long shifted = low << DIGIT_BITS;
+      high = (high << DIGIT_BITS | low >>> DIGIT_BITS) + (limbs[limb] >> (Long.SIZE - 1));
+      low = shifted + limbs[limb];
+      high += Long.compareUnsigned(low, shifted) < 0 ? 1 : 0;
+    }
+    int exponent = (type == Type.FLOAT ? LEAST_EXPONENT : 0) + (first - FIRST_DIGIT) * DIGIT_BITS;
+    // Cutting to an odd number keeps what the conversion needs to round once.
+    for (; high != low >> (Long.SIZE - 1); exponent += 4) {
+      low = high << (Long.SIZE - 4) | low >>> 4 | ((low & 15) == 0 ? 0 : 1);
+      high >>= 4;
+    }
+    boolean isExact =
+        Long.numberOfLeadingZeros(Math.abs(low)) + Long.numberOfTrailingZeros(low)
+            >= Long.SIZE - (FRACTION_BITS + 1);
+    boolean staysNormal = exponent - Long.SIZE > Double.MIN_EXPONENT;
+    return staysNormal && (divisor == 1 || (isExact && divisor < 1L << FRACTION_BITS))
+        ? Math.scalb((double) low / (double) divisor, exponent)
+        : Double.NaN;
   }
 
   /** The sample's standard deviation, rounded once. */

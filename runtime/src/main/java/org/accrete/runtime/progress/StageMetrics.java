@@ -108,7 +108,7 @@ final class StageMetrics {
     NodeUsage before = usage.put(node, latest);
     if (before == null) {
       unclaimed = unclaimed.less(latest);
-    } else if (latest.busyNanos() < before.busyNanos()) {
+    } else if (latest.busyNanos() < before.busyNanos() || latest.joined() < before.joined()) {
       beforeRestarts = beforeRestarts.plus(before);
     }
   }

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.List;
 import java.util.Random;
 import org.accrete.core.columns.Type;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,26 @@ class ExactSumTest {
       assertEquals(expected.doubleValue(), total.dividedBy(1));
       BigDecimal mean = expected.divide(BigDecimal.valueOf(terms), new MathContext(1200));
       assertEquals(mean.doubleValue(), total.dividedBy(terms));
+    }
+  }
+
+  @Test
+  void floatsOfFewDigitsAreRoundedOnce() {
+    Random random = new Random(2);
+    for (int trial = 0; trial < 10_000; trial++) {
+      int lowest = random.nextInt(-1074, 900);
+      int terms = random.nextInt(1, 8);
+      BigDecimal expected = BigDecimal.ZERO;
+      ExactSum sum = new ExactSum(Type.FLOAT);
+      for (int term = 0; term < terms; term++) {
+        int shift = List.of(0, 1, 20, 52, 53, 54, 73, 74, 107).get(random.nextInt(9));
+        double value = Math.scalb((double) random.nextInt(-3, 4), lowest + shift);
+        expected = expected.add(new BigDecimal(value));
+        sum.add(Double.doubleToLongBits(value));
+      }
+      assertEquals(expected.doubleValue(), sum.dividedBy(1));
+      BigDecimal mean = expected.divide(BigDecimal.valueOf(terms), 1200, RoundingMode.HALF_EVEN);
+      assertEquals(mean.doubleValue(), sum.dividedBy(terms), 0);
     }
   }
 

@@ -60,6 +60,10 @@ final class InjectedErrorsTest {
           List.of(
               "h(x, y) :- e(x, y), x != 2 @xy. o(x, z) :- seed(x), h(x, y), f(y, z) @xyz.",
               "h(x, z) :- e(x, y), f(y, z) @xyz. o(x, y) :- h(x, y), seed(y) @xy.",
+              "h(x, y) :- e(x, y), x != 2 @xy. o(x, y) :- h(x, y), x < y @xy. o(y, x) :- h(x, y)"
+                  + " @xy.",
+              "a(x, y, z) :- e(x, y), f(y, z) @xyz. best(x, z) :- a(x, y, z) @xyz. o(x, z) :-"
+                  + " best(x, z).",
               "o(x, x) :- seed(x). h(x, z) :- o(x, y), e(y, z) @xyz. o(x, y) :- h(x, y) @xy.",
               """
               a(x, x, 0) :- seed(x). b(s, y, d + 1) :- a(s, x, d), e(x, y) @xy.
@@ -68,11 +72,16 @@ final class InjectedErrorsTest {
           "drop-restated-groups",
           List.of(
               "o(x, n) :- e(x, _), n = count : { e(x, _) } @xn.",
+              "o(x, n) :- e(x, _), n = min y : { e(x, y) @y } @xn.",
               "o(x, n) :- e(x, u), f(u, _), n = sum z : { e(x, y), f(y, z) @xyz } @xun."),
           "isolate-existence-tests",
           List.of("o(x, x) :- seed(x). o(x, z) :- o(x, y), e(y, z), f(u, v), u < v @yzuv."),
           "linearize-closures",
-          List.of("r(x, y) :- e(x, y) @xy. r(x, z) :- r(x, y), r(y, z) @y. o(x, y) :- r(x, y) @y."),
+          List.of(
+              "r(x, y) :- e(x, y) @xy. r(x, z) :- r(x, y), r(y, z) @y. o(x, y) :- r(x, y) @y.",
+              "o(x, y) :- e(x, y) @xy. o(x, z) :- o(x, y), o(y, z). o(x, z) :- f(x, y), o(y, z)"
+                  + " @xyz.",
+              "o(x, y) :- e(x, y) @xy. o(x, z) :- o(x, y), o(y, z). o(y, x) :- o(x, y) @xy."),
           "magic-sets",
           List.of(
               """
@@ -86,6 +95,11 @@ final class InjectedErrorsTest {
               """
               r(x, y) :- e(x, y). r(x, z) :- r(x, y), e(y, z).
               o(1, 1). o(x, z) :- o(x, y), r(y, z) @xyz.
+              """,
+              """
+              h(x, y) :- e(x, y) @xy. h(y, z) :- o(_, y), f(y, z) @yz.
+              r(x, y) :- h(x, y) @xy. r(x, z) :- r(x, y), h(y, z) @y.
+              o(3, 3). o(x, z) :- o(x, y), r(y, z) @yz.
               """),
           "remove-unused-columns",
           List.of(

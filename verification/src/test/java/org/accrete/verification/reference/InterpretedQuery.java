@@ -22,6 +22,7 @@ import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.context.Saving;
+import org.accrete.compiler.planner.worklist.SemijoinReduction;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.core.columns.RowBlock;
@@ -271,6 +272,14 @@ final class InterpretedQuery {
       Collections.shuffle(keys, random);
       hubs.addAll(keys.subList(0, Math.min(keys.size(), 1 + random.nextInt(12))));
       stage.stores().forEach(store -> observedRows.put(store.name(), 1L << random.nextInt(20)));
+      return;
+    }
+    if (replannings > 0 && interpreter.joined > 0 && random.nextInt(4) == 0) {
+      replannings--;
+      stage
+          .pipelines()
+          .forEach(each ->
+              observedRows.put(SemijoinReduction.observationOf(each.rule()), interpreter.joined));
       return;
     }
     errors.addAll(interpreter.errors);

@@ -26,7 +26,8 @@ class PlannedMutantsTest {
   void agreeWithTheReference() {
     Set<String> titles = Collections.synchronizedSet(new TreeSet<>());
     int first = Integer.getInteger("plans.first", 0);
-    IntStream.range(first, first + Integer.getInteger("plans.count", 880))
+    IntStream.range(
+            first, first + Integer.getInteger("plans.count", 40 * ProgramPattern.values().length))
         .parallel()
         .forEach(seed -> check(seed, titles));
     for (String rewrite :
@@ -46,6 +47,19 @@ class PlannedMutantsTest {
             "filtered",
             "first joins",
             "condition of",
+            "greatest for",
+            "least for",
+            "best of",
+            "best reached by",
+            "steps of above",
+            "steps of keyed",
+            "steps of same",
+            "restricted path",
+            "restricted far",
+            "restricted inner",
+            "keys found for",
+            "matching rows of",
+            "twice by Aggregate",
             "error check")) {
       assertTrue(
           titles.stream().anyMatch(title -> title.contains(rewrite)),
@@ -69,7 +83,7 @@ class PlannedMutantsTest {
         new InterpretedQuery(random.between(1, 3), thresholds, new Random(seed));
     for (int turn = 0; turn < MUTANTS_PER_DATA_SET; turn++) {
       Example example = mutants.next();
-      give(query, example, turn == 0);
+      give(query, example, turn == 0, seed / ProgramPattern.values().length % 3 == 0);
       query.forget();
       query.replannings = random.oneOf(0, 0, 2);
       try {
@@ -78,21 +92,25 @@ class PlannedMutantsTest {
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed + ": " + e + "\n" + example, e);
       }
-      query.stages.forEach(stage -> titles.add(stage.title()));
-      query.stages.stream()
-          .flatMap(stage -> stage.pipelines().stream())
-          .flatMap(pipeline -> pipeline.steps().stream())
-          .forEach(step -> titles.add(step.getClass().getSimpleName()));
+      query.stages.forEach(stage -> stage.stores().forEach(store -> titles.add(store.name())));
+      query.stages.forEach(stage ->
+          stage.pipelines().stream()
+              .flatMap(pipeline -> pipeline.steps().stream())
+              .forEach(
+                  step -> titles.add(stage.title() + " by " + step.getClass().getSimpleName())));
     }
   }
 
-  private static void give(InterpretedQuery query, Example example, boolean isFirst) {
+  private static void give(
+      InterpretedQuery query, Example example, boolean isFirst, boolean clusters) {
     example
         .inputs()
         .forEach((name, rows) -> {
           List<Type> types = example.program().relation(name).types();
           if (name.equals("start")) {
             query.supply(name, types, rows);
+          } else if (isFirst && clusters) {
+            query.loadClustered(name, types, rows, 0);
           } else if (isFirst) {
             query.load(name, types, rows);
           }

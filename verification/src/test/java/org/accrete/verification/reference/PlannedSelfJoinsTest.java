@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.compiler.Compiler;
@@ -133,6 +134,16 @@ class PlannedSelfJoinsTest {
       return rows;
     }
 
+    /** Facts must be copied to every partition, whereas a derived relation is sealed by its key. */
+    private String previous(int gap, int missing) {
+      return random.nextBoolean()
+          ? "previous(s - %d, s) :- s = range(0, 7), s != %d.".formatted(gap, missing)
+          : IntStream.range(0, 7)
+              .filter(s -> s != missing)
+              .mapToObj(s -> "previous(%d, %d).".formatted(s - gap, s))
+              .collect(Collectors.joining(" "));
+    }
+
     private String program() {
       String mark = pick("count", "count", "count", "", "max");
       String guard = pick("traced(_, h)", "traced(g, h)", "traced(h, h)", "traced(_, h), h != 52");
@@ -149,7 +160,7 @@ class PlannedSelfJoinsTest {
           .decl tally(a: number, count p: number) .output tally
           .decl weight(h: number, n: number) .output weight
           .decl previous(t: number, s: number)
-          previous(s - %d, s) :- s = range(0, 7), s != %d.
+          %s
           traced(g, g) :- start(g).
           """
               .formatted(
@@ -158,8 +169,7 @@ class PlannedSelfJoinsTest {
                   pick("", "", ".output shared"),
                   pick("", "", ".output link"),
                   pick("min", "max"),
-                  pick(1, 2),
-                  pick(0, 3)));
+                  previous(pick(1, 2), pick(0, 3))));
       for (int rules = pick(1, 2); rules > 0; rules--) {
         text.append(
             "shared(%s, %s, %s) :- %s, %s, %s%s.\n"

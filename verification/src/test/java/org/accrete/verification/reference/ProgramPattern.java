@@ -206,6 +206,98 @@ enum ProgramPattern {
       far(g, y, d + 1) :- far(g, x, d), edge(x, y).
       near(g, x) :- start(g), far(g, x, d), d < 3.
       """),
+  NONE_IS_GREATER(
+      """
+      .decl beaten(p: ID, s: number)
+      .decl top(p: ID, h: ID) .output top
+      .decl later(x: ID) .output later
+      beaten(p, s) :- member(p, s, h), member(q, s, h), q > p.
+      top(p, h) :- member(p, s, h), !beaten(p, s).
+      later(x) :- start(x).
+      later(y) :- later(x), edge(x, y), edge(x, z), seed(z, c), c <= y.
+      """),
+  BEST_OF_CLOSURE(
+      """
+      .decl reach(x: ID, y: ID)
+      .decl within(s: number, x: ID, y: ID)
+      .decl least(x: ID, c: ID) .output least
+      .decl most(s: number, x: ID, max c: ID) .output most
+      reach(x, y) :- seed(x, y).
+      reach(x, z) :- reach(x, y), edge(y, z).
+      least(x, c) :- reach(x, _), c = min y : { reach(x, y) }.
+      within(s, x, y) :- member(x, s, y).
+      within(s, x, z) :- within(s, x, y), member(z, s, y).
+      most(s, x, y) :- within(s, x, y).
+      """),
+  BEST_OF_EQUIVALENCE(
+      """
+      .decl same(x: ID, y: ID)
+      .decl after(x: ID, y: ID)
+      .decl label(x: ID, min c: ID) .output label
+      same(x, y) :- seed(x, y).
+      same(y, x) :- same(x, y).
+      same(x, z) :- same(x, y), same(y, z).
+      after(x, y) :- same(x, y), start(x).
+      after(x, y) :- seed(y, x).
+      after(x, z) :- edge(x, y), after(y, z).
+      label(x, y) :- after(x, y).
+      """),
+  EXTENDED_CLOSURE(
+      """
+      .decl above(x: ID, y: ID) .output above
+      .decl keyed(s: number, x: ID, y: ID) .output keyed
+      above(x, y) :- seed(x, y).
+      above(x, z) :- above(x, y), above(y, z).
+      above(x, z) :- edge(x, y), above(y, z), x < y.
+      keyed(s, x, y) :- member(x, s, y), s < 4.
+      keyed(s, x, z) :- keyed(s, x, y), keyed(s, y, z).
+      keyed(s, x, z) :- keyed(s, x, y), seed(y, z).
+      """),
+  PATH_SUMS(
+      """
+      .decl path(x: ID, y: ID, n: number)
+      .decl far(x: ID, y: ID, min d: number)
+      .decl found(y: ID, n: number) .output found
+      path(x, y, 1) :- edge(x, y), y < x.
+      path(x, z, n + 1) :- edge(x, y), y < x, path(y, z, n).
+      far(x, y, s) :- member(y, s, x).
+      far(x, z, s + d) :- member(y, s, x), far(y, z, d).
+      found(y, n) :- start(x), path(x, y, n).
+      found(y, n) :- start(x), far(x, y, n).
+      """),
+  INNER_CLOSURE(
+      """
+      .decl link(x: ID, y: ID)
+      .decl inner(x: ID, y: ID)
+      .decl found(x: ID) .output found
+      link(x, y) :- edge(x, y).
+      link(x, y) :- found(x), seed(x, y).
+      inner(x, y) :- link(x, y).
+      inner(x, z) :- inner(x, y), link(y, z).
+      found(x) :- start(x).
+      found(y) :- found(x), inner(x, y).
+      """),
+  GROUPINGS(
+      """
+      .decl late(p: ID, s: number, h: ID)
+      .decl bin(s: number)
+      .decl lowest(p: ID, s: number, min h: ID)
+      .decl summary(s: number, n: number, h: ID) .output summary
+      .decl first(s: number, min h: ID) .output first
+      .decl lone(x: ID) .output lone
+      late(p, s / 2, h) :- member(p, s, h), s > 0.
+      bin(s) :- late(_, s, _).
+      summary(s, n, m) :- bin(s), n = count : { late(_, s, _) }, m = max h : { late(_, s, h) }.
+      lowest(p, s, y) :- member(p, s, h), edge(h, y).
+      first(s, h) :- lowest(_, s, h).
+      lone(x) :- start(h), edge(h, x), !member(_, _, x).
+      """),
+  UNIQUE_IDS(
+      """
+      .decl twice(x: ID, n: number) .output twice
+      twice(x, n) :- edge(x, _), n = count : { seed(x, _) }, n < 2.
+      twice(x, n) :- edge(_, x), n = count : { seed(y, x), y < x }.
+      """),
   CONTRADICTIONS(
       """
       .decl hop(x: ID, y: ID)

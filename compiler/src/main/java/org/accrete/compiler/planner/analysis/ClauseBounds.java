@@ -4,6 +4,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.DoubleBinaryOperator;
 import java.util.stream.DoubleStream;
 import org.accrete.compiler.planner.logical.Atom;
@@ -60,6 +61,14 @@ public final class ClauseBounds {
         .intersection(guards.getOrDefault(variable, all));
   }
 
+  /** The same for an expression over the body's variables. */
+  public Interval of(Expression expression) {
+    boolean before = mayFail;
+    Interval values = evaluate(expression);
+    mayFail = before;
+    return values;
+  }
+
   /** Whether the atoms' bounds alone show that a comparison of integers holds. */
   public boolean implies(Expression condition) {
     if (!(condition instanceof Expression.Apply(ScalarOperator operator, var sides, _))
@@ -74,6 +83,8 @@ public final class ClauseBounds {
       case GREATER -> left.low() > right.high();
       case LESS_OR_EQUAL -> same || left.high() <= right.low();
       case GREATER_OR_EQUAL -> same || left.low() >= right.high();
+      case EQUAL ->
+          sides.getFirst() instanceof Expression.Text && sides.getFirst().equals(sides.getLast());
       case NOT_EQUAL -> left.high() < right.low() || left.low() > right.high();
       default -> false;
     };
@@ -168,19 +179,40 @@ public final class ClauseBounds {
       case MULTIPLY -> {
         mayFail |=
             (left.mayBeZero() && !right.isFinite()) || (right.mayBeZero() && !left.isFinite());
-        yield corners(left, right, type, (a, b) -> a * b);
+        boolean isSquare = apply.operands().getFirst().equals(apply.operands().getLast());
+        yield isSquare ? square(left, type) : corners(left, right, type, (a, b) -> a * b);
       }
       case NEGATE -> corners(left, left, type, (a, _) -> -a);
       case DIVIDE, MODULO -> divide(left, right, type, apply.operator() == ScalarOperator.MODULO);
-      case MIN, MAX -> left.union(right);
+      case MIN ->
+          new Interval(
+              Math.min(left.low(), right.low()), Math.min(left.high(), right.high()), false);
+      case MAX ->
+          new Interval(
+              Math.max(left.low(), right.low()), Math.max(left.high(), right.high()), false);
+      case ABS -> fitted(left.absolute(), type);
+      case POWER ->
+          isInteger(type) && right.onlyValue().equals(OptionalLong.of(2))
+              ? square(left, type)
+              : function(apply, left, right);
       case TO_NUMBER, TO_UNSIGNED, TO_FLOAT -> convert(left, apply.operands().getFirst(), type);
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, CONTAINS -> TRUTH;
       case BIT_AND ->
           left.low() >= 0 || right.low() >= 0
               ? Interval.between(0, left.low() >= 0 ? left.high() : right.high())
               : Interval.of(type);
-      default -> unknown(type, !Expressions.isTotal(apply.operator()));
+      default -> function(apply, left, right);
     };
+  }
+
+  private Interval function(Expression.Apply apply, Interval first, Interval last) {
+    return FunctionBounds.of(apply.operator(), first, last)
+        .filter(_ -> apply.type() == Type.FLOAT)
+        .orElseGet(() -> unknown(apply.type(), !Expressions.isTotal(apply.operator())));
+  }
+
+  private Interval square(Interval value, Type type) {
+    return corners(value.absolute(), value.absolute(), type, (a, _) -> a * a);
   }
 
   /** For operations whose extremes lie at the operands' ends. */

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.core.plan.Expression.Register;
@@ -77,12 +78,19 @@ public final class ExpensiveShapes {
               + " recursion knows its groups. That must stop and start again whenever it finds new"
               + " ones. Bind the aggregate's outer variables by an atom that is not recursive, or"
               + " derive the aggregate in a rule of its own.");
-    } else if (clause.joins() > 1) {
+    } else if (clause.joins() > 1 && !looksUpRanges(clause)) {
       examineJoin(clause, stratum);
       if (stratum.isRecursive(clause) && definition.form() instanceof Definition.Free) {
         examineClosure(clause, definition, stratum);
       }
     }
+  }
+
+  /** As a join with a grid does. How long such ranges are cannot be estimated. */
+  private static boolean looksUpRanges(Clause clause) {
+    return Lists.ofKind(Goal.Range.class, clause.body()).stream()
+        .anyMatch(range ->
+            clause.atoms().stream().anyMatch(atom -> atom.variables().contains(range.variable())));
   }
 
   /** A recursion that starts from every link, and keeps apart what it reaches from each. */

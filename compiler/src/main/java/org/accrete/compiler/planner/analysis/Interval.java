@@ -34,7 +34,7 @@ public record Interval(double low, double high, boolean excludesZero) {
     return type == Type.SYMBOL ? of(type) : between(value(type, least), value(type, greatest));
   }
 
-  private static double value(Type type, long bits) {
+  static double value(Type type, long bits) {
     if (type == Type.FLOAT) {
       return Double.longBitsToDouble(bits);
     }
@@ -66,7 +66,11 @@ public record Interval(double low, double high, boolean excludesZero) {
     return Double.isFinite(low) && Double.isFinite(high);
   }
 
-  double magnitude() {
+  Interval absolute() {
+    return between(Math.max(0, Math.max(low, -high)), magnitude());
+  }
+
+  public double magnitude() {
     return Math.max(Math.abs(low), Math.abs(high));
   }
 

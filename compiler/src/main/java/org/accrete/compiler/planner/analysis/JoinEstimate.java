@@ -9,7 +9,6 @@ import java.util.Optional;
 import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Goal;
-import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 
 /**
@@ -80,6 +79,7 @@ public final class JoinEstimate {
         Cardinality relation = statistics.cardinality(atom.relation());
         Atom key = atom.only(distinct::containsKey);
         yield Math.min(relation.rows(), relation.distinct(atom.columns()))
+            * SampledSelectivity.of(goal, body, statistics::input).orElse(1.0)
             / Math.max(relation.distinct(key.columns()), distinct(key.variables()));
       }
       case Goal.Define(Register variable, _) ->
@@ -89,8 +89,8 @@ public final class JoinEstimate {
         double length = values.high() - values.low();
         yield length >= 1 && length < Integer.MAX_VALUE ? length : Heuristics.DEFAULT_RANGE_LENGTH;
       }
-      case Goal.Test(Expression condition) ->
-          SampledSelectivity.of(condition, body, statistics::input)
+      case Goal.Test _ ->
+          SampledSelectivity.of(goal, body, statistics::input)
               .orElse(Heuristics.DEFAULT_SELECTIVITY);
       case Goal.Absent _ -> Heuristics.DEFAULT_SELECTIVITY;
       case Goal.Subquery _ -> 1;

@@ -83,6 +83,26 @@ final class RelationBounds {
     }
     if (stratum.size() == 1 && stratum.getFirst().merge() == Merge.MIN) {
       narrowPathLengths(stratum.getFirst());
+    } else if (stratum.stream().allMatch(each -> each.merge() == Merge.SET)) {
+      narrowCounters(new LogicalProgram.Stratum(stratum));
+    }
+  }
+
+  private void narrowCounters(LogicalProgram.Stratum stratum) {
+    if (!stratum.isPlain() || !stratum.isRecursive()) {
+      return;
+    }
+    for (Definition relation : stratum.definitions()) {
+      List<Interval> columns = Objects.requireNonNull(derived.get(relation.name()));
+      for (int column : relation.keyColumns()) {
+        if (CounterBounds.seemsUnbounded(columns.get(column), relation.types().get(column))) {
+          columns.set(
+              column,
+              columns
+                  .get(column)
+                  .intersection(CounterBounds.of(relation.name(), column, stratum, this)));
+        }
+      }
     }
   }
 
@@ -138,7 +158,7 @@ final class RelationBounds {
   /**
    * In exact arithmetic: these terms need not fit the type by themselves, as in {@code d - 1 + w}.
    */
-  private static Interval sumOfOthers(LinearForm form, Register left, ClauseBounds bounds) {
+  static Interval sumOfOthers(LinearForm form, Register left, ClauseBounds bounds) {
     Interval sum = Interval.between((double) form.constant(), (double) form.constant());
     for (Register variable : Lists.minus(form.variables(), left)) {
       sum = sum.plus(bounds.of(variable).times(form.coefficient(variable)));
@@ -170,6 +190,39 @@ final class RelationBounds {
         false);
   }
 
+  /** Empty unless every group certainly has a result. */
+  private Optional<Interval> reduced(
+      Reduction.Function function, List<Interval> columns, Type type, Definition rows) {
+    if (function == Reduction.Function.COUNT) {
+      return Optional.of(COUNTS);
+    } else if (!columns.getLast().isFinite()) {
+      return Optional.empty();
+    } else if (function == Reduction.Function.MEAN) {
+      return Optional.of(columns.getLast());
+    }
+    // Doubling covers rounding.
+    Interval sum = columns.getLast().union(Interval.between(0, 0)).times(2 * mostRows(rows));
+    return Optional.of(sum)
+        .filter(_ -> function == Reduction.Function.SUM && (type == Type.FLOAT || sum.fits(type)));
+  }
+
+  private long mostRows(Definition relation) {
+    double most = 0;
+    for (Clause clause : relation.clauses()) {
+      most +=
+          clause.body().stream()
+              .filter(Goal::multiplies)
+              .mapToDouble(goal ->
+                  goal.relation()
+                      .map(inputs::get)
+                      .filter(RelationStats::isShared)
+                      .map(input -> (double) input.rows())
+                      .orElse(COUNTS.high()))
+              .reduce(1, (a, b) -> a * b);
+    }
+    return (long) Math.min(most, COUNTS.high());
+  }
+
   private List<Interval> step(Definition definition) {
     List<Interval> columns =
         new ArrayList<>(Collections.nCopies(definition.types().size(), Interval.EMPTY));
@@ -180,10 +233,11 @@ final class RelationBounds {
       }
     }
     if (definition.method() instanceof Definition.GroupBy(int groups, var function, _)) {
-      boolean counts = function == Reduction.Function.COUNT;
+      Type type = definition.sealedTypes().get(groups);
+      Optional<Interval> result = reduced(function, columns, type, definition);
       columns.subList(groups, columns.size()).clear();
-      columns.add(counts ? COUNTS : Interval.of(definition.sealedTypes().get(groups)));
-      columns.add(counts ? Interval.between(0, 0) : COUNTS);
+      columns.add(result.orElse(Interval.of(type)));
+      columns.add(result.isPresent() ? Interval.between(0, 0) : COUNTS);
     } else if (definition.method() instanceof Definition.Quantile(int groups, _)) {
       boolean isFinite = columns.getLast().isFinite();
       columns.subList(groups, columns.size()).clear();

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,13 @@ public final class CanonicalForm {
 
   public static Set<String> of(Collection<Clause> clauses) {
     return clauses.stream().map(CanonicalForm::of).collect(toCollection(TreeSet::new));
+  }
+
+  /** The first of each set of clauses that have the same text. */
+  public static List<Clause> distinct(List<Clause> clauses) {
+    Map<String, Clause> byText = new LinkedHashMap<>();
+    clauses.forEach(clause -> byText.putIfAbsent(of(clause), clause));
+    return List.copyOf(byText.values());
   }
 
   /** Numbers the head's variables first, and then those of whichever goal sorts first so far. */

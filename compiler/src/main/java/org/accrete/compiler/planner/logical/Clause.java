@@ -132,6 +132,17 @@ public record Clause(int rule, Variables variables, Atom head, List<Goal> body) 
             .toList());
   }
 
+  /**
+   * Whether the columns go from the atom to the same ones of the head, and nothing else looks at
+   * them.
+   */
+  public boolean onlyPassesOn(Atom atom, List<Integer> columns) {
+    Map<Register, Integer> uses = uses();
+    return columns.stream()
+        .allMatch(column ->
+            atom.has(column, head.at(column)) && uses.getOrDefault(head.at(column), 0) == 2);
+  }
+
   /** Whether it only tests, and computes from, the rows of one atom. */
   public boolean isFilter() {
     return joins() == 1

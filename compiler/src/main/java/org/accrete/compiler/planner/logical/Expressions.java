@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.accrete.core.columns.Type;
+import org.accrete.core.columns.Values;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.ScalarOperator;
@@ -15,6 +16,19 @@ public final class Expressions {
 
   public static Expression number(long value) {
     return new Expression.Constant(value, Type.NUMBER);
+  }
+
+  public static Expression real(double value) {
+    return new Expression.Constant(Values.ofFloat(value), Type.FLOAT);
+  }
+
+  /** An operation on floats. */
+  public static Expression real(ScalarOperator operator, Expression... operands) {
+    return new Expression.Apply(operator, List.of(operands), Type.FLOAT);
+  }
+
+  public static Expression toFloat(Expression value) {
+    return value.type() == Type.FLOAT ? value : real(ScalarOperator.TO_FLOAT, value);
   }
 
   public static Expression zero(Type type) {
@@ -53,7 +67,7 @@ public final class Expressions {
     };
   }
 
-  static List<Register> variables(Expression expression) {
+  public static List<Register> variables(Expression expression) {
     List<Register> found = new ArrayList<>();
     rename(
         expression,

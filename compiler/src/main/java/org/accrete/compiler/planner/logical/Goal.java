@@ -211,6 +211,21 @@ public sealed interface Goal {
     return parts;
   }
 
+  /**
+   * The goals that are reached from some variables, without passing through those at the border.
+   */
+  static List<Goal> connectedTo(List<Register> start, List<Goal> goals, List<Register> border) {
+    Set<Register> reached = new HashSet<>(Lists.without(start, border));
+    Predicate<Goal> isReached = goal -> !Collections.disjoint(reached, goal.variables());
+    for (int before = -1; reached.size() > before; ) {
+      before = reached.size();
+      goals.stream()
+          .filter(isReached)
+          .forEach(goal -> reached.addAll(Lists.without(goal.variables(), border)));
+    }
+    return goals.stream().filter(isReached).toList();
+  }
+
   /** Those of the goals that can be evaluated, in some order, with nothing else bound. */
   static List<Goal> evaluable(List<Goal> goals) {
     List<Goal> reached = new ArrayList<>();

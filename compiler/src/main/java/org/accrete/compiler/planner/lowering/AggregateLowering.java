@@ -42,7 +42,11 @@ final class AggregateLowering {
 
   private final RuleLowering lowering;
   private final LoweringScope scope;
-  private final Map<Body.Aggregate, Results> overAllGroups = new HashMap<>();
+  private final Map<Asked, Results> answered = new HashMap<>();
+  private final Map<Clause, Atom> groupsByClause = new HashMap<>();
+
+  /** With no goals for the groups, it is asked for all. */
+  private record Asked(Body.Aggregate aggregate, List<Goal> groups) {}
 
   /** The goals that stand for the aggregate, to follow the branch. */
   record Case(Branch branch, List<Goal> goals, boolean hasResult) {
@@ -89,6 +93,7 @@ final class AggregateLowering {
           ? casesOf(aggregate, branch, results, known)
           : casesOf(aggregate, branch, filled(aggregate, groups, results), null);
     }
+
     boolean fill = aggregate.hasDefault() && defaults > MOST_DEFAULTS;
     if (!fill
         && aggregate.outcome().isEmpty()
@@ -96,14 +101,13 @@ final class AggregateLowering {
         && !isSelective(settled, aggregate)) {
       return casesOf(aggregate, branch, resultsForAll(aggregate), List.of());
     }
-    Atom groups = Atom.of(name("groups", aggregate), group);
-    scope.define(Definition.of(Merge.SET, List.of(lowering.clause(groups, settled))));
+    Atom groups = groupsOf(aggregate, settled, whole);
     Optional<RankByCount> rank = RankByCount.of(aggregate, settled, scope);
     if (rank.isPresent()) {
       Results ranks = new Results(rank.get().define(groups, lowering, scope), Optional.empty());
       return casesOf(aggregate, branch, ranks, null);
     }
-    Results results = results(aggregate, List.of(new Goal.Match(groups)));
+    Results results = resultsFor(aggregate, List.of(new Goal.Match(groups)));
     if (aggregate.outcome().isPresent()) {
       return List.of(new Case(branch.and(outcomes(aggregate, groups, results)), List.of()));
     }
@@ -275,12 +279,43 @@ final class AggregateLowering {
   }
 
   private Results resultsForAll(Body.Aggregate aggregate) {
-    Results results = overAllGroups.get(aggregate);
+    return resultsFor(aggregate, List.of());
+  }
+
+  private Results resultsFor(Body.Aggregate aggregate, List<Goal> groups) {
+    Results results = answered.get(new Asked(aggregate, groups));
     if (results == null) {
-      results = results(aggregate, List.of());
-      overAllGroups.put(aggregate, results);
+      results = results(aggregate, groups);
+      answered.put(new Asked(aggregate, groups), results);
     }
     return results;
+  }
+
+  /**
+   * If the rule makes no use of its earlier aggregates so far, they are left out. Its aggregates
+   * then share their groups, and are derived side by side.
+   */
+  private Atom groupsOf(Body.Aggregate aggregate, List<Goal> settled, Body whole) {
+    List<Goal> written = settled.stream().filter(whole.goals()::contains).toList();
+    List<Goal> independent = Goal.evaluable(written);
+    boolean onlyNamesResults =
+        Lists.without(written, independent).stream()
+            .allMatch(goal -> goal instanceof Goal.Define(_, Register _));
+    Clause asking =
+        lowering.clause(
+            Atom.of("", aggregate.group()),
+            !lowering.isCheck()
+                    && onlyNamesResults
+                    && Goal.boundBy(independent).containsAll(aggregate.group())
+                ? independent
+                : settled);
+    return groupsByClause.computeIfAbsent(
+        asking,
+        _ -> {
+          Clause named = asking.deriving(name("groups", aggregate), aggregate.group());
+          scope.define(Definition.of(Merge.SET, List.of(named)));
+          return named.head();
+        });
   }
 
   private Results results(Body.Aggregate aggregate, List<Goal> groups) {

@@ -78,6 +78,10 @@ public final class RuleLowering {
     this.aggregation = new AggregateLowering(this, scope);
   }
 
+  boolean isCheck() {
+    return isCheck;
+  }
+
   String headRelation() {
     return rule.head().relation();
   }

@@ -34,6 +34,13 @@ record Demand(String relation, List<Integer> columns, Clause clause, double rows
   static Optional<Demand> of(
       MagicSets.Use use, LogicalProgram.Stratum read, ProgramStatistics statistics) {
     List<Goal> candidates = new ArrayList<>(candidates(use, read, statistics));
+    Optional<Demand> starts =
+        candidates.stream()
+            .flatMap(goal -> ofAnyStart(goal, use, read, statistics).stream())
+            .findFirst();
+    if (starts.isPresent()) {
+      return starts;
+    }
     List<Goal> chosen = new ArrayList<>();
     double most =
         statistics.seeds(read) / statistics.thresholds().requiredRatio(Heuristics.SELECTIVE_RATIO);
@@ -57,6 +64,41 @@ record Demand(String relation, List<Integer> columns, Clause clause, double rows
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * In {@code found(y) :- start(x), reaches(x, y)} it does not matter which start reaches a vertex.
+   * {@link RemoveUnusedColumns} can then drop that column of the copy, which pays for any number of
+   * starts.
+   */
+  private static Optional<Demand> ofAnyStart(
+      Goal goal, MagicSets.Use use, LogicalProgram.Stratum read, ProgramStatistics statistics) {
+    if (!(goal instanceof Goal.Match(Atom starts))
+        || starts.columns().size() != 1
+        || !(use.goal() instanceof Goal.Match)
+        || !read.isRecursive()
+        || read.definitions().size() > 1) {
+      return Optional.empty();
+    }
+    Register start = starts.variables().getFirst();
+    List<Integer> column = use.atom().only(start::equals).columns();
+    boolean isDropped =
+        !column.isEmpty()
+            && use.clause().uses().getOrDefault(start, 0) == 2
+            && read.clauses().stream()
+                .allMatch(clause ->
+                    clause.isLookedUpBy(column)
+                        && !clause.relationsRead().contains(starts.relation())
+                        && clause.matches(read.names()).stream()
+                            .allMatch(previous -> clause.onlyPassesOn(previous.atom(), column)));
+    return isDropped
+        ? Optional.of(
+            new Demand(
+                use.atom().relation(),
+                column,
+                use.clause().with(Atom.of("", start), List.of(goal)),
+                statistics.estimate(List.of(goal)).rows()))
+        : Optional.empty();
   }
 
   /** The values of the given columns alone. */

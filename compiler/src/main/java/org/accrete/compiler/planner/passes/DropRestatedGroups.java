@@ -15,6 +15,7 @@ import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Store.Merge;
 
 /**
  * A rule often binds an aggregate's groups by repeating its body, as in {@code edge(x, _), n =
@@ -34,12 +35,13 @@ final class DropRestatedGroups implements Pass {
     List<Definition> changed = new ArrayList<>();
     for (LogicalProgram.Stratum stratum : program.strata()) {
       Definition first = stratum.definitions().getFirst();
-      if (stratum.isPlain() && !aggregates.isEmpty()) {
+      if ((stratum.isPlain() || !stratum.isRecursive()) && !aggregates.isEmpty()) {
         stratum.definitions().stream()
             .map(each -> each.rewriteClauses(clause -> rewrite(clause, aggregates, statistics)))
             .forEach(changed::add);
-      } else if (!stratum.isRecursive()
-          && first.aggregatesEveryGroup()
+      }
+      if (!stratum.isRecursive()
+          && (first.aggregatesEveryGroup() || (stratum.isPlain() && first.merge() != Merge.SET))
           && first.clauses().size() == 1
           && !statistics.mayFail(first)) {
         aggregates.put(first.name(), first);
@@ -89,13 +91,8 @@ final class DropRestatedGroups implements Pass {
 
   /** The goals that are reached from one by variables outside the group. */
   private static List<Goal> connectedTo(Goal first, List<Goal> goals, List<Register> group) {
-    List<Goal> part = new ArrayList<>(List.of(first));
-    for (int at = 0; at < part.size(); at++) {
-      List<Register> own = Lists.without(part.get(at).variables(), group);
-      Lists.without(goals, part).stream()
-          .filter(goal -> !Collections.disjoint(goal.variables(), own))
-          .forEach(part::add);
-    }
-    return part;
+    return group.containsAll(first.variables())
+        ? List.of(first)
+        : Goal.connectedTo(first.variables(), goals, group);
   }
 }

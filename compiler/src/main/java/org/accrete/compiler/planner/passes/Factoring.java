@@ -2,7 +2,6 @@ package org.accrete.compiler.planner.passes;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.logical.Atom;
@@ -81,13 +80,8 @@ final class Factoring {
         && steps.add(clause);
   }
 
-  /** Whether the columns go from the recursive atom to the head, and nothing else looks at them. */
   private boolean onlyPassesOn(Clause clause, List<Integer> columns) {
-    Map<Register, Integer> uses = clause.uses();
-    return columns.stream()
-        .allMatch(column ->
-            recursiveAtom(clause).has(column, clause.head().at(column))
-                && uses.getOrDefault(clause.head().at(column), 0) == 2);
+    return clause.onlyPassesOn(recursiveAtom(clause), columns);
   }
 
   /** Whether each step is what some exit derives and each exit is a step, as in a closure. */

@@ -1,9 +1,11 @@
 package org.accrete.compiler.planner.passes;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
@@ -21,15 +23,18 @@ import org.accrete.core.query.Cancellation;
  * be wasted work.
  *
  * <p>Outside a recursion that is a relation that only renames another's columns; a filter of a
- * large input, for a reader that starts from few rows and can look them up in the input's index;
- * and a large join that is read once. Small results are left to be derived, since they cost little
- * and their real sizes help to plan what follows. Within a recursion, see {@link
- * RecursiveInlining}.
+ * large input, for a reader that starts from few rows and can look them up in the input's index; a
+ * relation whose readers join nothing; and a large join that is read once. Small results are left
+ * to be derived, since they cost little and their real sizes help to plan what follows. Within a
+ * recursion, see {@link RecursiveInlining}.
  */
 final class InlineRelations implements Pass {
 
   /** A join that yields under this fraction of its input, or of its bindings, is worth storing. */
   private static final double REDUCTION = 0.25;
+
+  /** Storing a row costs as much as reading this many. */
+  private static final int SCANS_PER_STORE = 16;
 
   static final int MOST_CLAUSES = 16;
   static final int MOST_GOALS = 24;
@@ -41,7 +46,8 @@ final class InlineRelations implements Pass {
   }
 
   @Override
-  public LogicalProgram apply(LogicalProgram program, ProgramStatistics statistics) {
+  public LogicalProgram apply(LogicalProgram written, ProgramStatistics statistics) {
+    LogicalProgram program = withoutProjections(written, statistics);
     Sweep sweep = new Sweep(program, statistics);
     return program.with(
         program.strata().stream().flatMap(each -> sweep.rewrite(each).stream()).toList());
@@ -56,10 +62,59 @@ final class InlineRelations implements Pass {
         .toList();
   }
 
+  /** Comes first, so that the readers of a projection count as those of the relation beneath. */
+  private static LogicalProgram withoutProjections(
+      LogicalProgram program, ProgramStatistics statistics) {
+    Map<String, Clause> projections = new HashMap<>();
+    List<Definition> changed = new ArrayList<>();
+    for (LogicalProgram.Stratum stratum : program.strata()) {
+      for (Definition relation : stratum.definitions()) {
+        changed.add(
+            relation.rewriteClauses(clause -> {
+              List<Goal> body =
+                  clause.body().stream().map(goal -> renamed(goal, projections)).toList();
+              return List.of(
+                  body.equals(clause.body())
+                      ? clause
+                      : Normalize.normalize(clause.with(clause.head(), body), statistics));
+            }));
+      }
+      Definition last = changed.getLast();
+      if (!stratum.isRecursive() && last.isPlainSet() && last.clauses().size() == 1) {
+        Optional.of(last.clauses().getFirst())
+            .filter(clause ->
+                clause.projected().isPresent() && !Lists.hasRepeats(clause.head().variables()))
+            .ifPresent(clause -> projections.put(last.name(), clause));
+      }
+    }
+    return program.with(changed);
+  }
+
+  /** The goal on the relation beneath, if it reads one that only picks columns of that. */
+  private static Goal renamed(Goal goal, Map<String, Clause> projections) {
+    Clause clause = goal.relation().map(projections::get).orElse(null);
+    if (clause == null) {
+      return goal;
+    }
+    Atom use = goal.tableAtom().orElseThrow();
+    List<Register> head = clause.head().variables();
+    Atom beneath =
+        clause
+            .projected()
+            .orElseThrow()
+            .only(variable -> use.columns().contains(head.indexOf(variable)))
+            .rename(variable -> use.at(head.indexOf(variable)));
+    return goal instanceof Goal.Match ? new Goal.Match(beneath) : new Goal.Absent(beneath);
+  }
+
   /** Goes through the strata from the inputs up, so that what it inlines is already rewritten. */
   private static final class Sweep {
     private final ProgramStatistics statistics;
     private final Map<String, Integer> uses = new HashMap<>();
+
+    /** Those of the uses that are in a clause which joins nothing. */
+    private final Map<String, Integer> scans = new HashMap<>();
+
     private final Map<String, Definition> inlinable = new HashMap<>();
 
     Sweep(LogicalProgram program, ProgramStatistics statistics) {
@@ -69,6 +124,9 @@ final class InlineRelations implements Pass {
             .flatMap(clause -> clause.body().stream())
             .flatMap(Goal::relationsRead)
             .forEach(name -> uses.merge(name, 1, Integer::sum));
+        definition.clauses().stream()
+            .filter(Clause::isFilter)
+            .forEach(clause -> scans.merge(clause.relationsRead().getFirst(), 1, Integer::sum));
       }
     }
 
@@ -83,15 +141,16 @@ final class InlineRelations implements Pass {
         return stratum.isPlain()
             ? new RecursiveInlining(rewritten, uses, statistics).result()
             : rewritten;
-      } else if (first.isPlainSet() && !statistics.mayFail(first)) {
+      } else if (first.form() instanceof Definition.Free
+          && stratum.isPlain()
+          && first.merge() != Store.Merge.COUNT
+          && !statistics.mayFail(first)) {
         inlinable.put(first.name(), first);
       }
       return rewritten;
     }
 
-    private List<Clause> rewrite(Clause written, LogicalProgram.Stratum stratum) {
-      Clause reader =
-          written.with(written.head(), written.body().stream().map(this::renamed).toList());
+    private List<Clause> rewrite(Clause reader, LogicalProgram.Stratum stratum) {
       List<Clause> clauses = List.of(reader);
       for (Goal.Match use : reader.matches(inlinable.keySet())) {
         Definition relation = Objects.requireNonNull(inlinable.get(use.atom().relation()));
@@ -102,7 +161,7 @@ final class InlineRelations implements Pass {
               clauses.stream().flatMap(clause -> inlineFirst(clause, relation).stream()).toList();
         }
       }
-      return clauses.equals(List.of(written))
+      return clauses.equals(List.of(reader))
           ? clauses
           : clauses.stream().map(clause -> Normalize.normalize(clause, statistics)).toList();
     }
@@ -113,27 +172,6 @@ final class InlineRelations implements Pass {
           : inline(clause, clause.matches(List.of(relation.name())).getFirst(), relation);
     }
 
-    /** The goal on the relation beneath, if it reads one that only picks columns of that. */
-    private Goal renamed(Goal goal) {
-      Definition relation = goal.relation().map(inlinable::get).orElse(null);
-      Clause clause =
-          relation == null || relation.clauses().size() != 1 ? null : relation.clauses().getFirst();
-      if (clause == null
-          || clause.projected().isEmpty()
-          || Lists.hasRepeats(clause.head().variables())) {
-        return goal;
-      }
-      Atom use = goal.tableAtom().orElseThrow();
-      List<Register> head = clause.head().variables();
-      Atom beneath =
-          clause
-              .projected()
-              .orElseThrow()
-              .only(variable -> use.columns().contains(head.indexOf(variable)))
-              .rename(variable -> use.at(head.indexOf(variable)));
-      return goal instanceof Goal.Match ? new Goal.Match(beneath) : new Goal.Absent(beneath);
-    }
-
     private static boolean isLookedUp(Definition relation, Goal.Match use, Clause reader) {
       List<Register> given = Goal.boundBy(Goal.evaluable(Lists.minus(reader.body(), use)));
       List<Integer> columns = use.atom().only(given::contains).columns();
@@ -141,21 +179,41 @@ final class InlineRelations implements Pass {
     }
 
     private boolean pays(Definition relation, Clause reader, LogicalProgram.Stratum stratum) {
+      if (!relation.isPlainSet()) {
+        return isOnlyScanned(relation, reader, stratum)
+            && onlyMergesAgain(relation, reader, stratum);
+      }
       return isFilterReadForFewRows(relation, reader, stratum)
           || isLargeJoinReadOnce(relation, reader, stratum)
-          || isOnlyAggregated(relation, reader, stratum);
+          || isOnlyScanned(relation, reader, stratum);
     }
 
-    /** However many clauses it has, its rows can then be counted where they are made. */
-    private boolean isOnlyAggregated(
+    /** The least of several least values is the least of all that were offered for them. */
+    private static boolean onlyMergesAgain(
         Definition relation, Clause reader, LogicalProgram.Stratum stratum) {
-      Definition aggregate = stratum.definitions().getFirst();
+      Atom use = reader.atoms().getFirst();
+      int last = relation.types().size() - 1;
+      return stratum.definitions().getFirst().merge() == relation.merge()
+          && use.has(last, reader.head().variables().getLast())
+          && reader.uses().getOrDefault(use.at(last), 0) == 2;
+    }
+
+    /**
+     * A reader that joins nothing can take the rows where they are made, however many clauses make
+     * them. Several such readers each repeat a filter, unless few rows pass it.
+     */
+    private boolean isOnlyScanned(
+        Definition relation, Clause reader, LogicalProgram.Stratum stratum) {
+      int readers = uses.getOrDefault(relation.name(), 0);
       return !stratum.isRecursive()
-          && (aggregate.merge() == Store.Merge.COUNT
-              || aggregate.method() instanceof Definition.GroupBy)
           && reader.isFilter()
-          && uses.getOrDefault(relation.name(), 0) == 1
-          && statistics.rows(relation.name()) > statistics.thresholds().largeRows();
+          && scans.getOrDefault(relation.name(), 0) == readers
+          && relation.clauses().stream()
+              .allMatch(clause -> clause.body().size() + reader.body().size() <= MOST_GOALS)
+          && (readers == 1
+              || (relation.clauses().stream().allMatch(Clause::isFilter)
+                  && (readers - 1) * statistics.largest(relation.relationsRead())
+                      < SCANS_PER_STORE * statistics.rows(relation.name())));
     }
 
     private boolean isFilterReadForFewRows(

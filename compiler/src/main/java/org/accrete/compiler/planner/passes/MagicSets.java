@@ -14,6 +14,7 @@ import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.logical.RelationNames;
+import org.accrete.core.plan.Store.Merge;
 import org.accrete.core.query.Cancellation;
 
 /**
@@ -24,6 +25,9 @@ import org.accrete.core.query.Cancellation;
  * Demand}, then each gets a {@link RestrictedCopy} of the stratum, and the stratum itself is no
  * longer needed. A copy has one reader, so it cannot put a negation or an aggregate on a cycle. The
  * strata are taken from the answers down, so that a copy's demand restricts what the copy reads.
+ *
+ * <p>A recursion within a larger one, such as a closure of links that depend on what is read from
+ * it, is then treated as a stratum of its own. That is sound because all of them only gain rows.
  */
 final class MagicSets implements Pass {
   /** Bounds the growth of the program, since each copy of a stratum reads those beneath it. */
@@ -40,8 +44,11 @@ final class MagicSets implements Pass {
     LogicalProgram program = original;
     Map<String, List<Use>> uses = Use.allIn(program);
     int copies = 0;
-    for (LogicalProgram.Stratum stratum : original.strata().reversed()) {
+    for (List<String> names :
+        original.strata().reversed().stream().flatMap(MagicSets::withInnerRecursions).toList()) {
       Cancellation.check();
+      LogicalProgram.Stratum stratum =
+          new LogicalProgram.Stratum(names.stream().map(program::definition).toList());
       List<Use> outside = Use.fromOutside(stratum, uses);
       if (!outside.isEmpty()
           && copies + outside.size() <= MOST_COPIES
@@ -56,6 +63,18 @@ final class MagicSets implements Pass {
       }
     }
     return program;
+  }
+
+  private static Stream<List<String>> withInnerRecursions(LogicalProgram.Stratum stratum) {
+    boolean hasInner =
+        stratum.definitions().size() > 1
+            && stratum.isPlain()
+            && stratum.definitions().stream().allMatch(each -> each.merge() == Merge.SET);
+    return Stream.concat(
+        Stream.of(stratum.names()),
+        stratum.definitions().stream()
+            .filter(each -> hasInner && each.relationsRead().contains(each.name()))
+            .map(each -> List.of(each.name())));
   }
 
   private static boolean canRestrict(
@@ -119,6 +138,11 @@ final class MagicSets implements Pass {
   record Use(LogicalProgram.Stratum stratum, Definition reader, Clause clause, Goal goal) {
     Atom atom() {
       return goal.tableAtom().orElseThrow();
+    }
+
+    /** Whether it is one of the clause's own goals, and no operator stands in for the clause. */
+    boolean isOrdinary() {
+      return clause.body().contains(goal) && reader.operands().isEmpty();
     }
 
     static List<Use> fromOutside(LogicalProgram.Stratum stratum, Map<String, List<Use>> uses) {

@@ -116,7 +116,7 @@ final class Normalize implements Pass {
   }
 
   /** Whether it only moves columns, in a way that doing it twice undoes. */
-  private static boolean isSwap(Clause clause) {
+  static boolean isSwap(Clause clause) {
     return clause
         .projected()
         .map(atom -> atom.columnsOf(clause.head().variables()))

@@ -28,33 +28,39 @@ import org.accrete.core.query.Cancellation;
 public final class Optimizer {
   private static final Pass INLINE = new InlineRelations();
 
+  private static final Pass COMPONENTS = new MatchComponents();
   private static final Pass NARROW = new RemoveUnusedColumns();
 
   /**
-   * Two run again at the end, since the passes between leave relations that only copy, and turn
-   * counts into sets.
+   * Three run again, since the passes between propagate labels, leave relations that only copy, and
+   * turn counts into sets.
    */
   public static final List<Pass> PASSES =
       List.of(
           new Normalize(),
           new RemoveConstantColumns(),
+          new CompareWithExtremes(),
           INLINE,
           new DropContradictions(),
+          new CorrelateCounts(),
           new DropRestatedGroups(),
           new SolveJoinKeys(),
           new IsolateExistenceTests(),
           new ShareIntersections(),
           new LinearizeClosures(),
-          new MatchComponents(),
+          COMPONENTS,
           new MagicSets(),
           new PushDownFilters(),
+          new PushDownExtremes(),
+          COMPONENTS,
           NARROW,
           new SpeculativeTop1(),
           new HoistInvariantJoins(),
           new MaterializeViews(),
           INLINE,
           NARROW,
-          new DropImpliedGuards());
+          new DropImpliedGuards(),
+          new BinRangeJoins());
 
   /** What one pass made of the program. */
   public record Application(String pass, LogicalProgram before, LogicalProgram after) {}

@@ -80,16 +80,36 @@ final class RecursiveInlining {
           && clauses.getFirst().joins() == 2
           && clauses.getFirst().matches(stratum.names()).size() == 1;
     }
-    return handsOn
-        || (clauses.size() == 1
-            && clauses
-                .getFirst()
-                .head()
-                .variables()
-                .containsAll(Goal.boundBy(clauses.getFirst().body()))
-            && clauses.getFirst().matches(stratum.names()).size()
-                    + reader.matches(stratum.names()).size()
-                == 2);
+    int growing = reader.matches(stratum.names()).size();
+    if (handsOn) {
+      return true;
+    }
+    if (clauses.size() == 1) {
+      Clause only = clauses.getFirst();
+      return only.head().variables().containsAll(Goal.boundBy(only.body()))
+          && only.matches(stratum.names()).size() + growing == 2;
+    }
+    // Otherwise all of an input would be copied into the recursion.
+    return clauses.stream().anyMatch(this::copiesLargeInput)
+        && clauses.stream()
+            .allMatch(clause ->
+                makesNoRepeats(clause) && clause.matches(stratum.names()).size() + growing <= 2);
+  }
+
+  private boolean copiesLargeInput(Clause clause) {
+    return clause.isFilter()
+        && statistics
+            .input(clause.relationsRead().getFirst())
+            .filter(input -> input.rows() > statistics.thresholds().broadcastRows())
+            .isPresent();
+  }
+
+  private boolean makesNoRepeats(Clause clause) {
+    return clause.joins() == clause.atoms().size()
+        && clause.atoms().stream()
+            .allMatch(atom ->
+                atom.columns().size() == statistics.arity(atom.relation())
+                    && clause.head().variables().containsAll(atom.variables()));
   }
 
   /** A reader that only copies takes the rule number of the clause whose rows it copies. */

@@ -28,7 +28,8 @@ record RestrictedCopy(String name, List<Definition> definitions) {
   /**
    * Takes the cheapest way that applies. If the recursion passes a demanded column on unchanged,
    * rows with different values there never meet, and only the clauses that start it need a filter.
-   * Otherwise it is {@linkplain Factoring factored}, or else demand is passed from atom to atom.
+   * Otherwise it is {@linkplain Factoring factored} or {@linkplain PathSums turned round}, or else
+   * demand is passed from atom to atom.
    */
   static Optional<RestrictedCopy> of(
       LogicalProgram.Stratum stratum,
@@ -42,6 +43,9 @@ record RestrictedCopy(String name, List<Definition> definitions) {
       return new Adorning(stratum, names).copy(demand.only(invariant));
     }
     return Factoring.of(stratum, demand, names, statistics)
+        .or(() ->
+            PathSums.passingOn(demand.columns(), stratum, statistics)
+                .flatMap(turned -> new Adorning(turned, names).copy(demand)))
         .or(() -> new Adorning(stratum, names).copy(demand));
   }
 

@@ -1,11 +1,14 @@
 package org.accrete.compiler.planner.stage;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.accrete.compiler.planner.analysis.SampledSelectivity;
 import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
@@ -15,6 +18,8 @@ import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Source;
@@ -40,11 +45,16 @@ public final class AccessPathEnumerator {
   /** A probe reads an index widely if it asks for at least one key in this many. */
   private static final double WIDE_PROBE_RATIO = 32;
 
+  /** The same for keys that each have more rows than this, as snapshots do. */
+  private static final double COARSE_KEY_RATIO = 1024;
+
   /** A query that has already derived this fraction of a relation's rows is not a mere lookup. */
   private static final double HEAVY_QUERY_RATIO = 1024;
 
   /** Allows for large groups that a sample is too small to show. */
   private static final double GROUP_SIZE_MARGIN = 4;
+
+  private static final double NEIGHBOURING_KEYS = 2;
 
   private final Map<String, RelationStats> relations;
   private final IndexCatalogue indexes;
@@ -55,6 +65,8 @@ public final class AccessPathEnumerator {
   private final double growingRows;
 
   private GrowingSizes growing = GrowingSizes.UNKNOWN;
+
+  private final Map<Clause, Map<Goal, Optional<Double>>> selectivities = new HashMap<>();
 
   /** For a group of so many clauses. */
   public AccessPathEnumerator(
@@ -73,6 +85,17 @@ public final class AccessPathEnumerator {
         new AccessPathEnumerator(relations, indexes, partitions, clauses);
     informed.growing = new GrowingSizes(group, relations, growingRows, observedRows);
     return informed;
+  }
+
+  private Function<Goal, Optional<Double>> selectivityIn(Clause clause) {
+
+    Map<Goal, Optional<Double>> known = selectivities.computeIfAbsent(clause, _ -> new HashMap<>());
+    return goal ->
+        known.computeIfAbsent(
+            goal,
+            _ ->
+                SampledSelectivity.of(
+                    goal, clause.body(), name -> Optional.ofNullable(relations.get(name))));
   }
 
   int clauses() {
@@ -97,7 +120,7 @@ public final class AccessPathEnumerator {
   /** For a clause that reads no growing relation. */
   PartialPlan best(Clause clause) {
     List<PartialPlan> starts = new ArrayList<>(scans(clause));
-    PartialPlan nothing = new PartialPlan(clause, CostEstimate.of(1));
+    PartialPlan nothing = new PartialPlan(clause, CostEstimate.of(1), selectivityIn(clause));
     nothing.startFromNothing();
     starts.add(nothing);
     return JoinOrder.cheapest(starts, this);
@@ -107,7 +130,13 @@ public final class AccessPathEnumerator {
   List<PartialPlan> scans(Clause clause) {
     return Lists.ofKind(Goal.Match.class, clause.body()).stream()
         .map(match ->
-            new ScanEnumerator(clause, match, statsOf(match.atom()), indexes, this::buildCost))
+            new ScanEnumerator(
+                clause,
+                match,
+                statsOf(match.atom()),
+                indexes,
+                this::buildCost,
+                selectivityIn(clause)))
         .flatMap(scans -> scans.all().stream())
         .toList();
   }
@@ -193,7 +222,7 @@ public final class AccessPathEnumerator {
       }
     }
     Stream.concat(indexes.available(stats).stream(), partial.indexes().stream())
-        .filter(index -> index.stats().equals(stats))
+        .filter(index -> index.stats().equals(stats) && bound.size() > index.key().size())
         .distinct()
         .forEach(index ->
             GroupLocalJoin.seek(partial, goal, atom, index, partitions, indexes.thresholds())
@@ -205,7 +234,7 @@ public final class AccessPathEnumerator {
             .map(atom::columnsOf)
             .orElse(List.of());
     for (Index index : indexes.candidates(stats, atom.columns(), bound, located)) {
-      partials.add(probeUnbuilt(partial, goal, atom, index));
+      partials.addAll(probesOfUnbuilt(partial, goal, atom, index));
     }
     // Only the size of a scan is known well enough to be staked against the copies. That of an
     // index still is while its rows have not left their partition.
@@ -232,31 +261,71 @@ public final class AccessPathEnumerator {
 
   /**
    * An index counts at its full price if it would be read widely, or by a query that is far from
-   * selective anyway: one scan adds little to such a query, and a build would add much.
+   * selective anyway: one scan adds little to such a query, and a build would add much. So the
+   * clause may be cut, to scan the relation against the rows so far, or to index only the rows that
+   * pass its own tests.
    */
-  private PartialPlan probeUnbuilt(PartialPlan before, Goal goal, Atom atom, Index index) {
+  private List<PartialPlan> probesOfUnbuilt(PartialPlan before, Goal goal, Atom atom, Index index) {
     double rows = (double) index.stats().rows();
+    double probing = before.estimate().rows();
+    if (!relations.keySet().containsAll(before.clause().relationsRead())) {
+      return List.of(probe(before, goal, atom, index, buildCost(index)));
+    }
     boolean wide =
-        goal instanceof Goal.Match
-            && index.stats().isShared()
+        index.stats().isShared()
             && rows > indexes.largeRows()
-            && relations.keySet().containsAll(before.clause().relationsRead())
-            && (before.estimate().rows() * WIDE_PROBE_RATIO >= index.keys()
+            && (probing
+                        * (rows > COARSE_KEY_RATIO * index.keys()
+                            ? COARSE_KEY_RATIO
+                            : WIDE_PROBE_RATIO)
+                    >= index.keys()
                 || indexes.derivedRows() * HEAVY_QUERY_RATIO >= rows
-                || (before.estimate().rows() > Heuristics.LOOKUP_KEYS
-                    && isIndexedOtherwise(index.stats())));
+                || (probing > Heuristics.LOOKUP_KEYS && isIndexedOtherwise(index.stats())));
     if (!wide) {
-      return probe(before, goal, atom, index, buildCost(index));
+      return List.of(probe(before, goal, atom, index, buildCost(index) + waitFor(index)));
     }
-    if (before.joinsDone() < 2 || before.estimate().rows() * BUILD_COST > rows) {
-      return probe(before, goal, atom, index, rows * BUILD_COST + STAGE_COST);
+    List<PartialPlan> ways = new ArrayList<>();
+    ways.add(probe(before, goal, atom, index, rows * BUILD_COST + STAGE_COST));
+    if (probing * BUILD_COST <= rows
+        && before.joinsDone() > 0
+        && (goal instanceof Goal.Absent
+            || before.clause().prefix("", before.remaining()).projected().isEmpty())) {
+      ways.add(
+          probe(
+              before.cutBefore(goal),
+              goal,
+              atom,
+              index,
+              rows * (1 + CostEstimate.PROBE) + probing * BUILD_COST));
     }
-    return probe(
-        before.cutBefore(goal),
-        goal,
-        atom,
-        index,
-        rows * (1 + CostEstimate.PROBE) + before.estimate().rows() * BUILD_COST);
+    List<Goal> tests =
+        before.remaining().stream()
+            .filter(
+                each -> each instanceof Goal.Test && atom.variables().containsAll(each.variables()))
+            .toList();
+    double share =
+        tests.stream()
+            .mapToDouble(test -> selectivityIn(before.clause()).apply(test).orElse(1.0))
+            .reduce(1, (a, b) -> a * b);
+    if (goal instanceof Goal.Match
+        && before.joinsDone() > 0
+        && share < Heuristics.DEFAULT_SELECTIVITY) {
+      ways.add(
+          probe(
+              before.cutOff(Lists.plus(tests, goal)),
+              goal,
+              atom,
+              index,
+              rows * (1 + share * BUILD_COST) + STAGE_COST));
+    }
+    return ways;
+  }
+
+  /**
+   * A small table takes no time to index, but the stage that does it takes as long as a large scan.
+   */
+  private double waitFor(Index index) {
+    return index.stats().isShared() ? 0 : (double) indexes.largeRows();
   }
 
   private boolean isIndexedOtherwise(RelationStats stats) {
@@ -311,6 +380,7 @@ public final class AccessPathEnumerator {
     }
     if (goal instanceof Goal.Match match && !index.key().containsAll(atom.columns())) {
       double group = index.rows() / index.keys();
+
       // Reading a whole group to keep one row is quadratic, so the large groups set the price.
       boolean searches =
           before.joinsDone() > 0 && !index.key().containsAll(atom.only(before::isBound).columns());
@@ -370,12 +440,38 @@ public final class AccessPathEnumerator {
 
   private static PartialPlan enumeration(PartialPlan before, Goal.Range range) {
     PartialPlan partial = before.copy();
+    double length = lengthOf(range, before);
     partial.updateEstimate(cost ->
-        cost.times(Heuristics.DEFAULT_RANGE_LENGTH)
+        cost.times(length)
             .addCostPerRow(1)
-            .withDomain(range.variable(), Heuristics.DEFAULT_RANGE_LENGTH));
+            .withDomain(
+                range.variable(), Math.max(length, cost.domain(range.bounds().getFirst()))));
     partial.enumerate(range);
     return partial;
+  }
+
+  /**
+   * A range that starts anew for each row and gives keys to look up, as the cells of a grid do, is
+   * short.
+   */
+  private static double lengthOf(Goal.Range range, PartialPlan before) {
+    Map<Register, Long> constants = new HashMap<>();
+    for (Goal goal : before.clause().body()) {
+      if (goal instanceof Goal.Define(Register variable, Expression.Constant(long bits, Type type))
+          && type == Type.NUMBER) {
+        constants.put(variable, bits);
+      }
+    }
+    Long from = constants.get(range.bounds().getFirst());
+    Long to = constants.get(range.bounds().get(1));
+    if (from != null && to != null && range.bounds().size() == 2) {
+      return Math.clamp(Math.abs((double) to - (double) from), 1, Heuristics.DEFAULT_RANGE_LENGTH);
+    }
+    boolean givesKeys =
+        before.remaining().stream()
+            .anyMatch(
+                goal -> goal instanceof Goal.Match && goal.binds().contains(range.variable()));
+    return from == null && givesKeys ? NEIGHBOURING_KEYS : Heuristics.DEFAULT_RANGE_LENGTH;
   }
 
   private double buildCost(Index index) {

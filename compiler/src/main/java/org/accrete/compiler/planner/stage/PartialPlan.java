@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartialPlan {
   private final Clause clause;
+  private final Function<Goal, Optional<Double>> selectivity;
   private final List<Goal> remaining;
   private final Map<Register, Register> registers;
   private final List<Slot> contents;
@@ -50,6 +51,12 @@ final class PartialPlan {
   private record Slot(String name, Type type) {}
 
   PartialPlan(Clause clause, CostEstimate cost) {
+    this(clause, cost, _ -> Optional.empty());
+  }
+
+  /** With the share of the rows that pass each goal's test, where a sample shows it. */
+  PartialPlan(Clause clause, CostEstimate cost, Function<Goal, Optional<Double>> selectivity) {
+    this.selectivity = selectivity;
     this.clause = clause;
     this.estimate = cost;
     remaining = new ArrayList<>(clause.body());
@@ -61,7 +68,7 @@ final class PartialPlan {
   }
 
   PartialPlan copy() {
-    PartialPlan copy = new PartialPlan(clause, estimate);
+    PartialPlan copy = new PartialPlan(clause, estimate, selectivity);
     copy.remaining.clear();
     copy.remaining.addAll(remaining);
     copy.registers.putAll(registers);
@@ -81,6 +88,10 @@ final class PartialPlan {
 
   List<Goal> remaining() {
     return remaining;
+  }
+
+  List<Step> steps() {
+    return steps;
   }
 
   List<Index> indexes() {
@@ -219,6 +230,13 @@ final class PartialPlan {
     return cut;
   }
 
+  /** A copy in which these goals, none of which is done, first become a relation of their own. */
+  PartialPlan cutOff(List<Goal> goals) {
+    PartialPlan cut = copy();
+    cut.cuts.add(Lists.without(clause.body(), goals));
+    return cut;
+  }
+
   private void addCut(Goal goal) {
     cuts.add(Lists.concat(List.of(goal), Lists.minus(remaining, goal)));
   }
@@ -338,9 +356,16 @@ final class PartialPlan {
             .map(column -> new Binding(column, allocate(atom.at(column)).index()))
             .toList();
     step.accept(bindings);
+    List<Register> joined = atom.only(this::isBound).variables();
     for (Binding binding : bindings) {
       Register variable = atom.at(binding.column());
-      assign(variable, new Register(binding.register(), variable.type()));
+      Register value = new Register(binding.register(), variable.type());
+      if (registers.putIfAbsent(variable, value) != null) {
+        requireEqual(
+            variable,
+            value,
+            joined.contains(variable) ? Optional.empty() : selectivity.apply(match));
+      }
     }
     remaining.remove(match);
     evaluateReadyGoals();
@@ -349,15 +374,16 @@ final class PartialPlan {
   private void assign(Register variable, Register value) {
     Register earlier = registers.putIfAbsent(variable, value);
     if (earlier != null) {
-      requireEqual(variable, value);
+      requireEqual(variable, value, Optional.empty());
     }
   }
 
-  private void requireEqual(Register variable, Expression value) {
+  private void requireEqual(Register variable, Expression value, Optional<Double> share) {
     steps.add(
         new Step.Filter(Expressions.numeric(ScalarOperator.EQUAL, registerOf(variable), value)));
     estimate =
-        estimate.times(Math.min(Heuristics.DEFAULT_SELECTIVITY, 1 / estimate.domain(variable)));
+        estimate.times(
+            share.orElse(Math.min(Heuristics.DEFAULT_SELECTIVITY, 1 / estimate.domain(variable))));
   }
 
   /** Evaluates tests as early as possible, and what can fail after what cannot. */
@@ -390,11 +416,11 @@ final class PartialPlan {
     remaining.removeIf(other -> other.restates(goal));
     if (goal instanceof Goal.Test(Expression condition)) {
       steps.add(new Step.Filter(Expressions.rename(condition, this::registerOf)));
-      estimate = estimate.times(Heuristics.DEFAULT_SELECTIVITY);
+      estimate = estimate.times(selectivity.apply(goal).orElse(Heuristics.DEFAULT_SELECTIVITY));
     } else if (goal instanceof Goal.Define(Register variable, Expression definition)) {
       Expression value = Expressions.rename(definition, this::registerOf);
       if (isBound(variable)) {
-        requireEqual(variable, value);
+        requireEqual(variable, value, selectivity.apply(goal));
       } else {
         registers.put(variable, allocate(variable));
         steps.add(new Step.Compute(registerOf(variable).index(), value));

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Expressions;
@@ -24,6 +23,9 @@ import org.accrete.core.table.Statistics;
  * cluster. They help where ids are ordered, as those of one snapshot's haloes usually are.
  */
 final class RangeFilter {
+  /** The tests cost far less than sending a row. */
+  private static final int SCANNED_PER_SENT = 2;
+
   private RangeFilter() {}
 
   /** Adds the tests to a plan that has only scanned, if few rows pass, and gives their share. */
@@ -53,7 +55,7 @@ final class RangeFilter {
       double share =
           (1.0 + (double) Arrays.stream(sample).filter(bounds::admit).count())
               / (1 + sample.length);
-      if (share < 1 && share * thresholds.requiredRatio(Heuristics.SELECTIVE_RATIO) <= 1) {
+      if (share < 1 && share * thresholds.requiredRatio(SCANNED_PER_SENT) <= 1) {
         Register value = new Register(scan.registersOf(List.of(variable)).getFirst(), Type.NUMBER);
         scan.add(
             new Step.Filter(

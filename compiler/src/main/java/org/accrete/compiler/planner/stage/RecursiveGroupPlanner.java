@@ -48,13 +48,15 @@ public final class RecursiveGroupPlanner {
       PlanningContext context,
       AccessPathEnumerator accessPaths,
       IndexCatalogue indexes,
+      InterestingKeys keys,
       int firstStore) {
     this.accessPaths = accessPaths;
     this.indexes = indexes;
     this.firstStore = firstStore;
     BinaryJoinSplitter splitter =
         new BinaryJoinSplitter(group, accessPaths, context.observedRows());
-    StoreRoutes routes = new StoreRoutes(splitter.relations(), splitter.firings(), accessPaths);
+    StoreRoutes routes =
+        new StoreRoutes(splitter.relations(), splitter.firings(), accessPaths, keys, context);
     placement = new SkewJoinRewrite(splitter, routes, context.hubs());
     relations = placement.relations();
     firings = placement.firings();
@@ -86,9 +88,10 @@ public final class RecursiveGroupPlanner {
       PlanningContext context,
       AccessPathEnumerator accessPaths,
       IndexCatalogue indexes,
+      InterestingKeys keys,
       StageBuilder stage) {
     RecursiveGroupPlanner plan =
-        new RecursiveGroupPlanner(group, context, accessPaths, indexes, stage.nextStore());
+        new RecursiveGroupPlanner(group, context, accessPaths, indexes, keys, stage.nextStore());
     if (plan.partials.stream()
         .flatMap(partial -> partial.indexes().stream())
         .allMatch(Index::isBuilt)) {

@@ -3,6 +3,7 @@ package org.accrete.compiler.planner.stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
@@ -22,7 +23,8 @@ record ScanEnumerator(
     Goal.Match match,
     RelationStats stats,
     IndexCatalogue indexes,
-    ToDoubleFunction<Index> buildCosts) {
+    ToDoubleFunction<Index> buildCosts,
+    Function<Goal, Optional<Double>> selectivity) {
   List<PartialPlan> all() {
     Atom atom = match.atom();
     List<PartialPlan> partials = new ArrayList<>();
@@ -32,14 +34,20 @@ record ScanEnumerator(
         partials.add(scan(index, 0));
       }
     }
-    PartialPlan direct = new PartialPlan(clause, start(atom, (double) stats.rows()));
+    PartialPlan direct = new PartialPlan(clause, start(atom, (double) stats.rows()), selectivity);
     direct.startFrom(match, Optional.empty(), (stage, bindings) -> stage.scan(stats, bindings));
     partials.add(direct);
     if (stats.isShared()
         && stats.distinct(atom.columns()) * AccessPathEnumerator.MANY_REPEATS < stats.rows()) {
       Index projection =
           IndexCatalogue.hashed(stats, atom.columns(), atom.columns(), atom.columns());
-      partials.add(scan(projection, buildCosts.applyAsDouble(projection)));
+      // Several workers each send every distinct row.
+      double sending =
+          projection.rows() * AccessPathEnumerator.MANY_REPEATS * AccessPathEnumerator.BUILD_COST;
+      partials.add(
+          scan(
+              projection,
+              buildCosts.applyAsDouble(projection) + (clause.joins() == 1 ? sending : 0)));
     }
     if (stats.rows() > indexes.largeRows()) {
       for (Index grouped : GroupLocalJoin.forSelfJoin(clause, match, stats, indexes.largeRows())) {
@@ -55,7 +63,8 @@ record ScanEnumerator(
         index.key().containsAll(match.atom().columns())
             && table.key().size() < table.types().size();
     double rows = keysOnly && !index.key().contains(-1) ? index.keys() : index.rows();
-    PartialPlan partial = new PartialPlan(clause, start(match.atom(), rows).addCost(buildCost));
+    PartialPlan partial =
+        new PartialPlan(clause, start(match.atom(), rows).addCost(buildCost), selectivity);
     partial.use(index);
     if (!keysOnly && match.atom().columns().containsAll(index.key())) {
       partial.comeInRunsOf(match.atom().at(index.key()));

@@ -6,17 +6,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Store.Merge;
 
 /**
  * Chooses the columns by which each relation of a group is stored. A symmetric join dictates them.
  * Otherwise they are those that save the most exchanges, on the way in and on the way out; and if
- * none saves any, all of the key, so that no one value can fill a partition.
+ * none saves any, all of the key, so that no one value can fill a partition. Outside a recursion,
+ * the indexes that later stages would have to build count too.
  */
 final class StoreRoutes {
   private static final int PASSES = 2;
@@ -24,9 +27,14 @@ final class StoreRoutes {
   /** A recursion usually derives many times what it starts from, and waits for each of its hops. */
   private static final int RECURRENCE = 8;
 
+  /** A key counts as uneven once one value has more than a partition's share over this. */
+  private static final int UNEVEN_PARTITIONS = 2;
+
   private final Map<String, Definition> relations;
   private final List<ClauseTrigger> firings;
   private final AccessPathEnumerator accessPaths;
+  private final PlanningContext context;
+  private final List<InterestingKeys.Need> needs;
   private final Map<String, List<List<Integer>>> joined = new HashMap<>();
   private final Map<String, List<Integer>> chosen = new HashMap<>();
   private final Map<Attempt, PartialPlan> partials = new HashMap<>();
@@ -36,7 +44,14 @@ final class StoreRoutes {
   StoreRoutes(
       Map<String, Definition> relations,
       List<ClauseTrigger> firings,
-      AccessPathEnumerator accessPaths) {
+      AccessPathEnumerator accessPaths,
+      InterestingKeys keys,
+      PlanningContext context) {
+    this.context = context;
+    needs =
+        relations.size() == 1 && firings.stream().allMatch(ClauseTrigger.Once.class::isInstance)
+            ? keys.of(relations.keySet().iterator().next())
+            : List.of();
     this.relations = relations;
     this.firings = firings;
     this.accessPaths = accessPaths;
@@ -73,7 +88,10 @@ final class StoreRoutes {
     double least = Double.POSITIVE_INFINITY;
     for (List<Integer> route : candidates(relation, touching)) {
       chosen.put(relation.name(), route);
-      double cost = touching.stream().mapToDouble(this::cost).sum();
+      double cost =
+          touching.stream()
+              .mapToDouble(at -> cost(at) + costForReaders(partial(at), relation, route))
+              .sum();
       if (cost < least) {
         least = cost;
         best = route;
@@ -103,6 +121,7 @@ final class StoreRoutes {
         atom.columns().forEach(column -> candidates.add(List.of(column)));
       }
     }
+    needs.forEach(need -> candidates.addAll(need.keys()));
     candidates.removeIf(route -> route.isEmpty() || !relation.keyColumns().containsAll(route));
     candidates.addFirst(relation.keyColumns());
     return candidates.stream().map(route -> route.stream().distinct().toList()).distinct().toList();
@@ -116,6 +135,32 @@ final class StoreRoutes {
             && !onlyForwardsSet(firings.get(trigger));
     double weight = firings.get(trigger) instanceof ClauseTrigger.Once ? 1 : RECURRENCE;
     return weight * (staysPut ? partial.estimate().cost() : partial.estimate().totalCost());
+  }
+
+  private double costForReaders(PartialPlan partial, Definition relation, List<Integer> route) {
+    if (needs.isEmpty()) {
+      return 0;
+    }
+    CostEstimate made = partial.estimate();
+    List<Register> key = partial.clause().head().at(route);
+    boolean hasSmallGroups = made.domain(key) * AccessPathEnumerator.MANY_REPEATS >= made.rows();
+    double cost =
+        made.rows()
+            * AccessPathEnumerator.BUILD_COST
+            * (made.imbalance(key, UNEVEN_PARTITIONS * context.partitions()) - 1);
+    for (InterestingKeys.Need need : needs) {
+      // A merged relation is probed by all of its key, whichever part of that routes it.
+      boolean takesPart = relation.merge() != Merge.SET || (!need.exact() && hasSmallGroups);
+      if (need.keys().stream()
+          .noneMatch(
+              wanted -> wanted.containsAll(route) && (takesPart || route.containsAll(wanted)))) {
+        cost +=
+            need.probes()
+                ? made.rows() * AccessPathEnumerator.BUILD_COST
+                : made.rows() * CostEstimate.EXCHANGE / 2;
+      }
+    }
+    return cost;
   }
 
   /** Routing what a join makes to suit a relation that it merely feeds could make a hub. */

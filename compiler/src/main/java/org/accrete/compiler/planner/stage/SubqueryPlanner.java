@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.statistics.Index;
@@ -41,16 +42,43 @@ record SubqueryPlanner(
           Optional.of(home)
               .filter(_ -> isLarge(next) && !home.isEmpty() && atom.variables().containsAll(home))
               .map(atom::columnsOf);
-      Index index = indexes.exactly(statsOf(next), atom.columns(), key, route);
+      Index index =
+          asStored(subquery, next, key)
+              .orElseGet(() -> indexes.exactly(statsOf(next), atom.columns(), key, route));
       outer.routeTo(atom, index, partitions);
       outer.updateEstimate(
           estimate -> estimate.addCostPerRow(CostEstimate.PROBE * index.rows() / index.keys()));
-      if (next instanceof Goal.Match match && !key.equals(atom.columns())) {
+      if (next instanceof Goal.Match match && !index.key().containsAll(atom.columns())) {
         inner.probe(match, index);
       } else {
         inner.check(next, atom, index);
       }
     }
+  }
+
+  /**
+   * The relation itself, if the subquery reads no other and knows the key by which it is stored.
+   */
+  private Optional<Index> asStored(Goal.Subquery subquery, Goal goal, List<Integer> bound) {
+    RelationStats stats = statsOf(goal);
+    Atom atom = goal.tableAtom().orElseThrow();
+    boolean serves =
+        goal instanceof Goal.Match
+            && isLarge(goal)
+            && subquery.relationsRead().count() == 1
+            && stats
+                .storedKey()
+                .filter(atom.only(subquery.group()::contains).columns()::containsAll)
+                .filter(key ->
+                    stats.distinct(key) * AccessPathEnumerator.MANY_REPEATS
+                        >= stats.distinct(bound))
+                .isPresent();
+    return indexes.available(stats).stream()
+        .filter(index ->
+            serves
+                && index.table().id() == stats.tables().getFirst().id()
+                && Set.copyOf(index.columns()).equals(Set.copyOf(atom.columns())))
+        .findFirst();
   }
 
   /** Tests first, and then the atom with the most columns bound. */

@@ -138,7 +138,8 @@ public final class IndexCatalogue {
     return exactly(stats, columns, key, Optional.of(route).filter(_ -> !isSmall(stats)));
   }
 
-  private boolean isSmall(RelationStats stats) {
+  /** Whether it would be copied to every partition for any probe. */
+  public boolean isSmall(RelationStats stats) {
     return stats.rows() * (double) context.partitions() <= context.thresholds().broadcastRows();
   }
 

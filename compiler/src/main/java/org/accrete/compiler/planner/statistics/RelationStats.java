@@ -19,6 +19,7 @@ import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Derivation;
 import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Statistics;
 import org.jspecify.annotations.Nullable;
@@ -194,6 +195,17 @@ public final class RelationStats {
         && rowSources.stream()
             .allMatch(source ->
                 source instanceof RelationSource.OfTable table && table.shared().isPresent());
+  }
+
+  /** The columns by which its rows can be looked up as they lie, if there are any. */
+  public Optional<List<Integer>> storedKey() {
+    if (rowSources.size() == 1
+        && rowSources.getFirst() instanceof RelationSource.OfTable(Table table, var columns, _)
+        && table.route().equals(new Route.Hashed(table.key()))
+        && columns.containsAll(table.key())) {
+      return Optional.of(Lists.positions(columns, table.key())).filter(key -> !key.isEmpty());
+    }
+    return Optional.empty();
   }
 
   public List<Table> tables() {

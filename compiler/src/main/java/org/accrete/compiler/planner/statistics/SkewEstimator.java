@@ -28,6 +28,7 @@ final class SkewEstimator {
   private final double hubHits;
   private final double rows;
   private final Map<List<Integer>, Map<Long, Integer>> repeated = new HashMap<>();
+  private final Map<List<List<Integer>>, List<Integer>> spreads = new HashMap<>();
 
   SkewEstimator(RelationStats stats, PlanningContext context) {
     types = stats.types();
@@ -64,6 +65,10 @@ final class SkewEstimator {
 
   /** One column if it tells most of the hubs' rows apart: likely the target, where they go next. */
   List<Integer> spread(List<Integer> key, List<Integer> others) {
+    return spreads.computeIfAbsent(List.of(key, others), _ -> findSpread(key, others));
+  }
+
+  private List<Integer> findSpread(List<Integer> key, List<Integer> others) {
     Set<Long> hubHashes = new HashSet<>(hubs(key, 1));
     List<long[]> ofHubs =
         sample.stream().filter(row -> hubHashes.contains(Hashing.key(row, types, key))).toList();

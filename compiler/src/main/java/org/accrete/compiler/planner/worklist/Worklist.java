@@ -17,8 +17,10 @@ import java.util.function.UnaryOperator;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.stage.AccessPathEnumerator;
 import org.accrete.compiler.planner.stage.ClauseEstimate;
+import org.accrete.compiler.planner.stage.InterestingKeys;
 import org.accrete.compiler.planner.stage.JoinOrderRegret;
 import org.accrete.compiler.planner.stage.PartialAggregation;
 import org.accrete.compiler.planner.stage.RecursiveGroupPlanner;
@@ -42,6 +44,7 @@ public final class Worklist {
 
   private final PlanningContext context;
   private final IndexCatalogue indexes;
+  private final InterestingKeys keys;
   private final Map<String, Runnable> definers = new HashMap<>();
   private final Map<String, List<Definition>> groups = new HashMap<>();
   private final Map<String, Optional<RelationStats>> needed = new HashMap<>();
@@ -73,6 +76,7 @@ public final class Worklist {
   public Worklist(PlanningContext context) {
     this.context = context;
     indexes = new IndexCatalogue(context);
+    keys = new InterestingKeys(name -> known(name).filter(indexes::isSmall).isPresent());
   }
 
   public PlanningContext context() {
@@ -101,6 +105,7 @@ public final class Worklist {
 
   /** As {@link #defineLater}, for a definer that wants the sizes of all that the relation reads. */
   public void defineOnceInputsExist(Definition relation, Runnable definer) {
+    keys.addReader(relation);
     defineLater(
         relation.name(),
         () -> {
@@ -116,6 +121,7 @@ public final class Worklist {
   /** The relations of a group may read each other. */
   public void define(List<Definition> group) {
     group.forEach(definition -> groups.put(definition.name(), group));
+    group.forEach(keys::addReader);
   }
 
   /** Returns the relation's name. */
@@ -247,11 +253,22 @@ public final class Worklist {
     return !table.cached() && !needed.containsKey(table.relation());
   }
 
-  /** Of the recursions that the stage would derive, if their stores have these rows. */
-  public JoinOrderRegret regret(Map<String, Long> observedRows) {
+  /**
+   * Whether the stage would do far better in other join orders, given the sizes that it has
+   * reached.
+   */
+  public boolean isWorthReplanning(Map<String, Long> observedRows) {
     return jobs.values().stream()
-        .map(job -> JoinOrderRegret.of(job.group(), accessPaths(job, indexes), observedRows))
-        .reduce(JoinOrderRegret.NONE, JoinOrderRegret::plus);
+            .map(job -> JoinOrderRegret.of(job.group(), accessPaths(job, indexes), observedRows))
+            .reduce(JoinOrderRegret.NONE, JoinOrderRegret::plus)
+            .isGreat(context.thresholds())
+        || jobs.values().stream()
+            .map(job -> new LogicalProgram.Stratum(job.group()))
+            .anyMatch(stratum ->
+                stratum.clauses().stream()
+                    .anyMatch(clause ->
+                        !stratum.isRecursive(clause)
+                            && SemijoinReduction.applies(clause, observedRows)));
   }
 
   private AccessPathEnumerator accessPaths(Job job, IndexCatalogue available) {
@@ -262,7 +279,7 @@ public final class Worklist {
     StageBuilder stage = new StageBuilder();
     for (Job job : jobs.values()) {
       RecursiveGroupPlanner.plan(
-          job.group(), job.wanted(), context, accessPaths(job, indexes), indexes, stage);
+          job.group(), job.wanted(), context, accessPaths(job, indexes), indexes, keys, stage);
     }
     handPlanned.values().forEach(layout -> layout.accept(stage));
     double memoryBytes = (double) context.thresholds().partitionBytes() * context.partitions();
@@ -303,7 +320,7 @@ public final class Worklist {
     if (job == null) {
       job = job(group, read);
       boolean accumulates = group.getFirst().isReducedWhole() && accumulates(group.getFirst());
-      List<Definition> cut = accumulates ? job.group() : cutPrefixes(job, members);
+      List<Definition> cut = cutClauses(job, members, accumulates);
       if (!cut.equals(job.group())) {
         define(cut);
         return find(name);
@@ -341,13 +358,17 @@ public final class Worklist {
     return new Job(simplified, inputs, new HashSet<>());
   }
 
-  private List<Definition> cutPrefixes(Job job, List<String> growing) {
+  private List<Definition> cutClauses(Job job, List<String> growing, boolean accumulates) {
     AccessPathEnumerator accessPaths = accessPaths(job, new IndexCatalogue(context));
     UnaryOperator<Clause> cut =
-        clause ->
-            clause.matches(growing).isEmpty()
-                ? PrefixMaterializer.cut(clause, accessPaths, this)
-                : clause;
+        clause -> {
+          if (!clause.matches(growing).isEmpty()) {
+            return clause;
+          } else if (SemijoinReduction.applies(clause, context.observedRows())) {
+            return SemijoinReduction.apply(clause, this);
+          }
+          return accumulates ? clause : PrefixMaterializer.cut(clause, accessPaths, this);
+        };
     return job.group().stream()
         .map(each -> each.with(each.clauses().stream().map(cut).toList()))
         .toList();

@@ -31,6 +31,11 @@ final class EfficiencyDrills {
               "REPLANNED_RECURSION",
               DrillSettings.slow(5).withLargeRows(500),
               EfficiencyDrills::joinsOfAMisestimatedRecursion),
+          // No hub is sliced, or the twin that runs without faults could get another layout.
+          new Drill(
+              "REPLANNED_JOIN",
+              DrillSettings.slow(5).withHubRows(100_000).withLargeRows(500),
+              EfficiencyDrills::joinsThroughAnUnforeseenHub),
           new Drill("UNEVEN_FACTS", DrillSettings.slow(3), EfficiencyDrills::joinsOfUnevenFacts),
           new Drill(
               "UNEVEN_FACTS_THROUGH_EPOCHS",
@@ -96,18 +101,45 @@ final class EfficiencyDrills {
             "route", pairs(800, row -> row / 2, row -> 1 + row % 200),
             "session", pairs(400, host -> host, host -> (host + 198) / 200),
             "administers", pairs(400, host -> (host + 198) / 200, host -> host));
-    QueryReport calm =
-        cluster.finish(cluster.submit(Example.of(text, network, ExampleSize.COMPONENTS)));
+    runAndReplanOnce(cluster, Example.of(text, network, ExampleSize.COMPONENTS), 10_000);
+  }
+
+  /**
+   * Many starts lead to a hub, which the mean number of links hides. From the starts, that makes
+   * 180,000 joins.
+   */
+  static void joinsThroughAnUnforeseenHub(DrillCluster cluster) {
+    String text =
+        """
+        .decl start, link, end(x: number, y: number)
+        .input start, link, end
+        .decl joined(from: number, to: number) .output joined
+        joined(a, d) :- end(d, c), link(c, b), start(b, a).
+        """;
+    Map<String, List<List<Value>>> graph =
+        Map.of(
+            "start", pairs(200, row -> row < 60 ? 0 : row, row -> row),
+            "link", pairs(6_000, row -> row, row -> row % 2 * row),
+            "end", pairs(1_200, row -> row, row -> 2 * row + 1));
+    runAndReplanOnce(cluster, Example.of(text, graph, ExampleSize.COMPONENTS), 90_000);
+  }
+
+  private static void runAndReplanOnce(DrillCluster cluster, Example example, long mostJoins) {
+    QueryReport calm = cluster.finish(cluster.submit(example));
     List<QueryReport.Stage> givenUp =
         calm.stages().stream().filter(each -> !each.sealed()).toList();
     cluster.assertAtMost("stages given up, other than one", Math.abs(givenUp.size() - 1), 0);
-    cluster.assertAtMost("tuples joined", calm.tuplesJoined(), 10_000);
+    cluster.assertAtMost("tuples joined", calm.tuplesJoined(), mostJoins);
 
     QueryReport.Stage first = givenUp.getFirst();
     for (boolean crashes : List.of(true, false)) {
       long query = cluster.submitAgain(calm.id());
       double seconds = first.seconds() * cluster.random().between(0, 20) / 10;
-      cluster.advance((long) (seconds * SECOND));
+      // A query is timed until its client hears of its end, so the wait must not outlast it.
+      for (; seconds > 10 && !cluster.status(query).state().ended(); seconds -= 10) {
+        cluster.advance(10 * SECOND);
+      }
+      cluster.advance((long) (Math.min(10, seconds) * SECOND));
       if (crashes) {
         cluster.inject(FaultType.KILL, cluster.random().pick(cluster.nodes()), SECOND);
       }

@@ -1,0 +1,82 @@
+package org.accrete.control.query;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.compiler.planner.worklist.SemijoinReduction;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
+import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Source;
+import org.accrete.runtime.port.StageProgress;
+
+/**
+ * Asks the planner whether a join of finished relations, which has made far more rows than its
+ * stage reads, should start again with a {@link SemijoinReduction}. That happens at most once for
+ * each rule.
+ *
+ * <p>It rounds the rule's joins down to a power of two, and asks whenever that changes. So a new
+ * leader asks at once what the last one asked, and gets the same answer.
+ */
+final class ExplosionReview {
+  /** A join has exploded if it has dropped this many rows for each that the stage reads. */
+  private static final long EXPLOSION = 4;
+
+  /** So many joined rows may have led to each that was derived. */
+  private static final long KEPT = 8;
+
+  private long reviewedStage = -1;
+  private Map<String, Long> joins = Map.of();
+  private Future<Boolean> verdict = CompletableFuture.completedFuture(false);
+
+  /** Asks if it is time to, and gives the joins to record once the answer is to start again. */
+  Optional<Map<String, Long>> advance(
+      RunningStage stage,
+      StageProgress progress,
+      SealedWork work,
+      PlannerThresholds thresholds,
+      Function<Map<String, Long>, Future<Boolean>> planner) {
+    boolean isSameStage = stage.id() == reviewedStage;
+    if (isSameStage && verdict.state() == Future.State.SUCCESS && verdict.resultNow()) {
+      return Optional.of(joins);
+    }
+    Map<String, Long> exploded = explodedJoins(stage, progress, thresholds);
+    if (verdict.isDone()
+        && !(isSameStage && exploded.equals(joins))
+        && !work.observedRows().keySet().containsAll(exploded.keySet())) {
+      reviewedStage = stage.id();
+      joins = exploded;
+      verdict = planner.apply(exploded);
+    }
+    return Optional.empty();
+  }
+
+  private static Map<String, Long> explodedJoins(
+      RunningStage stage, StageProgress progress, PlannerThresholds thresholds) {
+    long read = stage.plan().inputs().stream().mapToLong(each -> each.statistics().rows()).sum();
+    long many = Math.max(thresholds.largeRows(), EXPLOSION * read);
+    if (progress.phase() != StageProgress.Phase.RUNNING || progress.joined() <= many) {
+      return Map.of();
+    }
+    Map<String, Long> byRule = new TreeMap<>();
+    for (int at = 0; at < progress.pipelines().size(); at++) {
+      Pipeline pipeline = stage.plan().pipelines().get(at);
+      if (!(pipeline.source() instanceof Source.Fired)) {
+        byRule.merge(
+            SemijoinReduction.observationOf(pipeline.rule()),
+            progress.pipelines().get(at).joined() - KEPT * progress.pipelines().get(at).derived(),
+            Long::sum);
+      }
+    }
+    // The rest of the stage would be done again too.
+    byRule
+        .values()
+        .removeIf(joined -> 2 * joined <= progress.joined() || Long.highestOneBit(joined) <= many);
+    byRule.replaceAll((_, joined) -> Long.highestOneBit(joined));
+    return byRule;
+  }
+}
