@@ -45,9 +45,12 @@ public interface RowSource {
 
   /**
    * How large to make the splits of an input of {@code total} rows or bytes: small enough that a
-   * modest input still spreads over a cluster, within the given bounds.
+   * modest input still spreads over a cluster, within the given bounds. Each split costs an entry
+   * in the coordinators' log, so from 16 to 192 their number grows only with the square root of the
+   * input.
    */
   static long splitSize(long total, long least, long most) {
-    return Math.clamp(Math.ceilDiv(total, 192), Math.min(least, most), most);
+    int splits = Math.clamp((long) Math.sqrt((double) total / (double) least), 16, 192);
+    return Math.clamp(Math.ceilDiv(total, splits), Math.min(least, most), most);
   }
 }
