@@ -30,6 +30,9 @@ final class SenderCombiner implements AutoCloseable {
   /** While bypassed it still filters a few vectors, since rows may begin to pour into a hub. */
   private static final int VECTORS_PER_SAMPLE = 16;
 
+  /** Rows that are only collected and never repeat, as in a load, are tried so much more seldom. */
+  private static final int LONGER_BYPASS = 8;
+
   private final SymbolDictionary symbols;
   private final Store.Merge merge;
   private final KeyColumns key;
@@ -55,6 +58,7 @@ final class SenderCombiner implements AutoCloseable {
   private int worthwhileOneIn = WORTHWHILE_ONE_IN;
   private boolean bypassed;
   private long vectorsBypassed;
+  private int bypassFactor = 1;
   private int tried;
   private int dropped;
 
@@ -101,7 +105,8 @@ final class SenderCombiner implements AutoCloseable {
   /** Whether the next {@code count} rows should be filtered. */
   boolean wants(int count) {
     rowsToBypass -= count;
-    return rowsToBypass < 0 || (bypassed && ++vectorsBypassed % VECTORS_PER_SAMPLE == 0);
+    return rowsToBypass < 0
+        || (bypassed && ++vectorsBypassed % ((long) bypassFactor * VECTORS_PER_SAMPLE) == 0);
   }
 
   /** Puts the rows that are worth sending in {@link #survivors}, as sent, and says how many. */
@@ -201,7 +206,8 @@ final class SenderCombiner implements AutoCloseable {
     dropped += hits;
     if (tried >= TRIAL_ROWS) {
       bypassed = dropped < tried / worthwhileOneIn;
-      rowsToBypass = bypassed ? 8L * TRIAL_ROWS : 0;
+      bypassFactor = merge == Store.Merge.COLLECT && dropped == 0 ? LONGER_BYPASS : 1;
+      rowsToBypass = bypassed ? 8L * bypassFactor * TRIAL_ROWS : 0;
       tried = 0;
       dropped = 0;
     }
