@@ -180,7 +180,8 @@ final class StageCoordinator {
               report.workload().memoryBytes(),
               report.workload().pending(),
               metrics.busyNanos(),
-              report.workload().hasSpilled() ? 1 : metrics.shareInRules()),
+              report.workload().hasSpilled() ? 1 : metrics.shareInRules(),
+              metrics.busyWorkers()),
           nowNanos);
       switch (phase) {
         case RECOVERING -> chooseRewind(report, nowNanos);

@@ -65,7 +65,7 @@ public record PartMerger(PartFiles files, Memory memory, Chunking chunking, RunL
             .toList();
     RunSchema schema = opened.getFirst().schema();
     if (schema.types().contains(Type.SYMBOL)) {
-      throw new IllegalArgumentException("no heap is reserved for its symbols");
+      throw new IllegalArgumentException("merging symbols costs more than receiving them");
     }
     try (RunWriter writer = new RunWriter(schema, context, output).withoutStatistics()) {
       RunMerger.merge(opened, RowMerge.SET, context).drainTo(writer);

@@ -54,6 +54,13 @@ final class RecoveryFlaws {
               test("ArrangementTest", "aRestoredArrangementHoldsEveryCheckpointedRowAndNoOther"),
               edit("Arrangement", "overflowed = buffer != null;", "")),
           new Flaw(
+              "A_SEALED_PART_REPLACES_LATER_RUNS",
+              test("ArrangementTest", "aMergedRunTakesThePlaceOfItsRunsAndOfNoLaterOne"),
+              edit(
+                  "Arrangement",
+                  "runs.subList(0, replacement.replacedRuns()).clear();",
+                  "runs.clear();")),
+          new Flaw(
               "RUNS_ARE_NOT_COPIED",
               drill("BLACKOUT_WHILE_RUNS_ARE_WRITTEN"),
               edit(
