@@ -23,6 +23,8 @@ started from. They are not in this repository, and figures from them are marked 
 | [arrangements](arrangements.md) | Collected rows as runs, which are also their checkpoint |
 | [uncopied tables](uncopied-tables.md) | Derived tables are copied only when it pays, and lost parts are rebuilt |
 | [clustering](clustering.md) | A table that is its own index, with blocks staged once; an index with one copy lost to it |
+| [faster loads](faster-loads.md) | Sorting a load without temporary runs; its peak on disk; beside DuckDB |
+| [when to checkpoint](when-to-checkpoint.md) | By what the loss of a host would cost, and not by age alone |
 | [loads as indexes](loads-as-indexes.md) | Every load ends with an index stage; the choice of its key; tiny loads and many symbols |
 | [segments](segments.md) | Appends share immutable tables; when they are merged; conversion of older formats |
 | [tags](tags.md) | Versions that share tables, through compaction and backups; replacing and dropping snapshots |

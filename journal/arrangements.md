@@ -59,7 +59,7 @@ A backup that kept its runs as its copy, and merged them only on taking over, wo
   Copying and clearing buffers were under a fifth of the former. That is about 1% of what a row costs on the target machines, so the transport was left alone.
 
 ## What is left
-- Runs are deleted when the stage ends, not when their partition is sealed. So owner and backup each hold a long build twice for a moment.
-- A backup does not merge runs with symbols, since no heap is reserved for them. Such rows are still sent three times in a long stage.
+- A backup deletes its runs only when the stage ends. [The owner does so at the seal.](faster-loads.md#peak-disk)
+- A backup does not merge runs with symbols, so such rows are sent three times in a long stage. [That is the cheaper way.](faster-loads.md#other-targets)
 - A rule that multiplies its rows gets a hash table and not an arrangement, and so do recursions. Those still spill by paging.
 - A partition's part has at most 2^30 rows.

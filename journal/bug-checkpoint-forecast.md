@@ -8,4 +8,6 @@ started again in each epoch.
 **Fix.** The forecast is gone. Every stage has checkpoints once it is 20 s old. A longer index build therefore sends and writes its rows
 once more; that was not timed at scale.
 
-**Test.** `CheckpointPolicyTest.anOlderPassIsSavedHoweverManyBackupsMightShareIt`.
+[A later estimate](when-to-checkpoint.md) allows for all three faults.
+
+**Test.** `CheckpointPolicyTest.anOlderPassWithOneLargeGroupIsSavedHoweverManyBackupsMightShareIt`.

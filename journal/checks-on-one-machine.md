@@ -317,7 +317,7 @@ Someone who wrote none of the new data path checked it, on four cores of an over
 Four loads of 8 million rows met damaged blocks, deleted blocks, a destroyed node and a killed leader. Each stored the count and sums of an undisturbed load.
 
 - **Empty blocks were stored as staged.** Reading found this. A relation with no rows is not clustered, so its data set named files that no backup kept. A closed load now leaves empty blocks out.
-- **A load can take about 27 s to fail on full disks,** where the manual says ten. Its clustering failed after 6.5 s, and the commit then waited its 20 s for copies of the blocks. This is open.
+- **A load can take about 27 s to fail on full disks,** where the manual says ten. Its clustering failed after 6.5 s, and the commit then waited its 20 s for copies of the blocks. It has [since been mended](faster-loads.md#full-disks).
 
 **The changed tests.** `ArrangementTest` had compared only one column, and now compares whole rows. Four of the leader's tests had moved to indexes with copies, so two now have
 counterparts without. The drills' longer wait for a load only sets a case up.

@@ -58,7 +58,7 @@ The forest wrote 104 GiB, about six times its size: the staged blocks, the sorte
 - **Drills that crash an index build** had none left to crash. Their inputs are now clustered by the second column.
 
 ## What is left
-- A load's stage checkpoints after 20 s like any other, although its blocks could be scanned again. Without that it would write a copy less and merge once, but send the backup its copy only at the end. This was not tried.
+- A load's stage checkpointed after 20 s like any other, although its blocks could be scanned again. [Faster loads](faster-loads.md) goes on from there.
 - A block takes about 100 bytes of the catalogue until its load ends, so 10^12 rows must come as several appends.
 - An upload is staged on two hosts, which is a fourth transfer. The command could promise to read regular files again, as the nodes do.
 - A wide relation is sorted with all its columns.
