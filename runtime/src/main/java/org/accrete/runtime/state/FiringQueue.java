@@ -384,6 +384,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
    * those that were deferred become pending. A firing that is under way goes on.
    */
   HashedRows evict(RowList.Sink fired) {
+    forgetImprovedOfTaken();
     long leaving = unfired() - unevictable();
     if (leaving > 0) {
       deferAllButWorst(leaving);
@@ -411,6 +412,16 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
       }
     }
     return old;
+  }
+
+  /** A fact that has improved since it was taken is pending like any other. */
+  private void forgetImprovedOfTaken() {
+    int kept = 0;
+    for (int i = 0; i < takenCount; i++) {
+      taken[kept] = taken[i];
+      kept += isFiring(facts.stamp(taken[i])) ? 1 : 0;
+    }
+    takenCount = kept;
   }
 
   private void deferAllButWorst(long worst) {

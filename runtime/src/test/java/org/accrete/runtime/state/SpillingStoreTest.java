@@ -29,6 +29,7 @@ import org.accrete.core.plan.Store;
 import org.accrete.core.table.HashRange;
 import org.accrete.core.table.RunContext;
 import org.accrete.core.table.RunLimits;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -132,6 +133,25 @@ final class SpillingStoreTest {
 
     fireAll();
     assertTrue(firedIn.keySet().containsAll(bestOf(merged)));
+  }
+
+  @Test
+  void aFactThatImprovesWhileItFiresAndIsThenFlushedFiresAgain() {
+    for (int trial = 0; trial < 2; trial++) {
+      begin(Store.Merge.MIN, true);
+      merge(List.of(List.of(symbols.intern("s"), -1L, 9L)));
+      fire();
+      for (int step = 0; step < 100; step++) {
+        mergeSome(1_000_000);
+      }
+      // It is either among the best facts, which stay, or among the worst.
+      List<Long> improved = List.of(symbols.intern("s"), -1L, trial % 2 == 0 ? -9L : 8L);
+      merge(List.of(improved));
+      store.flush();
+
+      fireAll();
+      assertTrue(firedIn.containsKey(improved));
+    }
   }
 
   private void workUntilACrash() {

@@ -46,10 +46,12 @@ final class SpillFlaws {
               Catcher.test(
                   "IndexedFactsTest", "factsThatArePendingInAnImageFireThoughNoSectionFollows"),
               edit("KeyedStore", "firingQueue.noteRestoredStamps();", "")),
+          // This one was made.
           new Flaw(
-              "FLUSHED_FACTS_ARE_NOT_PENDING",
-              CRASHES,
-              edit("Partition", "pending += store.unscanned();", "")));
+              "A_FLUSH_STAMPS_AN_IMPROVED_FACT",
+              Catcher.test(
+                  "SpillingStoreTest", "aFactThatImprovesWhileItFiresAndIsThenFlushedFiresAgain"),
+              edit("FiringQueue", "takenCount = kept;", "")));
 
   private SpillFlaws() {}
 }
