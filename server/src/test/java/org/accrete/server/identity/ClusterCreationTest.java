@@ -143,6 +143,6 @@ class ClusterCreationTest {
   }
 
   private static String marker(long cluster) {
-    return "format-5.cluster-" + HistoryPosition.format(cluster);
+    return "format-6.cluster-" + HistoryPosition.format(cluster);
   }
 }

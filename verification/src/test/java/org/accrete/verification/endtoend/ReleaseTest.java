@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.accrete.verification.MarkdownLinks;
 import org.junit.jupiter.api.Test;
@@ -78,7 +79,7 @@ class ReleaseTest {
    * Each folder was written by {@code verification/stored-formats/make}, and must not be remade.
    */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4})
+  @ValueSource(ints = {2, 3, 4, 5, 6})
   void aNodesFolderAndABackupInTheReleasedFormatStillOpen(int format) throws Exception {
     shell
         .script("tar -xzf $SOURCES/verification/stored-formats/format-" + format + ".tar.gz")
@@ -86,31 +87,63 @@ class ReleaseTest {
     String address = Files.readString(shell.path("address")).strip();
     Process node =
         shell.start(
-            "node --data data --threads 1 --memory 512M --allow backup --listen %s --coordinators %s"
+            "node --data data --threads 1 --memory 512M --allow . --listen %s --coordinators %s"
                 .formatted(address, address));
     try {
       Shell client = shell.with("ACCRETE_CLUSTER", address);
       client.until("cluster status", now -> now.get("ready").asBoolean());
       assertEquals(
-          "format-5\n",
+          "format-6\n",
           shell.script("find data -name 'format-*' | grep -o 'format-[0-9]*' | sort -u").out());
       client.json("query read.dl -D early --dataset kept");
       assertEquals(shell.sortedLines("expected/road.csv"), shell.sortedLines("early/road.csv"));
+      client.json("fetch 2 -D fetched");
+      assertEquals(shell.sortedLines("expected/road.csv"), shell.sortedLines("fetched/road.csv"));
       client.json("restore restored backup");
+      // A small relation that is in runs already is left as it is.
+      String keys =
+          (format < 5 ? "[[\"place\"], [\"from\"]" : "[[], []") + ", [\"place\"], [\"from\"]]";
       client.until(
-          "datasets",
-          now ->
-              now.findValues("clustered_by")
-                  .toString()
-                  .equals("[[\"place\"], [\"from\"], [\"place\"], [\"from\"]]"));
+          "datasets", now -> now.findValues("clustered_by").subList(0, 4).toString().equals(keys));
       for (String dataset : List.of("kept", "restored")) {
         client.json("query read.dl -D " + dataset + " --dataset " + dataset);
         for (String file : List.of("/road.csv", "/reach.csv")) {
           assertEquals(shell.sortedLines("expected" + file), shell.sortedLines(dataset + file));
         }
       }
+      if (format >= 4) {
+        assertRefreshes(client);
+      }
+      if (format >= 6) {
+        assertKeepsItsTags(client);
+      }
     } finally {
       node.destroyForcibly().waitFor();
+    }
+  }
+
+  private void assertRefreshes(Shell client) throws Exception {
+    client.json("tag kept old");
+    shell.write("more/road.facts", "1\t1000\t0.5\tnew\n");
+    client.json("load kept --schema read.dl -F more --append");
+    client.json("refresh kept");
+    client.json("query read.dl -D old --dataset kept@old");
+    client.json("query read.dl -D new --dataset kept");
+    List<String> before = shell.sortedLines("expected/reach.csv");
+    assertEquals(before, shell.sortedLines("old/reach.csv"));
+    assertEquals(
+        Stream.concat(before.stream(), Stream.of("1000")).sorted().toList(),
+        shell.sortedLines("new/reach.csv"));
+  }
+
+  private void assertKeepsItsTags(Shell client) throws Exception {
+    client.json("restore again tagged");
+    shell.write("low.dl", "?- top(x), x < 6.");
+    for (String dataset : List.of("versions", "again")) {
+      client.json("query low.dl -D first --dataset " + dataset + "@with1");
+      assertEquals(List.of("2", "4"), shell.sortedLines("first/answer.csv"));
+      client.json("query low.dl -D last --dataset " + dataset);
+      assertEquals(List.of("4"), shell.sortedLines("last/answer.csv"));
     }
   }
 }
