@@ -1,5 +1,4 @@
 package org.accrete.workloads;
-import org.accrete.core.columns.Hashing;
 
 import java.util.Arrays;
 import java.util.List;
@@ -24,9 +23,7 @@ final class DeepForest {
   private static final int HEAVY_ONE_IN = 25;
   private static final int ROOT = -1;
 
-  private static final int CELL = 32;
   private final long tiles;
-  private final Permutation cells;
   private final StatelessRandom ids;
   private final StatelessRandom weights;
   private final Permutation order;
@@ -47,7 +44,6 @@ final class DeepForest {
     descendants = shape((int) (spec.rows() / tiles), snapshots, spec.random("shape"));
     roots = IntStream.range(0, descendants.length).filter(this::isRoot).toArray();
     progenitors = IntStream.range(0, descendants.length).filter(halo -> !isRoot(halo)).toArray();
-    cells = new Permutation(tiles * descendants.length / CELL + 1, spec.random("cells"));
     order = new Permutation(tiles * progenitors.length, spec.random("order"));
   }
 
@@ -137,9 +133,7 @@ final class DeepForest {
   }
 
   private long id(long tile, int halo) {
-    long vertex = tile * descendants.length + halo;
-    long place = cells.at(vertex / CELL) * CELL + vertex % CELL;
-    return Hashing.invert(place * Long.divideUnsigned(-1L, cells.size() * CELL));
+    return ids.bits(tile * descendants.length + halo);
   }
 
   private int weight(long tile, int halo) {
