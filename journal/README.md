@@ -79,6 +79,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [client](client.md) | Riding out a silent node, and starting quickly |
 | [release](release.md) | An archive that needs nothing installed, and backups as Parquet |
 | [runs on eight machines](eight-machines-with-runs.md) | The run format and the new plans at the density of the main job |
+| [eight machines, with fewer passes](eight-machines-with-fewer-passes.md) | Loads, components and losses at the density of the main job, and beyond it |
 | [ordered groups](ordered-groups.md) | Limits, ranks, quantiles and sorted outputs from one running total |
 | [ordinary files](ordinary-files.md) | What other tools write, what stays ambiguous, and how a simulation's fields are keyed |
 | [formats](formats.md) | Fast text, and distrust of HDF5 and Parquet libraries |
