@@ -69,8 +69,9 @@ The universe takes 8.8 bytes a row in each copy, and 9.2 as staged blocks. The o
 On tight disks the third copy waits until the blocks have gone.
 
 We ran a twentieth of 500 million rows for each node: three nodes with 25 million rows, 1,200 MB of disk and 650 MB of memory each, so that most rows went through runs.
-The files peaked at **29 bytes a row,** and lineage then took them to 30. That is 15 GB of 24 at full size. A stage of that size will begin to checkpoint,
-and its backups keep their runs until it ends. By arithmetic that adds 10 bytes a row, for 20 GB. Neither has been run at full size.
+The files peaked at **29 bytes a row,** and lineage then took them to 30. A stage of the full size may begin to checkpoint, and backups keep their runs until it ends, which adds about 10 bytes a row.
+
+On eight machines, 4 billion rows then peaked at **19.9 GB on a node,** or 40 bytes a row. The load was acknowledged after 216 s and had every copy after 261 s, and lineage took 110 s. That is one run.
 
 ## Full disks
 A load whose clustering had failed waited a further 20 s for copies of its blocks. It now fails 4 s after the clustering if a disk is still full, since the nodes have deleted the clustering's files by then.
