@@ -76,6 +76,7 @@ started from. They are not in this repository, and figures from them are marked 
 | --- | --- |
 | [versions](versions.md) | Why a change that destroys something names a version, and what that replaced |
 | [recipes](recipes.md) | How saved relations are found to be stale |
+| [refresh](refresh.md) | Deleting and rederiving; tombstones; what is kept; why stages, not rows, set its cost |
 | [client](client.md) | Riding out a silent node, and starting quickly |
 | [release](release.md) | An archive that needs nothing installed, and backups as Parquet |
 | [runs on eight machines](eight-machines-with-runs.md) | The run format and the new plans at the density of the main job |

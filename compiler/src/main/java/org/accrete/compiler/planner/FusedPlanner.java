@@ -174,7 +174,7 @@ public final class FusedPlanner {
 
   /** A line for {@code explain}, unless the query is not even tried. */
   public static String explain(Program program, PlanningContext context, long budgetRows) {
-    if (!mayBeSmall(program, context.supplied(), budgetRows)) {
+    if (context.saving().isPresent() || !mayBeSmall(program, context.supplied(), budgetRows)) {
       return "";
     }
     return switch (plan(

@@ -3,13 +3,18 @@ package org.accrete.verification.reference;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.accrete.compiler.Compiler;
 import org.accrete.compiler.link.IncludedFiles;
 import org.accrete.compiler.link.Linker;
 import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.core.columns.Type;
 import org.accrete.server.library.RuleLibrary;
 import org.accrete.verification.programs.Dialect;
 import org.accrete.verification.programs.Example;
@@ -75,6 +80,37 @@ class RefreshesAgreeTest {
           }
         });
     assertTrue(continued.get() >= 4, () -> "only " + continued + " refreshes continued");
+  }
+
+  @Test
+  void aRowThatChangesOnlyInAnUnusedColumnDisturbsNoRecursion() {
+    String text =
+        """
+        .decl edge, mark(x: number, y: number) .input edge, mark
+        .decl latest(x: number, max y: number) .decl reach(x: number) .output latest, reach
+        latest(x, y) :- mark(x, y).
+        reach(x) :- latest(x, _). reach(y) :- reach(x), edge(x, y).
+        """;
+    var query = new InterpretedQuery(2, new PlannerThresholds(0, 1000, 0, 0, 0, 4), new Random(1));
+    var path =
+        LongStream.range(0, 500).mapToObj(x -> List.of(Value.of(x), Value.of(x + 1))).toList();
+    var marks = PlansAgreeTest.pairs(0, 1, 0, 2);
+    var save = new InterpretedSave(Compiler.compile(Example.FILE, text), query);
+    List<Type> types = List.of(Type.NUMBER, Type.NUMBER);
+    query.loadClustered("edge", types, path, 0);
+    AtomicLong joined = new AtomicLong();
+    query.betweenStages = () -> joined.set(query.joined);
+    for (int loaded = 1; loaded <= marks.size(); loaded++) {
+      query.loadClustered("mark", types, marks.subList(loaded - 1, loaded), 0);
+      save.run(
+          Example.of(
+                  text,
+                  Map.of("edge", path, "mark", marks.subList(0, loaded)),
+                  ExampleSize.COMPONENTS)
+              .expected(),
+          0);
+    }
+    assertTrue(joined.get() < 50, () -> joined + " joins");
   }
 
   void check(Example example, long seed) {

@@ -104,7 +104,7 @@ final class DeleteAndRederive {
 
   /** A group that is new has only new derivations, so one stage is usually all that it takes. */
   private void advanceWithoutRecursion(KeptRelation relation) {
-    DeltaRules rules = rules(KeptRelation::before);
+    DeltaRules rules = new DeltaRules(workspace, Map.of());
     List<Clause> gains = rules.gains(stratum.clauses());
     if (relation.omitsSomeGroups()) {
       gains = rederiving(relation, relation.defineGroups("changed groups of", gains), rules);

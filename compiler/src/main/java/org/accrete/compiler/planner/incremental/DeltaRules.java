@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
@@ -42,7 +43,11 @@ record DeltaRules(Workspace workspace, Map<String, String> recursive) {
     for (Clause clause : clauses) {
       List<Goal> body = formerAtoms(clause);
       for (int at : changedGoals(clause, Goal.Match.class)) {
-        rules.add(replacing(clause, body, at, on(clause.body().get(at), Delta::lost)));
+        Clause loss = replacing(clause, body, at, on(clause.body().get(at), Delta::lost));
+        // In a recursion a needless suspect spreads, so a row that changed in no used column is
+        // none.
+        Atom used = clause.withoutUnusedColumns().body().get(at).tableAtom().orElseThrow();
+        rules.add(recursive.isEmpty() ? loss : loss.and(new Goal.Absent(used)));
       }
       for (int at : changedGoals(clause, Goal.Absent.class)) {
         Goal negation = clause.body().get(at);
