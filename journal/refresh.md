@@ -30,12 +30,14 @@ Three nodes on four shared cores, `overlap-trees`, the first refresh after 898 s
 | first version, 30M rows | 15 | 1,125,294 |
 | with the three changes below, 20M rows | 7 | 182,266 |
 
-- Comparing candidates with former rows took a stage for each relation. Bounds now often prove that they cannot meet, and a small delta is joined twice in one stage. That removed five stages.
+- Comparing candidates with former rows took a stage for each relation. Bounds now often prove that they cannot meet, and a small delta is joined twice in one stage. That removed about five stages.
 - Deltas needed no tables of their own, and a set's delta follows from what was rederived. That removed three.
 - An index of two of `member`'s columns was built again each time, because its 300,000 rows were compared with the 66,000 appended ones and not with their 600 projections. That was most of the rows.
 
+The three were made together. Their shares are read from the lists of stages, and were not timed apart.
+
 ## Wrong guesses
-- That rows would set the cost. They do not: [the figures](../docs/refresh.md#what-it-costs) are 130 to 360 ms for each stage, whatever it does. A refresh sends about 1% of a first run's bytes.
+- That rows would set the cost. They do not: [the figures](../docs/refresh.md#what-it-costs) are 130 to 360 ms for each stage, except in `lineage`. A refresh usually sends 1 or 2% of a first run's bytes.
   Only `shortest-paths` meets the 5% in time. `overlap-trees` takes 1.6 to 1.9 s after ten snapshots and 1.8 to 2.2 s after 900, and `shortest-paths` 0.4 to 0.5 s and 0.4 to 0.7 s. After ten, a fresh run is as quick or quicker.
   `lineage` takes 1.0 to 1.2 s and 2.5 to 4.5 s, so it does grow, and the cause was not looked for. The other three programs were not timed after ten at this size.
 - That a group without a former row is new. A `stddev` of one value has no row. The differential test found that.

@@ -117,7 +117,7 @@ public final class Planner {
       Program program, PlanningContext context, Map<String, Long> observedRows) {
     LogicalPlan plan = new LogicalPlan(program, context);
     Worklist worklist = plan.worklist();
-    goal(plan, worklist, savePlanner(program, plan, worklist)).getAsBoolean();
+    var _ = goal(plan, worklist, savePlanner(program, plan, worklist)).getAsBoolean();
     return worklist.isWorthReplanning(observedRows);
   }
 
@@ -166,7 +166,7 @@ public final class Planner {
       Program program, LogicalPlan plan, Worklist worklist, BooleanSupplier goal) {
     StageBuilder builder = worklist.stage();
     StagePlan stage = builder.plan();
-    goal.getAsBoolean();
+    var _ = goal.getAsBoolean();
     Set<Integer> rules = stage.pipelines().stream().map(Pipeline::rule).collect(toSet());
     String warnings =
         plan.expensiveShapes().stream()

@@ -51,8 +51,8 @@ record SavedTables(Worklist worklist) {
     RelationStats gained = worklist.known(delta.gained()).orElseThrow();
     RelationStats lost = worklist.known(delta.lost()).orElseThrow();
     Table stored = Table.union(segments);
-    if (gained.rows() > 0 && stored.statistics().rows() == 0
-        || lost.rows() > 0 && !takesTombstones(target, segments, lost.rows())) {
+    if ((gained.rows() > 0 && stored.statistics().rows() == 0)
+        || (lost.rows() > 0 && !takesTombstones(target, segments, lost.rows()))) {
       return whole(target);
     }
     Optional<RelationStats> revived = worklist.need(maintenance.defineRevived(target.relation()));
