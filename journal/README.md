@@ -45,6 +45,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [planner](planner.md) | One stage at a time, join orders, and which indexes to keep |
 | [components](components.md) | Uniting links where they lie, in place of propagating labels |
 | [optimiser](optimiser.md) | Pure passes, errors that no plan can hide, cyclic joins, replanning, what each pass and policy gains, and the spellings that still cost |
+| [plans-without-cliffs](plans-without-cliffs.md) | Range joins, closures and helpers; planning a join again; and why DuckDB is still faster |
 | [lineage](lineage.md) | A particle's rows together, counts kept whole, and what a hop costs |
 | [counting in slices](counting-in-slices.md) | Partial counts that replay cannot add twice, the hash table behind them, and every other stage of lineage |
 
@@ -470,7 +471,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | **Crashes, hangs and slow queries** | |
 | [a stage that derives a hundred relations may not fit a small node's heap](../docs/limits.md#the-heap) | by design: the query fails alone |
 | [a deep recursion whose index exceeds the page cache all but stops](deep-graph.md#still-open) | only slow, by a factor of 40 |
-| [some spellings of a closure, a band join or a maximum](optimiser.md), and [one-way labels on a long path](sharing-runs.md), may not end in any useful time | only slow |
+| [some shapes of rule](../docs/optimiser.md#shapes-that-stay-expensive), and [one-way labels on a long path](sharing-runs.md), may not end in any useful time | only slow |
 | [a plan can drop a cut of a join, and derive it again](bug-cuts-taken-for-a-restart.md) | only slow |
 | [one very slow machine sets everyone's pace](overload.md) | only slow |
 | [keys that are chosen to collide can fill one partition](bug-colliding-keys.md) | only slow |
