@@ -53,7 +53,9 @@ public final class SemijoinReduction {
     List<Atom> atoms = new ArrayList<>(clause.atoms());
     List<Edge> upwards = joinTree(atoms);
     List<Edge> downwards =
-        upwards.reversed().stream().map(edge -> new Edge(edge.parent(), edge.child())).toList();
+        upwards.reversed().stream()
+            .map(edge -> new Edge(/* child= */ edge.parent(), /* parent= */ edge.child()))
+            .toList();
     for (Edge edge : Lists.concat(upwards, downwards)) {
       Atom from = atoms.get(edge.child());
       Atom to = atoms.get(edge.parent());
