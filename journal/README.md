@@ -20,6 +20,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [the deep graph](deep-graph.md) | Components by vertex elimination, and state as large as the input |
 | [index building](index-building.md) | Packed runs, sorted as they arrive, and what a first query still pays |
 | [runs](runs.md) | The table format: checked cache lines, keys as residuals from a line, and what sorting and probing cost |
+| [spilling as runs](spilling-as-runs.md) | Stores that flush runs, and cheaper paging for the rest |
 | [arrangements](arrangements.md) | Collected rows as runs, which are also their checkpoint |
 | [uncopied tables](uncopied-tables.md) | Derived tables are copied only when it pays, and lost parts are rebuilt |
 | [clustering](clustering.md) | A table that is its own index, with blocks staged once; an index with one copy lost to it |

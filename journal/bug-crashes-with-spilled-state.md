@@ -7,7 +7,7 @@ on five nodes lost 266 s to eight such crashes, and one recovery took 175 s.
 worker writes those one at a time, and a crash leaves it up to three to write. So the next crash comes before every partition has a backup again. It meets a
 checkpoint from before the last crash, or two partitions on one worker. Little time is left for firing, so one recovery's redoing also outlasts the next crash.
 
-**Fix.** Partly fixed. [Standbys](bug-crash-in-an-index-build.md) take most of the restoring out of the handovers between crashes. We tried these on the drill's four seeds, and kept none of the others.
+**First attempts.** [Standbys](bug-crash-in-an-index-build.md) take most of the restoring out of the handovers between crashes. We tried these on the drill's four seeds, and kept none of the others.
 
 | tried | worst recovery of each seed, up to where the drill stops |
 | --- | --- |
@@ -21,4 +21,13 @@ The work between two crashes is nearly all restoring and copying, in whatever or
 the stream that it restored, and pass it on as a file. The last row shows that this would be enough, if a file is that much cheaper to copy, but it changes only what the simulator charges.
 It was not built: every kind of store would have to know what its restored stream holds, also when that ends within a checkpoint, and a mistake there is a wrong answer. The queries do end, with exact answers.
 
-**Test.** `DrillsTest` expects `RUN_OF_CRASHES_WITH_SPILLED_STATE` to fail.
+**Fix.** Once components were [flooded](flood.md), the drill's query took 188 s undisturbed and 449 s with its crashes, on seed 3. An average worker spent 53 s on full checkpoints, 60 s on restores and 30 s on standbys.
+A full checkpoint of spilled slots is now a list of runs (`163ada36`). The worker copies whole lines in order, another thread packs them, and storage sends the files. That seed then took 301 s, and its worst recovery 35 s. All of 16 seeds passed.
+
+**At `107737af` two of its four seeds fail again.** Their eight crashes cost 224 and 255 s in all, where about 190 are allowed. Restores and full checkpoints stay cheap, and the time goes on evaluating again.
+On seed 2, partitions move back under a second after their node returns, and only two crashes meet the flood. The changes to handovers up to `c9f7e954` are suspected, but were not bisected.
+
+The simulator flatters this: it charges nothing for packing or sending a run, and its sections of four rows are mostly headers. **The run on real machines has not been repeated.**
+The drill also needs the broadcast graph of cells (`6809f987`), before which its query took 1,013 s with no crash.
+
+**Test.** The drill `RUN_OF_CRASHES_WITH_SPILLED_STATE`, unchanged.

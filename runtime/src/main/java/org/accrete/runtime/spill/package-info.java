@@ -1,2 +1,2 @@
-/** When memory is short, partitions take turns in it while the rest wait on disk. */
+/** When memory is short, stores flush runs, or else partitions take turns in it. */
 package org.accrete.runtime.spill;
