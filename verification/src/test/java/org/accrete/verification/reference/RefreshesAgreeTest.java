@@ -68,7 +68,7 @@ class RefreshesAgreeTest {
           Random random = new Random(seed);
           var query =
               new InterpretedQuery(
-                  2, new PlannerThresholds(seed % 2 * 120, 1000, 40, 4, 20, 0), random);
+                  2, new PlannerThresholds(seed % 2 * 120L, 1000, 40, 4, 20, 0), random);
           var snapshots = new ArrivingSnapshots(text, query, random);
           var save = new InterpretedSave(snapshots.program(), query);
           while (snapshots.loadNext()) {
