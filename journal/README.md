@@ -32,6 +32,9 @@ started from. They are not in this repository, and figures from them are marked 
 | [table descriptors](table-descriptors.md) | A table records how it was derived, so that nothing parses its name |
 | [first runs](first-runs.md) | Bytes and packets are the cost on real machines; recomputing an index build; appends |
 | [state beside the index](state-beside-the-index.md) | An array for each index key, unpacked columns in lent memory, and recovery by a sweep |
+| [passes in hash order](passes-in-hash-order.md) | What a deep recursion spends on eight machines, and relays among 200 nodes |
+| [rows by cell](rows-by-cell.md) | Reading an index beyond the page cache by pages, and why no view by cell was built |
+| [repair beside a recovery](repair-beside-a-recovery.md) | Third copies wait up to a minute after a loss |
 | [cheap hops](cheap-hops.md) | Holding a share of the frontier, in place of a budget of packets |
 | [dense ids](dense-ids.md) | Numbering vertices gains a quarter, and costs sixteen queries |
 | [compiled rules](compiled-rules.md) | A generated loop is no quicker than vectors |
