@@ -372,7 +372,7 @@ final class PackedSeries implements Series {
           Math.min(
               soughtFrom(position, ends[from + i]) - 1, Integer.numberOfTrailingZeros(~misses));
       positions[from + i] = position + passed;
-      wanted[from + i] = misses >>> passed & 1;
+      wanted[from + i] = (misses >>> passed) & 1L;
     }
   }
 
