@@ -58,11 +58,6 @@ public interface Pager {
 
   default void giveBack(MemoryBlock borrowed) {}
 
-  /** Whether at least half of the memory is free, so that space may be spent for speed. */
-  default boolean isAmple() {
-    return !isUnderPressure();
-  }
-
   /** Whether the block is on disk, and could be paged in. */
   default boolean isSpilled(MemoryBlock block) {
     return false;

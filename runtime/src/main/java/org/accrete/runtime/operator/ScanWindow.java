@@ -3,11 +3,12 @@ package org.accrete.runtime.operator;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
+import org.accrete.core.columns.SecretHash;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.HashRange;
+import org.accrete.core.table.KeyColumns;
 import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RunList;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,9 @@ public final class ScanWindow {
 
   private final long[][] buffers;
   private final long[][] keys;
-  private final long[] changes;
+
+  /** Each row's key number. While the window is filled, non-zero where a key begins. */
+  private final long[] numbers;
 
   /** Each group's first row, and then the end of the last. */
   private final int[] starts;
@@ -55,15 +58,15 @@ public final class ScanWindow {
     Arrays.setAll(columns, column -> new long[read.contains(column) ? capacity : 0]);
     buffers = read.stream().map(column -> columns[column]).toArray(long[][]::new);
     keys = Arrays.copyOf(buffers, table.key().size());
-    changes = new long[capacity];
-    columns[table.types().size()] = changes;
+    numbers = new long[capacity];
+    columns[table.types().size()] = numbers;
     starts = new int[capacity + 1];
     lookups = new Lookup[columns.length];
   }
 
   /** Roughly what it takes of the heap. */
   public long heapBytes() {
-    return (buffers.length + 3L) * changes.length * Long.BYTES;
+    return (buffers.length + 3L) * numbers.length * Long.BYTES;
   }
 
   /** Starts on the keys whose hashes are in the range. */
@@ -83,7 +86,7 @@ public final class ScanWindow {
     number++;
     beginsGroup = endsGroup;
     int target = vectorRows;
-    while (!fillTo(target) && target < changes.length) {
+    while (!fillTo(target) && target < numbers.length) {
       target *= 2;
     }
     // Unless the range has ended, the last group may go on in rows that are not yet read.
@@ -91,7 +94,7 @@ public final class ScanWindow {
     groups -= cursor != null && groups > 1 ? 1 : 0;
     rows = starts[groups];
     for (int group = 0; group < groups; group++) {
-      Arrays.fill(changes, starts[group], starts[group + 1], group);
+      Arrays.fill(numbers, starts[group], starts[group + 1], group);
     }
     return rows;
   }
@@ -102,14 +105,14 @@ public final class ScanWindow {
       buffered += cursor.fill(buffers, buffered, target - buffered);
       cursor = buffered < target ? null : cursor;
     }
-    Arrays.fill(changes, 0, buffered, 0);
-    changes[0] = 1;
+    Arrays.fill(numbers, 0, buffered, 0);
+    numbers[0] = 1;
     for (long[] key : keys) {
       for (int row = 1; row < buffered; row++) {
-        changes[row] |= key[row] ^ key[row - 1];
+        numbers[row] |= key[row] ^ key[row - 1];
       }
     }
-    groups = SelectionVectors.nonZero(changes, buffered, starts);
+    groups = SelectionVectors.nonZero(numbers, buffered, starts);
     starts[groups] = buffered;
     return cursor == null || groups > 1;
   }
@@ -133,24 +136,27 @@ public final class ScanWindow {
     return other == table && beginsGroup && endsGroup && read.containsAll(some);
   }
 
-  /** Empty unless the column's values are close together, as the numbers of snapshots are. */
-  Optional<Lookup> lookup(int column) {
+  Lookup lookup(int column) {
     Lookup lookup = lookups[column];
     if (lookup == null) {
       lookup = new Lookup(columns[column]);
       lookups[column] = lookup;
     }
-    return lookup.refresh() ? Optional.of(lookup) : Optional.empty();
+    lookup.refresh();
+    return lookup;
   }
 
-  /** Finds rows by their group and one column, with a slot for every value of both. */
+  /**
+   * Finds rows by their group and one column, with a slot for every value of both if the column's
+   * values are close together, as the numbers of snapshots are. Otherwise they are hashed.
+   */
   final class Lookup {
     static final int NONE = -1;
 
     private final long[] values;
 
     /** For each row, the next one of its group that has the same value. */
-    private final int[] following = new int[changes.length];
+    private final int[] following = new int[numbers.length];
 
     private final long[] sought = new long[vectorRows];
     private int[] slots = new int[0];
@@ -160,21 +166,23 @@ public final class ScanWindow {
     /** Each group has so many slots, and one more that is empty. It is 0 if that is too many. */
     private int span;
 
+    private int mask;
     private boolean repeats;
 
     private Lookup(long[] values) {
       this.values = values;
     }
 
-    private boolean refresh() {
+    private void refresh() {
       if (builtFor != number) {
         builtFor = number;
         measure();
         if (span > 0) {
           place();
+        } else {
+          placeByHash();
         }
       }
-      return span > 0;
     }
 
     private void measure() {
@@ -190,9 +198,7 @@ public final class ScanWindow {
     }
 
     private void place() {
-      int used = groups * (span + 1);
-      slots = used > slots.length ? new int[2 * used] : slots;
-      Arrays.fill(slots, 0, used, NONE);
+      clearSlots(groups * (span + 1));
       int displaced = NONE;
       for (int group = 0; group < groups; group++) {
         int zero = group * (span + 1) - (int) least;
@@ -206,8 +212,40 @@ public final class ScanWindow {
       repeats = displaced != NONE;
     }
 
+    private void placeByHash() {
+      mask = (4 << KeyColumns.bitsFor(rows)) - 1;
+      clearSlots(mask + 1);
+      repeats = false;
+      for (int row = 0; row < rows; row++) {
+        int slot = slotOf(numbers[row], values[row]);
+        following[row] = slots[slot];
+        repeats |= slots[slot] != NONE;
+        slots[slot] = row;
+      }
+    }
+
+    private int slotOf(long keyNumber, long value) {
+      int slot = (int) SecretHash.extend(SecretHash.SEED * (keyNumber + 1), value) & mask;
+      for (int row;
+          (row = slots[slot]) != NONE && (values[row] != value || numbers[row] != keyNumber); ) {
+        slot = (slot + 1) & mask;
+      }
+      return slot;
+    }
+
+    private void clearSlots(int used) {
+      slots = used > slots.length ? new int[2 * used] : slots;
+      Arrays.fill(slots, 0, used, NONE);
+    }
+
     /** For each value, some row of its group that has it, or {@link #NONE}. */
     void find(long[] keyNumbers, long[] wanted, int count, int[] found) {
+      if (span == 0) {
+        for (int i = 0; i < count; i++) {
+          found[i] = slots[slotOf(keyNumbers[i], wanted[i])];
+        }
+        return;
+      }
       for (int i = 0; i < count; i++) {
         long offset = Math.min((wanted[i] - least) ^ Long.MIN_VALUE, span ^ Long.MIN_VALUE);
         sought[i] = keyNumbers[i] * (span + 1) + offset;

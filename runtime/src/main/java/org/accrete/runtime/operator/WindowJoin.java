@@ -65,10 +65,7 @@ final class WindowJoin implements VectorOperator {
   @Override
   public void open(PartitionContext partition) {
     current = 0;
-    lookup =
-        window.has(step.table(), columns)
-            ? window.lookup(step.equal().column()).orElse(null)
-            : null;
+    lookup = window.has(step.table(), columns) ? window.lookup(step.equal().column()) : null;
     if (lookup == null) {
       ordinary.open(partition);
       return;

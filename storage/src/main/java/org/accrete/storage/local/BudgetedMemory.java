@@ -147,11 +147,6 @@ public final class BudgetedMemory implements Memory, Pager {
   }
 
   @Override
-  public boolean isAmple() {
-    return usedBytes() + spilledBytes() < budgetBytes / 2;
-  }
-
-  @Override
   public Optional<MemoryBlock> borrow(long bytes, Runnable recall) {
     long size = Math.max(bytes, SMALL_BYTES);
     long limit = capacityBytes() - capacityBytes() / NEVER_LENT_DIVISOR;

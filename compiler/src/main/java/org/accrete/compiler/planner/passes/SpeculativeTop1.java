@@ -24,7 +24,7 @@ import org.accrete.core.plan.Store.Merge;
  * fails are joined in full, so the worst case is two local passes more than the clause as written.
  */
 final class SpeculativeTop1 implements Pass {
-  private static final int FEWEST_CANDIDATES = 32;
+  private static final int FEWEST_CANDIDATES = 10;
 
   /**
    * @param asking the goals that say which keys are wanted

@@ -24,8 +24,11 @@ final class GroupLocalJoin {
   /** Hashing one row of a group. */
   private static final double HASH = 0.5;
 
-  /** Smaller groups are as quickly read whole. */
+  /** Smaller groups are not worth fetching and hashing one by one. */
   private static final long FEWEST_ROWS = 8;
+
+  /** Groups that are being scanned, or can be halved, need only be more than single rows. */
+  private static final double FEWEST_ROWS_AT_HAND = 1.25;
 
   private GroupLocalJoin() {}
 
@@ -58,7 +61,9 @@ final class GroupLocalJoin {
     return indexes;
   }
 
-  /** Empty unless more of the atom is bound than the index's key, and its groups are large. */
+  /**
+   * Empty unless more of the atom is bound than the index's key, and its groups are large enough.
+   */
   static Optional<PartialPlan> seek(
       PartialPlan before,
       Goal goal,
@@ -76,7 +81,6 @@ final class GroupLocalJoin {
         || (goal instanceof Goal.Absent && beyond.size() > 1)
         || !index.columns().containsAll(atom.columns())
         || !(index.table().route() instanceof Route.Hashed)
-        || index.rows() < thresholds.requiredRatio(FEWEST_ROWS) * index.keys()
         || !stats.hubs(key).isEmpty()) {
       return Optional.empty();
     }
@@ -84,6 +88,16 @@ final class GroupLocalJoin {
         beyond.stream()
             .max(Comparator.comparingDouble(each -> stats.distinct(List.of(each))))
             .orElseThrow();
+    boolean halves =
+        goal instanceof Goal.Match && Lists.without(index.columns(), key).getFirst() == column;
+    boolean suitsSmallGroups = halves || before.comesInRunsOf(atom.at(key));
+    double fewest =
+        Math.min(
+            thresholds.requiredRatio(FEWEST_ROWS),
+            suitsSmallGroups ? FEWEST_ROWS_AT_HAND : FEWEST_ROWS);
+    if (index.rows() < fewest * index.keys()) {
+      return Optional.empty();
+    }
     PartialPlan partial = before.copy();
     partial.routeTo(atom, index, partitions);
     double group = Math.max(index.rows() / index.keys(), stats.typicalGroupSize(key));

@@ -124,7 +124,12 @@ final class Intersection {
     List<Index> byRow = lists.stream().map(this::indexByRow).toList();
     for (Index index : Lists.concat(byKey, byRow)) {
       if (!index.isBuilt() && !partial.indexes().contains(index)) {
-        partial.updateEstimate(cost -> cost.addCost(buildCost.applyAsDouble(index)));
+        // No lookup needs an intersection, so even an index that is kept counts at its full price.
+        double price =
+            Math.max(
+                buildCost.applyAsDouble(index),
+                index.stats().rows() * AccessPathEnumerator.BUILD_COST);
+        partial.updateEstimate(cost -> cost.addCost(price));
       }
       partial.use(index);
     }
