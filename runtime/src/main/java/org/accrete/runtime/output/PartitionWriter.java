@@ -194,8 +194,7 @@ public final class PartitionWriter implements RunFlusher {
    */
   private CompletableFuture<WrittenTable> sealRuns(Store store, Arrangement rows) {
     if (!store.seal().orElseThrow().onlyMerges()) {
-      return rows.flushAll()
-          .thenCompose(runs -> publish(store, runs, Optional.empty(), List.of()))
+      return rows.readInPlace((runs, buffer) -> publish(store, runs, buffer, List.of()))
           .thenCompose(PartPublisher.Upload::table);
     } else if (rows.isCheckpointed()) {
       CompletableFuture<List<StoredRun>> all = rows.flushAll();

@@ -1,5 +1,6 @@
 package org.accrete.runtime.state;
 
+import java.util.function.BiFunction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,9 @@ public final class Arrangement implements StoreState, RowList {
   /** A run that will hold the rows of so many of the first runs. */
   private record Replacement(CompletableFuture<StoredRun> run, int replacedRuns) {}
 
-  private final Store store;
+  private static final CompletableFuture<?> UNREAD = CompletableFuture.completedFuture(null);
+
+ private final Store store;
   private final ScratchBuffers scratch;
   private final RunFlusher flusher;
   private final Reservation room;
@@ -44,6 +47,10 @@ public final class Arrangement implements StoreState, RowList {
   private @Nullable RunSorter buffer;
   private RowStore recent;
   private boolean overflowed;
+
+  /** Until it is done, another thread may be sorting the buffer. If it fails, the rows are gone. */
+  private CompletableFuture<?> reading = UNREAD;
+
   private long size;
 
   /** How many of the first runs are known to be written, and their size. */
@@ -65,6 +72,9 @@ public final class Arrangement implements StoreState, RowList {
   @Override
   public void merge(long[][] columns, int count) {
     size += count;
+ if (reading.state() != Future.State.SUCCESS) {
+ flush();
+ }
     if (buffer != null && recent.facts().size() > 0 && recent.isSaved()) {
       forgetRecent();
     }
@@ -90,7 +100,10 @@ public final class Arrangement implements StoreState, RowList {
    */
   public boolean makeRoom() {
     adoptReplacement();
-    for (; writtenRuns < runs.size() && runs.get(writtenRuns).isDone(); writtenRuns++) {
+ if (reading.isDone()) {
+ var _ = FutureLists.resultOf(reading);
+ }
+ for (; writtenRuns < runs.size() && runs.get(writtenRuns).isDone(); writtenRuns++) {
       writtenBytes += FutureLists.resultOf(runs.get(writtenRuns)).part().bytes();
     }
     room.resize(buffer == null ? 0 : buffer.heldBytes());
@@ -120,6 +133,21 @@ public final class Arrangement implements StoreState, RowList {
   public CompletableFuture<List<StoredRun>> flushAll() {
     flush();
     return allRuns();
+  }
+
+  /** Lets another thread read the runs and sort the buffer, which need then never be written. */
+  public <T> CompletableFuture<T> readInPlace(
+      BiFunction<List<StoredRun>, Optional<RunSorter>, CompletableFuture<T>> reader) {
+    Optional<RunSorter> rows = hasRowsInNoRun() ? Optional.of(openBuffer()) : Optional.empty();
+    CompletableFuture<List<StoredRun>> written = allRuns();
+    CompletableFuture<T> result =
+        reading.thenCompose(_ -> written).thenCompose(files -> reader.apply(files, rows));
+    reading = rows.isPresent() ? result : UNREAD;
+    return result;
+  }
+
+  private boolean hasRowsInNoRun() {
+    return buffer != null || recent.facts().size() > 0;
   }
 
   /**
@@ -158,12 +186,14 @@ public final class Arrangement implements StoreState, RowList {
   }
 
   private void flush() {
-    if (buffer != null || recent.facts().size() > 0) {
+    if (hasRowsInNoRun()) {
       RunSorter rows = takeBuffer();
+      int number = runs.size();
       runs.add(
-          flusher
-              .write(store, runs.size(), schema(), () -> rows.sorted(RowMerge.SET))
+          reading
+              .thenCompose(_ -> flusher.write(store, number, schema(), () -> rows.sorted(RowMerge.SET)))
               .whenComplete((_, _) -> rows.close()));
+      reading = UNREAD;
     }
   }
 
@@ -276,7 +306,7 @@ public final class Arrangement implements StoreState, RowList {
   @Override
   public void close() {
     recent.close();
-    Optional.ofNullable(buffer).ifPresent(RunSorter::close);
+    Optional.ofNullable(buffer).ifPresent(rows -> { var _ = reading.whenComplete((_, _) -> rows.close()); });
     room.close();
     buffer = null;
   }

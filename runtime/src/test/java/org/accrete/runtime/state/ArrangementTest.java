@@ -68,6 +68,35 @@ final class ArrangementTest implements RunFlusher {
   private long nextRow;
   private int flushes;
 
+  @Test
+  void aBufferThatIsReadInPlaceIsWrittenOnlyIfRowsComeMeanwhile() {
+    mergeSome(BUFFER_ROWS / 2);
+    int held = store.readInPlace((_, rows) -> CompletableFuture.completedFuture(rows.orElseThrow().size())).join();
+    assertEquals(store.size(), held);
+    mergeSome(FEW_ROWS);
+
+    CompletableFuture<Integer> slowReader = new CompletableFuture<>();
+    int before = store.size();
+    CompletableFuture<Integer> seen = store.readInPlace((_, rows) -> slowReader.thenApply(_ -> rows.orElseThrow().size()));
+    mergeSome(FEW_ROWS);
+    assertEquals(0, flushes);
+    slowReader.complete(0);
+    assertEquals(List.of(before, 1), List.of(seen.join(), flushes));
+    assertEquals(merged.size(), store.flushAll().join().stream().mapToLong(run -> run.part().rows()).sum());
+  }
+
+  @Test
+  void aBufferOutlastsItsReaderAndIsLostIfThatFails() {
+    mergeSome(BUFFER_ROWS / 2);
+    CompletableFuture<Integer> reader = new CompletableFuture<>();
+    var _ = store.readInPlace((_, _) -> reader);
+    store.close();
+    assertTrue(memory.bytes() > 0);
+    reader.completeExceptionally(new IllegalStateException());
+    assertEquals(0, memory.bytes());
+    assertThrows(RuntimeException.class, store::makeRoom);
+  }
+
   /** A crash keeps any prefix of the stream, and the next owner begins a stream of its own. */
   @Test
   void aRestoredArrangementHoldsEveryCheckpointedRowAndNoOther() {
