@@ -52,6 +52,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [plans-without-cliffs](plans-without-cliffs.md) | Range joins, closures and helpers; planning a join again; and why DuckDB is still faster |
 | [lineage](lineage.md) | A particle's rows together, counts kept whole, and what a hop costs |
 | [counting in slices](counting-in-slices.md) | Partial counts that replay cannot add twice, the hash table behind them, and every other stage of lineage |
+| [realistic lineage](realistic-lineage.md) | Its profile, the cliffs of wide and appended universes, and a hash table that read across cache lines |
 
 | the cluster | |
 | --- | --- |
@@ -74,6 +75,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [repartitioning](repartitioning.md) | A number of partitions that follows the cluster's size |
 | [routing](routing.md) | Direct links or two hops |
 | [one port](one-port.md) | Peers, consensus and HTTP at one address, and TLS |
+| [the pool](pool.md) | One tree of reservations, what `--memory` did not count, and eight heavy queries at once |
 | [overload](overload.md) | Where one core goes when the load is too much and nodes keep crashing |
 | [scale](scale.md) | What broke on many machines |
 

@@ -121,11 +121,4 @@ So the realistic data gains 1.9 to 2.7 times at these sizes, against a target of
 On 8 machines with 1.2 billion rows and no loss, single runs took 32.8 s with the plain table and 36.2 s with matches, against 329 s. Much else changed between those two. In the second, the counts took 26.4 s and sent 6.2 GB for 3.9.
 A profile shows workers sending while they were still counting, so slices had probably reached their limit, which was 12 seconds. It is now 20; that has not been timed there. The stage also began to checkpoint when it was nearly over.
 
-## What is left
-
-- On 8 machines, sending, sorting and sealing the partial counts take as long as making them.
-- The hash table is a quarter of the counting stage. The rest is flat: no other method has 4%.
-- Counting by machine would send about a third less on 8 machines of two cores, and a seventh less on 200. Its workers would have to wait for each other and share memory.
-- An input with a hub among its keys is not counted in slices at all.
-- After a loss, the input's third copies are made again while the query runs. On 4 nodes that was 7 bytes a row, beside the query's 2.
-- The stages after the recursion keep hash tables that grow with the answer.
+[The next entry](realistic-lineage.md) goes on from here, and says what is left.
