@@ -1,12 +1,12 @@
 package org.accrete.runtime.state;
 
-import java.util.function.BiFunction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.FutureLists;
 import org.accrete.core.memory.Reservation;
@@ -39,7 +39,7 @@ public final class Arrangement implements StoreState, RowList {
 
   private static final CompletableFuture<?> UNREAD = CompletableFuture.completedFuture(null);
 
- private final Store store;
+  private final Store store;
   private final ScratchBuffers scratch;
   private final RunFlusher flusher;
   private final Reservation room;
@@ -72,9 +72,9 @@ public final class Arrangement implements StoreState, RowList {
   @Override
   public void merge(long[][] columns, int count) {
     size += count;
- if (reading.state() != Future.State.SUCCESS) {
- flush();
- }
+    if (reading.state() != Future.State.SUCCESS) {
+      flush();
+    }
     if (buffer != null && recent.facts().size() > 0 && recent.isSaved()) {
       forgetRecent();
     }
@@ -100,10 +100,10 @@ public final class Arrangement implements StoreState, RowList {
    */
   public boolean makeRoom() {
     adoptReplacement();
- if (reading.isDone()) {
- var _ = FutureLists.resultOf(reading);
- }
- for (; writtenRuns < runs.size() && runs.get(writtenRuns).isDone(); writtenRuns++) {
+    if (reading.isDone()) {
+      var _ = FutureLists.resultOf(reading);
+    }
+    for (; writtenRuns < runs.size() && runs.get(writtenRuns).isDone(); writtenRuns++) {
       writtenBytes += FutureLists.resultOf(runs.get(writtenRuns)).part().bytes();
     }
     room.resize(buffer == null ? 0 : buffer.heldBytes());
@@ -191,7 +191,8 @@ public final class Arrangement implements StoreState, RowList {
       int number = runs.size();
       runs.add(
           reading
-              .thenCompose(_ -> flusher.write(store, number, schema(), () -> rows.sorted(RowMerge.SET)))
+              .thenCompose(
+                  _ -> flusher.write(store, number, schema(), () -> rows.sorted(RowMerge.SET)))
               .whenComplete((_, _) -> rows.close()));
       reading = UNREAD;
     }
@@ -306,7 +307,10 @@ public final class Arrangement implements StoreState, RowList {
   @Override
   public void close() {
     recent.close();
-    Optional.ofNullable(buffer).ifPresent(rows -> { var _ = reading.whenComplete((_, _) -> rows.close()); });
+    Optional.ofNullable(buffer)
+        .ifPresent(rows -> {
+          var _ = reading.whenComplete((_, _) -> rows.close());
+        });
     room.close();
     buffer = null;
   }

@@ -71,18 +71,23 @@ final class ArrangementTest implements RunFlusher {
   @Test
   void aBufferThatIsReadInPlaceIsWrittenOnlyIfRowsComeMeanwhile() {
     mergeSome(BUFFER_ROWS / 2);
-    int held = store.readInPlace((_, rows) -> CompletableFuture.completedFuture(rows.orElseThrow().size())).join();
+    int held =
+        store
+            .readInPlace((_, rows) -> CompletableFuture.completedFuture(rows.orElseThrow().size()))
+            .join();
     assertEquals(store.size(), held);
     mergeSome(FEW_ROWS);
 
     CompletableFuture<Integer> slowReader = new CompletableFuture<>();
     int before = store.size();
-    CompletableFuture<Integer> seen = store.readInPlace((_, rows) -> slowReader.thenApply(_ -> rows.orElseThrow().size()));
+    CompletableFuture<Integer> seen =
+        store.readInPlace((_, rows) -> slowReader.thenApply(_ -> rows.orElseThrow().size()));
     mergeSome(FEW_ROWS);
     assertEquals(0, flushes);
     slowReader.complete(0);
     assertEquals(List.of(before, 1), List.of(seen.join(), flushes));
-    assertEquals(merged.size(), store.flushAll().join().stream().mapToLong(run -> run.part().rows()).sum());
+    assertEquals(
+        merged.size(), store.flushAll().join().stream().mapToLong(run -> run.part().rows()).sum());
   }
 
   @Test

@@ -69,7 +69,7 @@ class CostPerRowTest {
           new Job("deep-paths", "shortest-paths", DirectSolver.SHORTEST_PATHS, "deep-forest", 60),
           new Job("deep-components", "components", DirectSolver.COMPONENTS, "deep-forest", 60),
           new Job("realistic-lineage", "lineage", DirectSolver.LINEAGE, "realistic-universe", 30),
- new Job("wide-lineage", "lineage", DirectSolver.LINEAGE, "realistic-universe", 10),
+          new Job("wide-lineage", "lineage", DirectSolver.LINEAGE, "realistic-universe", 10),
           new Job(
               "realistic-paths",
               "shortest-paths",
