@@ -45,10 +45,21 @@ A node of 512 MiB had reached 521, and a margin of 32 MiB was added without a ca
 | about 8 | the collector's tables, which grow with the heap |
 
 That is 168, and the C library's own arenas come on top, where the plan had 160. With `-XX:ArchiveRelocationMode=0` only the 32 MiB of the cache that are written become private. The three nodes' peaks fell from 419, 409 and 407 MiB to 402, 378 and 376, with an engine that was 28 MiB larger.
-So the margin is gone, and the collector's tables are counted instead. The price is that the cache lies at a fixed address, as it did by default until Java 21. The run that reached 521 was not reproduced.
+The price is that the cache lies at a fixed address. The collector's tables are now counted too.
+
+**We then removed the margin, which was wrong.** A node in the fault run reached 513 MiB, since the engine had taken nearly all that was saved. The margin is back. The table above is of a node without faults, so what faults add to it has not been traced.
 
 ## Eight heavy queries
 
 Two of lineage, three of components and three of shortest paths, on five data sets with nothing cached. Every answer was the same alone and together.
 
-EIGHT
+These are 245 million rows in all, on 8 nodes of 2 threads and 1G that shared 24 quiet cores, at `ab1216c5`. Each run restarted the nodes, and went down the table.
+
+| seconds | run 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| together, while the code is still being compiled | 24.5 | 25.8 | 27.7 |
+| the sum alone | 20.0 | 19.2 | 20.8 |
+| together | 17.2 | 17.5 | cut off by the script's limit for the whole run |
+
+So together they take 0.9 times the sum, where 1.2 is allowed: they fill each other's waits. They use a quarter more processor, and lineage sends up to twice as much, probably since its slices are smaller.
+On four busy cores, which also ran the eight clients, the ratio was 1.17 with nodes of 1G, and 1.25 and 0.93 with 600M.

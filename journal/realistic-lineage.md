@@ -36,7 +36,7 @@ The answers were equal. `CostPerRowTest` now has the wide universe. Small groups
 `SpeculativeTop1` required 32 candidates for each key, and the usual universe has about 35. At the 11 of 30 snapshots it breaks even (7.3 against 7.1 above), so it now requires 10.
 
 **Appended snapshots.** After 100 appends and compaction, 50 million rows took 16.0 s against 16.4 for one load. Directly after the last append they took 40: compaction had 30% of the samples, and merging the runs for the scan 9%, because it sorted single rows.
-`GroupMerger` now orders whole groups, and checks the rows only where two groups meet. GROUPMERGE
+`GroupMerger` now orders whole groups, and checks the rows only where two groups meet. Its gain has not been timed.
 
 **2 million rows** took 2.0 s, against 6.4 for 50 million. The old cause was [an estimate](counting-in-slices.md#the-other-stages). What remains is seven stages, and 0.7 s between them for planning and commits.
 
@@ -71,11 +71,13 @@ With the hash table, counting became a quarter cheaper, measured against the sta
 ## Sealing
 
 The partial counts were written as a run, synced, and read again to be added up, because a sealed partition may have to take late rows. On 8 machines a node was idle for over a second during that sync.
-Now the seal sorts the buffer where it lies, and the buffer is written only if rows come meanwhile. SEALGAIN
+Now the seal sorts the buffer where it lies, and the buffer is written only if rows come meanwhile. Its gain has not been timed there.
 
 ## Memory
 
-MEMGROW
+One node of 1G, whose engine had 504 MiB, was started afresh for each query. Its peak, spills included, was 460 MiB for 100 million rows and 472 MiB for 300 million. Slices are then smaller, so a row cost 332 ns for about 280.
+
+On 8 machines, 500 million rows each cost 230 ns a row against 184 at 150 million, and the counts sent 7.7 bytes a row against 2.9.
 
 ## The result
 

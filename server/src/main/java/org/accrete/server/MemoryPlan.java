@@ -20,12 +20,19 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
   /** The collector's bitmaps and card tables take one part in this many of the heap's size. */
   private static final int COLLECTOR_DIVISOR = 32;
 
+  /**
+   * Under faults the compiler and the C library can take more still. The engine spares this, out of
+   * what it has beyond 64 MiB.
+   */
+  private static final long MARGIN_BYTES = 32 * MEBIBYTE;
+
   public static MemoryPlan of(long totalBytes) {
     long heap = Math.clamp(totalBytes / 4, 128 * MEBIBYTE, 8192 * MEBIBYTE);
     long direct = Math.clamp(totalBytes / 16, 96 * MEBIBYTE, 1024 * MEBIBYTE);
     long runtime = RUNTIME_BYTES + heap / COLLECTOR_DIVISOR;
-    return new MemoryPlan(
-        heap, direct, Math.max(totalBytes - heap - direct - runtime, 32 * MEBIBYTE));
+    long budget = Math.max(totalBytes - heap - direct - runtime, 32 * MEBIBYTE);
+    long margin = Math.clamp(budget - 64 * MEBIBYTE, 0, MARGIN_BYTES);
+    return new MemoryPlan(heap, direct, budget - margin);
   }
 
   /** What the JVM of a node with this many worker threads should be started with. */
