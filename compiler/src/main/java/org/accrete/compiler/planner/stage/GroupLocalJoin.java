@@ -93,7 +93,7 @@ final class GroupLocalJoin {
     boolean suitsSmallGroups = halves || before.comesInRunsOf(atom.at(key));
     double fewest =
         Math.min(
-            thresholds.requiredRatio(FEWEST_ROWS),
+            (double) thresholds.requiredRatio(FEWEST_ROWS),
             suitsSmallGroups ? FEWEST_ROWS_AT_HAND : FEWEST_ROWS);
     if (index.rows() < fewest * index.keys()) {
       return Optional.empty();
