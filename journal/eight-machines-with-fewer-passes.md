@@ -25,3 +25,24 @@ Eight virtual machines, `--threads 2 --memory 6G`, TLS, 1.2 billion rows, seed 4
 - **The load's scatter left processors idle** for 20 to 40% of the time. We blamed small frames, but one machine parsed at half the speed of the others and was never idle. The speed test does not see that, so it had a full share.
 
 One simulated seed (379) failed on that commit, with "sealed more often than without faults". It was the checker's error: other samples gave the fault-free twin another plan, and the log showed no table sealed twice. The checker is unchanged.
+
+## Three runs each
+
+`bin/benchmark --rows 1200M --seed 4201 --loss none --runs first` on eight other such machines, at `303e9a9c`. Every answer was exact by its independent digest, and no machine was lost.
+That build still had [the paced flushing](passes-in-hash-order.md) and [the later checkpoints of loads](when-to-checkpoint.md) that were then taken back, so loads may now be slower.
+
+| seconds | load, until every copy exists | first run |
+| --- | --- | --- |
+| lineage | 84, 69, 68 | 31, 26, 24 |
+| deep paths | 95, 95, 101 | 31, 33, 31 |
+| deep components | 100, 100, 94 | 105, 88, 86 |
+
+On one quiet machine, in turns: `bin/benchmark --rows 100M --nodes 8 --threads 2 --memory 1500M --tls --loss none --runs kept --seed 4302`.
+
+| seconds | `d8849938`: load | first run | `b5231fa9`: load | first run |
+| --- | --- | --- | --- | --- |
+| lineage | 4.4, 4.4, 4.2 | 17.5, 12.6, 12.9 | 8.0, 6.9, 6.6 | 10.0, 7.1, 6.8 |
+| deep paths | 4.2, 4.8, 4.9 | 11.5, 9.9, 8.7 | 6.4, 6.5, 6.0 | 4.7, 3.4, 2.9 |
+| deep components | 4.7, 4.9, 4.3 | 25.7, 23.0, 21.8 | 5.9, 5.5, 5.4 | 8.6, 7.9, 7.4 |
+
+At that size first runs gain 2.5 times, and 1.5 times with their loads.

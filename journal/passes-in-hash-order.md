@@ -40,7 +40,7 @@ The switches were never committed.
 | all, with nothing unpacked | 126 | |
 
 Each figure is one run, and only those of one series compare. Three more runs are left out. Two made 84 (all the changes) and 69 (neither) while partitions were moving, and one made 14 with a cold cache.
-So **the new flushing is unproven.** On eight local nodes with 100 million edges it changed neither the packets nor the time.
+So **the new flushing is unproven.** On eight local nodes with 100 million edges it changed neither the packets nor the time. **It was taken back,** since it also made crashes cost 67 to 124 s in three drills, which pass without it. It is in `308663aa`.
 
 The slowest machine was busy 95% of the time, and set the pace. Of that, 28% was waiting for the index and the slots, 17% the network, and 9% the kernel under the workers, mostly for fresh pages.
 

@@ -22,7 +22,7 @@ Twenty seconds assumes that one backup does all of a lost node's work again. On 
 To that it adds the survivors' repeated work, and the time that uncopied tables took to make, which the old rule left out. Checkpoints begin five seconds before the sum would reach 50 s.
 A single pass that is nearer to its end than five seconds may use that margin, but never passes the 50.
 
-A stage that only copies rows waits for the network, so its workers look idle although they are evenly loaded. Its rows all cost the same, so there the rows of the busiest worker measure the skew.
+A stage that only copies rows waits for the network, so its workers look idle although they are evenly loaded. We tried measuring its skew by rows instead (`94ebfa60`), which let it go longer without checkpoints. **That was taken back:** with it, `RUN_OF_CRASHES_WITH_SPILLED_STATE` lost 228 and 258 s on two seeds of four, and without it all four pass. We found that by bisection, and did not trace the mechanism.
 
 | age at the first checkpoint, by the formula | before | 2 hosts | 8 hosts |
 | --- | --- | --- | --- |

@@ -1,7 +1,6 @@
 package org.accrete.runtime.progress;
 
 import org.accrete.core.plan.StagePlan;
-import org.accrete.core.plan.Step;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.RuntimeLimits;
@@ -33,10 +32,8 @@ final class CheckpointPolicy {
    * @param pending the facts, and the rows of input, that have yet to fire
    * @param busyNanos of all workers together
    * @param shareInRules the fraction of that time that went on rules
-   * @param busyWorkers all the rows that were joined or merged, over those of the busiest worker
    */
-  record Progress(
-      long stateBytes, long pending, long busyNanos, double shareInRules, double busyWorkers) {}
+  record Progress(long stateBytes, long pending, long busyNanos, double shareInRules) {}
 
   /** In generations, as are the next two. The state of a younger pass cannot be judged yet. */
   private static final int YOUNG_PASS = 80;
@@ -55,7 +52,6 @@ final class CheckpointPolicy {
 
   private final RuntimeLimits limits;
   private final boolean isOnePass;
-  private final boolean onlyCopies;
   private final boolean sweeps;
   private final int nodes;
   private final long startNanos;
@@ -67,11 +63,6 @@ final class CheckpointPolicy {
   CheckpointPolicy(ClusterOrders orders, StagePlan plan, RuntimeLimits limits, long startNanos) {
     this.limits = limits;
     isOnePass = new FragmentedPlan(plan).isOnePass();
-    onlyCopies =
-        isOnePass
-            && plan.pipelines().stream()
-                .flatMap(pipeline -> pipeline.steps().stream())
-                .allMatch(Step.Emit.class::isInstance);
     sweeps = plan.depth() == StagePlan.Depth.DEEP && !isOnePass;
     nodes = orders.members().size();
     takeover = orders.takeover();
@@ -108,17 +99,8 @@ final class CheckpointPolicy {
   private double lostPerAge(Progress progress, double age) {
     double busy =
         Math.min(1, generations(progress.busyNanos()) / takeover.workers() / Math.max(1, age));
-    if (onlyCopies) {
-      // Its workers wait for the network, and not for each other. Rows cost alike, so they show any
-      // skew.
-      return ofBackups(progress.busyWorkers() / takeover.workers())
-          + busy * progress.shareInRules();
-    }
-    return ofBackups(busy) + (isOnePass || sweeps ? progress.shareInRules() : 1);
-  }
-
-  private double ofBackups(double evenFraction) {
-    return 1 - Math.min(1, evenFraction) * (1 - takeover.share());
+    double ofBackups = busy * takeover.share() + (1 - busy);
+    return ofBackups + (isOnePass || sweeps ? progress.shareInRules() : 1);
   }
 
   /** Only one pass knows its work beforehand. */

@@ -180,8 +180,7 @@ final class StageCoordinator {
               report.workload().memoryBytes(),
               report.workload().pending(),
               metrics.busyNanos(),
-              report.workload().hasSpilled() ? 1 : metrics.shareInRules(),
-              metrics.busyWorkers()),
+              report.workload().hasSpilled() ? 1 : metrics.shareInRules()),
           nowNanos);
       switch (phase) {
         case RECOVERING -> chooseRewind(report, nowNanos);

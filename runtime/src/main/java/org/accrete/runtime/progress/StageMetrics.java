@@ -97,11 +97,6 @@ final class StageMetrics {
     return total.busyNanos();
   }
 
-  /** How many workers would have done the work, if each had done as much as the busiest. */
-  double busyWorkers() {
-    return (double) (total.joined() + total.merged()) / (double) Math.max(1, total.busiestWork());
-  }
-
   /** The fraction of the workers' busy time that went on rules; 1 while that is unknown. */
   double shareInRules() {
     long nanos = total.pipelines().stream().mapToLong(PipelineStats::nanos).sum();

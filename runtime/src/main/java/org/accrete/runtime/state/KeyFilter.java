@@ -76,7 +76,7 @@ final class KeyFilter implements AutoCloseable {
   }
 
   private int wordOf(long hash) {
-    return (int) ((hash >>> Integer.SIZE) * wordCount >>> Integer.SIZE);
+    return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
   }
 
   private static long bitsOf(long hash) {

@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
@@ -93,7 +92,6 @@ final class EpochEvaluation implements AutoCloseable {
   private final WorkCounters counters;
 
   private final FlushPolicy flushPolicy;
-  private final LongSupplier clock;
   private final ReplayProgress replay;
   private final long overdueNanos;
   private int draining = Rewind.NOTHING;
@@ -127,7 +125,6 @@ final class EpochEvaluation implements AutoCloseable {
 
     this.counters = counters;
     heap = assignment.heap;
-    clock = context.scheduler()::nanos;
     partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
     RuntimeLimits limits =
         assignment.fragmentedPlan.firesBestFirst()
@@ -137,8 +134,7 @@ final class EpochEvaluation implements AutoCloseable {
         new FlushPolicy(
             limits,
             assignment.orders.members().size(),
-            (double) partitions.size() / assignment.orders.placement().size(),
-            !assignment.fragmentedPlan.isShallow());
+            (double) partitions.size() / assignment.orders.placement().size());
     overdueNanos = OVERDUE_GENERATIONS * limits.generationNanos();
     channels = assignment.fragmentedPlan.channels();
     inbox = assignment.inboxes.get(worker);
@@ -183,7 +179,7 @@ final class EpochEvaluation implements AutoCloseable {
             limits.stepRows(),
             limits.firingNanos(),
             backoff,
-            clock);
+            context.scheduler()::nanos);
     assignment
         .fragmentedPlan
         .fragmentsByExchange()
@@ -254,7 +250,6 @@ final class EpochEvaluation implements AutoCloseable {
     for (SliceAggregator aggregator : aggregators) {
       work += mayFire ? aggregator.run(budgetRows - work, spillScheduler.active(), outbox) : 0;
     }
-    flushPolicy.worked(work > 0 ? clock.getAsLong() - nowNanos : 0);
     if (flushPolicy.isDue(budgetRows, work == 0, outbox.rowsSinceFlush(), nowNanos)) {
       work += outbox.flush();
     }
@@ -412,7 +407,7 @@ final class EpochEvaluation implements AutoCloseable {
     }
     overdue = wave.drained() < draining && nowNanos - drainingSinceNanos > overdueNanos;
     outbox.enterGeneration(wave.generation());
-    flushPolicy.onWave(wave.circulatingRows(), nowNanos);
+    flushPolicy.onWave(wave.circulatingRows());
     spillScheduler.onWave(wave.circulatingRows());
     // No consequence may hide in a buffer while the wave counts batches.
     outbox.flush();

@@ -152,7 +152,7 @@ public final class Worker implements Agent {
     if (resting) {
       return Math.max(1, throttle.restNanos(context.scheduler().nanos()));
     } else if (tasks.stream().anyMatch(scheduled -> scheduled.task.holdsRows())) {
-      return FlushPolicy.waitNanos(context.limits());
+      return FlushPolicy.longestWaitNanos(context.limits());
     }
     return tasks.isEmpty() ? 1_000_000_000L : Agent.super.maxSleepNanos();
   }

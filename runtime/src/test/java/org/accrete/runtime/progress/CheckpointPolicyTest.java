@@ -14,7 +14,6 @@ import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
-import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
 import org.accrete.core.storage.Replicas;
 import org.accrete.runtime.port.ClusterOrders;
@@ -29,16 +28,10 @@ import org.junit.jupiter.api.Test;
 class CheckpointPolicyTest {
   private static final long SECOND = 1_000_000_000L;
   private static final long MUCH_STATE = 8L << 30;
-  private static final StagePlan PASS = pass(List.of(new Step.PartitionNumber(0)));
+  private static final StagePlan PASS = new StagePlan("index", List.of(), List.of(), List.of());
   private static final int WORKERS = 16;
   private static final TakeoverCost SHARED = new TakeoverCost(WORKERS, 0.25, 0);
   private static final long INPUT_ROWS = 1000;
-
-  private static StagePlan pass(List<Step> steps) {
-    Source scan = new Source.Scan(1, false, List.of());
-    return new StagePlan(
-        "pass", List.of(), List.of(), List.of(new Pipeline(0, List.of(Type.NUMBER), scan, steps)));
-  }
 
   private static boolean checkpoints(int seconds, long bytes, int recoveries) {
     return checkpoints(PASS, seconds, bytes, recoveries, 1);
@@ -51,7 +44,7 @@ class CheckpointPolicyTest {
         seconds,
         recoveries,
         TakeoverCost.UNSHARED,
-        new Progress(bytes, INPUT_ROWS, SECOND * WORKERS * seconds, shareInRules, WORKERS));
+        new Progress(bytes, INPUT_ROWS, SECOND * WORKERS * seconds, shareInRules));
   }
 
   /** For a pass whose rules take three quarters of the busy time. */
@@ -62,7 +55,7 @@ class CheckpointPolicyTest {
         seconds,
         0,
         takeover,
-        new Progress(MUCH_STATE, pending, SECOND * busyWorkers * seconds, 0.75, WORKERS));
+        new Progress(MUCH_STATE, pending, SECOND * busyWorkers * seconds, 0.75));
   }
 
   private static boolean checkpoints(
@@ -79,7 +72,7 @@ class CheckpointPolicyTest {
     StageOrder order =
         new StageOrder(
             1, "", plan, Map.of(), 1, rewinds, 0, Optional.empty(), false, false, List.of());
-    policy.observe(order, new Progress(0, INPUT_ROWS, 0, 1, 0), 0);
+    policy.observe(order, new Progress(0, INPUT_ROWS, 0, 1), 0);
     policy.observe(order, progress, seconds * SECOND);
     return policy.checkpoints();
   }
@@ -97,8 +90,7 @@ class CheckpointPolicyTest {
   @Test
   void anOlderPassWithOneLargeGroupIsSavedHoweverManyBackupsMightShareIt() {
     assertTrue(
-        checkpoints(
-            PASS, 21, 0, SHARED, new Progress(MUCH_STATE, INPUT_ROWS, 21 * SECOND, 1, WORKERS)));
+        checkpoints(PASS, 21, 0, SHARED, new Progress(MUCH_STATE, INPUT_ROWS, 21 * SECOND, 1)));
   }
 
   @Test
@@ -111,17 +103,6 @@ class CheckpointPolicyTest {
   void aPassThatIsNearlyDoneWaitsOnlyUpToTheLimit() {
     assertFalse(checkpoints(49, SHARED, WORKERS, 1));
     assertTrue(checkpoints(51, SHARED, WORKERS, 0));
-  }
-
-  @Test
-  void aCopyThatWaitsForTheNetworkIsJudgedByItsRows() {
-    StagePlan copy = pass(List.of());
-    long halfBusy = SECOND * WORKERS * 30;
-    assertFalse(
-        checkpoints(
-            copy, 60, 0, SHARED, new Progress(MUCH_STATE, INPUT_ROWS, halfBusy, 0.5, WORKERS)));
-    assertTrue(
-        checkpoints(copy, 60, 0, SHARED, new Progress(MUCH_STATE, INPUT_ROWS, halfBusy, 0.5, 2)));
   }
 
   @Test

@@ -51,7 +51,7 @@ final class SimulationTest {
 
   @Test
   void everyPromiseHoldsOnAwkwardGraphsWithSharedViewsAndSpills() {
-    Map<String, Long> counters = run(60, WideScenario::new);
+    Map<String, Long> counters = run(70, WideScenario::new);
     assertAtLeast(90, counters, "queries complete");
     assertAtLeast(100, counters, "floods of cells");
     assertAtLeast(20, counters, "recoveries in floods");

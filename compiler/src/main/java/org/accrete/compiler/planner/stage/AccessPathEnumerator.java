@@ -342,8 +342,12 @@ public final class AccessPathEnumerator {
     if (key.containsAll(atom.columns())) {
       return !(route instanceof Route.Sliced);
     }
+    // A stored layout was chosen by another sample, in which a marginal hub may not have shown.
+    int margin = index.table().span().isPresent() ? 2 : 1;
     boolean leavesHubsWhole =
-        route instanceof Route.Hashed && !key.isEmpty() && !index.stats().hubs(key).isEmpty();
+        route instanceof Route.Hashed
+            && !key.isEmpty()
+            && !index.stats().hubs(key, margin).isEmpty();
     return goal instanceof Goal.Match && !leavesHubsWhole;
   }
 

@@ -129,7 +129,7 @@ final class EfficiencyDrills {
     List<QueryReport.Stage> givenUp =
         calm.stages().stream().filter(each -> !each.sealed()).toList();
     cluster.assertAtMost("stages given up, other than one", Math.abs(givenUp.size() - 1), 0);
-    cluster.assertAtMost("tuples joined", calm.tuplesJoined(), mostJoins);
+    cluster.assertAtMost("tuples joined", calm.tuplesJoined(), (double) mostJoins);
 
     QueryReport.Stage first = givenUp.getFirst();
     for (boolean crashes : List.of(true, false)) {

@@ -187,7 +187,7 @@ final class SweepDrills {
     cluster.assertAtMost("milliseconds for each layer", 1000 * calm.seconds() / depth, 60);
 
     long query = cluster.submitAgain(first);
-    cluster.advance((long) (calm.seconds() * SECOND) * cluster.random().between(20, 80) / 100);
+    cluster.advance(((long) (calm.seconds() * SECOND)) * cluster.random().between(20, 80) / 100);
     cluster.destroy(List.of(cluster.random().pick(cluster.workers())));
     cluster.assertAtMost(
         "seconds that the loss cost", cluster.finish(query).seconds() - calm.seconds(), 60);
