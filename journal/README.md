@@ -17,6 +17,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [hot loops](hot-loops.md) | Cache misses, the sent-cache, and what compilation costs a first query |
 | [spilling](spilling.md) | The memory budget, and partitions that take turns beyond it |
 | [the flood](flood.md) | Components by growing cells along an index, and what eight machines showed |
+| [broadcast cells](broadcast-cells.md) | Labelling vertices where they lie, and when grouping them is still needed |
 | [the deep graph](deep-graph.md) | Components by vertex elimination, and state as large as the input |
 | [index building](index-building.md) | Packed runs, sorted as they arrive, and what a first query still pays |
 | [runs](runs.md) | The table format: checked cache lines, keys as residuals from a line, and what sorting and probing cost |
