@@ -67,6 +67,28 @@ class PlannedOrdersTest {
   }
 
   @Test
+  void aRankWhoseComparisonMayFailLosesNoRowAndNoError() {
+    for (String rank :
+        List.of(
+            "rank = count : { halo(_, k, other), k != 0, other > m / k }",
+            "n = count : { halo(_, k, _), k > 0 }, rank = count : { halo(_, _, o), o > m / n }",
+            "n = count : { halo(_, k, _) }, rank = count : { halo(_, j, o), o / j > m + n }")) {
+      Example example =
+          Example.of(
+              """
+              .decl halo(id: number, kind: number, mass: number) .output halo
+              halo(h, h % 3, h * 7919 % 1009) :- h = range(0, 60).
+              ?- halo(h, k, m), RANK.
+              """
+                  .replace("RANK", rank),
+              Map.of(),
+              ExampleSize.LARGE);
+      InterpretedQuery query = eager();
+      PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+    }
+  }
+
+  @Test
   void aSmallLimitIsCutOffByTheSampleUnlessManyRowsTie() {
     for (String order : List.of("m desc", "h", "k, h desc")) {
       Example example =

@@ -61,7 +61,18 @@ record RankByCount(
         .filter(rank ->
             statistics.estimate(known).distinct(rank.ownVariables())
                 >= statistics.thresholds().requiredRatio(FEWEST_BOUNDS))
+        .filter(rank ->
+            !mayFail(rank.bound, known, statistics)
+                && !mayFail(rank.value, Lists.concat(known, rank.goals), statistics))
         .findFirst();
+  }
+
+  /** Each side is computed by itself, and a bound even for a group that the body rules out. */
+  private static boolean mayFail(Expression side, List<Goal> given, ProgramStatistics statistics) {
+    Goal computing = new Goal.Test(side);
+    List<Goal> body = Lists.plus(given, computing);
+    return computing.canFail()
+        && (!Goal.evaluable(body).contains(computing) || statistics.bounds(body).mayFail());
   }
 
   private static Optional<RankByCount> match(Body.Aggregate aggregate, Goal goal, boolean swapped) {
