@@ -53,6 +53,24 @@ class PlannedRangeJoinsTest {
     assertTrue(withGrids > programs / 3, withGrids + " had a grid");
   }
 
+  @Test
+  void aProductThatUnderflowsLosesNoPair() {
+    List<List<Value>> points =
+        IntStream.range(0, 60).mapToObj(x -> List.<Value>of(new Value.Real(x * 10.0))).toList();
+    Example example =
+        Example.of(
+            """
+            .decl point(x: float) .input point
+            ?- point(x), point(y), abs(x * 1e-162 * 1e-162 * 1e162 * 1e162 - y) <= 3.
+            """,
+            Map.of("point", points),
+            ExampleSize.COMPONENTS);
+    InterpretedQuery query =
+        new InterpretedQuery(2, new PlannerThresholds(0, 999, 0, 0, 0, 0), new Random(1));
+    query.load("point", List.of(Type.FLOAT), points);
+    PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+  }
+
   /** Says whether the plan had a grid. */
   private static boolean check(int seed) {
     SeededRandom random = new SeededRandom(seed);

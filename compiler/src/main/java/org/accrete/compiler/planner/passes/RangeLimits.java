@@ -32,6 +32,9 @@ final class RangeLimits {
   /** Sums and products of two values of this size stay finite. */
   private static final double LARGEST = 1e100;
 
+  /** Multiples between this and its inverse neither underflow nor magnify an underflow much. */
+  private static final double LARGEST_MULTIPLE = 1e50;
+
   private final Register variable;
   private final List<Register> known;
   private final ClauseBounds bounds;
@@ -48,6 +51,12 @@ final class RangeLimits {
       Map<Expression, Double> sum = new LinkedHashMap<>(terms);
       other.terms.forEach((term, multiple) -> sum.merge(term, multiple * factor, Double::sum));
       return new Limit(sum, constant + other.constant * factor);
+    }
+
+    boolean hasModerateMultiples() {
+      return terms.values().stream()
+          .map(Math::abs)
+          .allMatch(size -> size <= LARGEST_MULTIPLE && size >= 1 / LARGEST_MULTIPLE);
     }
 
     Expression toExpression() {
@@ -187,10 +196,13 @@ final class RangeLimits {
       case ADD -> left.plus(right, 1);
       case SUBTRACT -> left.plus(right, -1);
       case NEGATE -> Limit.of(0).plus(left, -1);
-      case MULTIPLY ->
-          left.terms.isEmpty()
-              ? Limit.of(0).plus(right, left.constant)
-              : right.terms.isEmpty() ? Limit.of(0).plus(left, right.constant) : term(expression);
+      case MULTIPLY -> {
+        Limit product =
+            left.terms.isEmpty()
+                ? Limit.of(0).plus(right, left.constant)
+                : right.terms.isEmpty() ? Limit.of(0).plus(left, right.constant) : term(expression);
+        yield product.hasModerateMultiples() ? product : term(expression);
+      }
       case POWER ->
           left.terms.isEmpty() && right.equals(Limit.of(2))
               ? Limit.of(left.constant * left.constant)
