@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.accrete.benchmarks.BenchmarkOptions.PeerSystem;
 import org.accrete.benchmarks.TimedRun.Phase;
@@ -20,6 +21,7 @@ import org.accrete.cli.terminal.ErrorReporter;
 import org.accrete.cli.terminal.Terminal;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.workloads.GeneratorSpec;
+import org.accrete.workloads.direct.OutputDigest;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -74,6 +76,11 @@ public final class Benchmark implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     checkGeneratorOptions();
     Terminal terminal = terminal();
+    KnownAnswers answers = new KnownAnswers(options.answers);
+    if (options.answersOnly) {
+      print(answers, terminal);
+      return 0;
+    }
     BenchmarkReport report = new BenchmarkReport(terminal);
     boolean losing = options.times(Phase.LOST) || options.times(Phase.KEPT_LOST);
     try (TemporaryCluster temporary = new TemporaryCluster()) {
@@ -103,7 +110,10 @@ public final class Benchmark implements Callable<Integer> {
       for (Workload workload : options.workloads) {
         WorkloadInstance instance =
             new WorkloadInstance(
-                workload, spec(workload), options.peers.contains(PeerSystem.DIRECT));
+                workload,
+                spec(workload),
+                answers.of(workload, spec(workload)),
+                options.peers.contains(PeerSystem.DIRECT));
         instance.direct().ifPresent(report::add);
         Path input = temporary.scratch();
         if (options.text || !peers(workload).isEmpty()) {
@@ -120,6 +130,22 @@ public final class Benchmark implements Callable<Integer> {
     }
     report.finish(List.of(Phase.LOAD, Phase.KEPT, Phase.KEPT_LOST, Phase.FIRST, Phase.LOST));
     return 0;
+  }
+
+  private void print(KnownAnswers answers, Terminal terminal) throws IOException {
+    for (Workload workload : options.workloads) {
+      Map<String, OutputDigest> outputs =
+          answers
+              .of(workload, spec(workload))
+              .orElseThrow(() ->
+                  CommandFailure.badInput(
+                      "the generator of "
+                          + workload
+                          + " does not know its answer. Leave it out of --workloads."));
+      terminal.result(
+          Map.of("workload", workload.toString(), "outputs", outputs),
+          workload + ": " + new TreeMap<>(outputs));
+    }
   }
 
   private GeneratorSpec spec(Workload workload) {

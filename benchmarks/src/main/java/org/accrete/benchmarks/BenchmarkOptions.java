@@ -1,5 +1,6 @@
 package org.accrete.benchmarks;
 
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -192,6 +193,15 @@ final class BenchmarkOptions {
       converter = OptionConverters.Positive.class,
       description = "For any one run. Default: 1800.")
   int timeLimitSeconds = 1800;
+
+  @Option(
+      names = "--answers",
+      paramLabel = "DIR",
+      description = "Keep the generators' answers in this folder, and use those that it has.")
+  @Nullable Path answers;
+
+  @Option(names = "--answers-only", description = "Print those answers, and use no cluster.")
+  boolean answersOnly;
 
   @Option(names = "--json", description = "Print one JSON object a line.")
   boolean json;

@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import org.accrete.benchmarks.TimedRun.Phase;
 import org.accrete.benchmarks.TimedRun.Verdict;
 import org.accrete.core.rows.RowSource;
-import org.accrete.workloads.ConstructedAnswers;
 import org.accrete.workloads.GeneratorSpec;
 import org.accrete.workloads.direct.DirectSolution;
 import org.accrete.workloads.direct.OutputDigest;
@@ -31,11 +30,15 @@ final class WorkloadInstance {
   private Optional<Map<String, OutputDigest>> expected;
 
   /** With {@code timesDirect}, the direct algorithm runs even if its answer is not needed. */
-  WorkloadInstance(Workload workload, GeneratorSpec spec, boolean timesDirect) {
+  WorkloadInstance(
+      Workload workload,
+      GeneratorSpec spec,
+      Optional<Map<String, OutputDigest>> known,
+      boolean timesDirect) {
     this.workload = workload;
     this.spec = spec;
     sources = spec.sources();
-    expected = ConstructedAnswers.of(workload.solver, spec);
+    expected = known;
     boolean fits = spec.rows() < Runtime.getRuntime().maxMemory() / DIRECT_BYTES_PER_ROW;
     solution =
         timesDirect || (expected.isEmpty() && fits)

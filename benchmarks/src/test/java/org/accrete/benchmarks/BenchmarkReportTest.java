@@ -11,6 +11,7 @@ import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.benchmarks.TimedRun.Phase;
 import org.accrete.benchmarks.TimedRun.Verdict;
@@ -59,7 +60,10 @@ class BenchmarkReportTest {
   void anAnswerMustMatchInRowsDigestAndRelations() {
     WorkloadInstance instance =
         new WorkloadInstance(
-            Workload.COMPONENTS, Workload.COMPONENTS.spec(1, 100, Map.of()), false);
+            Workload.COMPONENTS,
+            Workload.COMPONENTS.spec(1, 100, Map.of()),
+            Optional.empty(),
+            false);
     OutputDigest right = Objects.requireNonNull(instance.expected().get("component"));
     List<Map<String, OutputDigest>> answers =
         List.of(
@@ -78,7 +82,10 @@ class BenchmarkReportTest {
   void dataTooLargeToSolveHereIsHeldToItsFirstRun() {
     WorkloadInstance instance =
         new WorkloadInstance(
-            Workload.COMPONENTS, Workload.COMPONENTS.spec(1, 30_000_000_000L, Map.of()), false);
+            Workload.COMPONENTS,
+            Workload.COMPONENTS.spec(1, 30_000_000_000L, Map.of()),
+            Optional.empty(),
+            false);
     assertEquals(
         List.of(Verdict.CONSISTENT, Verdict.CONSISTENT, Verdict.WRONG),
         Stream.of(7, 7, 8)

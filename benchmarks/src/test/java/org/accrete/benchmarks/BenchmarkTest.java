@@ -5,13 +5,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.client.api.Json;
+import org.accrete.workloads.GeneratorSpec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The whole command, small: real processes, DuckDB and the direct algorithms must all agree. */
 class BenchmarkTest {
@@ -69,6 +75,20 @@ class BenchmarkTest {
         "--rows 20k --nodes 2 --threads 1 --memory 512M --loss none --repeats 1 --optimiser"
             + " respellings,passes --programs lineage|progenitors|cited-by-few|cliques");
     assertTrue(out.toString(UTF_8).contains("without magic-sets"), out.toString(UTF_8));
+  }
+
+  @Test
+  void keptAnswersAreReadBackForTheSameDataOnly(@TempDir Path folder) throws IOException {
+    benchmark(0, "--answers-only --seed 1 --rows 20k --set snapshots=10 --answers " + folder);
+    try (Stream<Path> files = Files.list(folder)) {
+      assertEquals(3, files.count());
+    }
+    for (String snapshots : List.of("10", "11")) {
+      GeneratorSpec spec = Workload.LINEAGE.spec(1, 20_000, Map.of("snapshots", snapshots));
+      assertEquals(
+          new KnownAnswers(null).of(Workload.LINEAGE, spec),
+          new KnownAnswers(folder).of(Workload.LINEAGE, spec));
+    }
   }
 
   @Test

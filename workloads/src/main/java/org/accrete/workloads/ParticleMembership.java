@@ -20,6 +20,7 @@ final class ParticleMembership {
   private static final int FOUNDERS_PER_CELL = 16;
   private static final int VISITORS_ONE_IN = 50;
   private static final int SNAPSHOTS_PER_VISIT = 8;
+  private static final int FARTHEST_VISIT = 256;
 
   static final double ROWS_PER_CELL = 0.98 * (PARTICLES_PER_CELL + FOUNDERS_PER_CELL) / 2;
 
@@ -59,30 +60,41 @@ final class ParticleMembership {
   /** For each particle, the first cell of its halo, or {@link #NO_HALO}. */
   int[] haloesOfParticles(int snapshot) {
     int[] found = new int[history.cells * PARTICLES_PER_CELL];
-    int[] haloes = history.haloes(snapshot, 0, history.cells);
+    int[] haloes = foundHaloes(snapshot, 0, history.cells);
     Arrays.parallelSetAll(
-        found, particle -> snapshot < 0 ? NO_HALO : haloOf(particle, snapshot, haloes));
+        found, particle -> snapshot < 0 ? NO_HALO : haloOf(particle, snapshot, haloes, 0));
     return found;
   }
 
   private void members(int snapshot, int fromCell, int toCell, GeneratedRelation.RowAppender rows) {
-    int[] haloes = history.haloes(snapshot, 0, history.cells);
+    boolean wraps = fromCell < FARTHEST_VISIT || toCell > history.cells - FARTHEST_VISIT;
+    int firstCell = wraps ? 0 : fromCell - FARTHEST_VISIT;
+    int[] haloes =
+        foundHaloes(snapshot, firstCell, wraps ? history.cells : toCell + FARTHEST_VISIT);
     long end = (long) toCell * PARTICLES_PER_CELL;
     for (long particle = (long) fromCell * PARTICLES_PER_CELL; particle < end; particle++) {
-      int halo = haloOf(particle, snapshot, haloes);
+      int halo = haloOf(particle, snapshot, haloes, firstCell);
       if (halo != NO_HALO) {
         rows.add(id(particle), snapshot, history.id(snapshot, halo));
       }
     }
   }
 
-  private int haloOf(long particle, int snapshot, int[] haloes) {
+  /** For each cell of a range, its halo, or {@link #NO_HALO} if the halo finder has missed that. */
+  private int[] foundHaloes(int snapshot, int fromCell, int toCell) {
+    int[] haloes = history.haloes(snapshot, fromCell, toCell);
+    Arrays.setAll(
+        haloes,
+        i -> history.lost(snapshot, haloes[i]) && !spared.get(snapshot) ? NO_HALO : haloes[i]);
+    return haloes;
+  }
+
+  private int haloOf(long particle, int snapshot, int[] haloes, int firstCell) {
     if (particle % PARTICLES_PER_CELL >= FOUNDERS_PER_CELL
         && infalls.below(particle, history.snapshots) > snapshot) {
       return NO_HALO;
     }
-    int halo = haloes[cellOf(particle, (int) (particle / PARTICLES_PER_CELL), snapshot)];
-    return history.lost(snapshot, halo) && !spared.get(snapshot) ? NO_HALO : halo;
+    return haloes[cellOf(particle, (int) (particle / PARTICLES_PER_CELL), snapshot) - firstCell];
   }
 
   /** The particle's own cell, or one up to 256 away, near ones more often. */

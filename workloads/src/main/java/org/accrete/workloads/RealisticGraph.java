@@ -24,6 +24,7 @@ final class RealisticGraph {
   private static final int COLUMNS_PER_ISOLATED = 32;
   private static final int LAYERS_PER_ISOLATED_PATH = 50;
   private static final int NEW_BRANCH_ONE_IN = 50;
+  private static final int COLUMNS_PER_STRIP = 1024;
   private static final int UNREACHED = Integer.MAX_VALUE / 2;
 
   private interface EdgeConsumer {
@@ -103,57 +104,75 @@ final class RealisticGraph {
 
   /** Each vertex that a source reaches, and its distance: Bellman-Ford, a layer at a time. */
   OutputDigest distances() {
-    OutputDigest.Accumulator answer = new OutputDigest.Accumulator();
+    OutputDigest answer = new OutputDigest(0, 0);
     int[][] lengths = new int[3][linkedColumns];
-    int[] links = new int[3 * EDGES_PER_VERTEX * linkedColumns];
     for (int layer = 0; layer < layers; layer++) {
-      int[] here = lengths[layer % 3];
-      Arrays.fill(here, UNREACHED);
-      for (int index = 0; layer == 0 && index < sourceCount(); index++) {
-        here[source(index)] = 0;
-      }
-      relax(here, links, enterLayer(layer, lengths, links));
-      for (int column = 0; column < linkedColumns; column++) {
-        if (here[column] < UNREACHED) {
-          answer.add(id(layer, column), here[column]);
-        }
-      }
+      answer = answer.plus(solveLayer(layer, lengths));
     }
-    return answer.answer();
+    return answer;
   }
 
-  /**
-   * Relaxes the edges from earlier layers, lists those within it, and returns the list's length.
-   */
-  private int enterLayer(int layer, int[][] lengths, int[] links) {
+  private OutputDigest solveLayer(int layer, int[][] lengths) {
     int[] here = lengths[layer % 3];
-    int[] size = {0};
+    Arrays.fill(here, UNREACHED);
+    for (int index = 0; layer == 0 && index < sourceCount(); index++) {
+      here[source(index)] = 0;
+    }
+    relax(here, strips().mapToObj(first -> enterStrip(layer, first, lengths)).toList());
+    return strips()
+        .mapToObj(first -> {
+          OutputDigest.Accumulator answer = new OutputDigest.Accumulator();
+          for (int column = first; column < endOfStrip(first); column++) {
+            if (here[column] < UNREACHED) {
+              answer.add(id(layer, column), here[column]);
+            }
+          }
+          return answer.answer();
+        })
+        .reduce(new OutputDigest(0, 0), OutputDigest::plus);
+  }
+
+  /** The first column of each range that one thread takes. */
+  private IntStream strips() {
+    return IntStream.range(0, Math.ceilDiv(linkedColumns, COLUMNS_PER_STRIP))
+        .parallel()
+        .map(strip -> strip * COLUMNS_PER_STRIP);
+  }
+
+  private int endOfStrip(int first) {
+    return Math.min(linkedColumns, first + COLUMNS_PER_STRIP);
+  }
+
+  /** Relaxes the edges from earlier layers, and returns those within this one, as triples. */
+  private int[] enterStrip(int layer, int first, int[][] lengths) {
+    int[] here = lengths[layer % 3];
+    IntStream.Builder links = IntStream.builder();
     EdgeConsumer enter =
         (fromLayer, from, _, to, weight) -> {
           if (fromLayer < layer) {
             here[to] = Math.min(here[to], lengths[fromLayer % 3][from] + weight);
           } else {
-            links[size[0]++] = from;
-            links[size[0]++] = to;
-            links[size[0]++] = weight;
+            links.add(from).add(to).add(weight);
           }
         };
-    for (int column = 0; column < linkedColumns; column++) {
+    for (int column = first; column < endOfStrip(first); column++) {
       for (int number = 0; number < EDGES_PER_VERTEX; number++) {
         edge(layer, column, number, enter);
       }
     }
-    return size[0];
+    return links.build().toArray();
   }
 
-  private static void relax(int[] lengths, int[] links, int size) {
+  private static void relax(int[] lengths, List<int[]> strips) {
     for (boolean improved = true; improved; ) {
       improved = false;
-      for (int at = 0; at < size; at += 3) {
-        int length = lengths[links[at]] + links[at + 2];
-        if (length < lengths[links[at + 1]]) {
-          lengths[links[at + 1]] = length;
-          improved = true;
+      for (int[] links : strips) {
+        for (int at = 0; at < links.length; at += 3) {
+          int length = lengths[links[at]] + links[at + 2];
+          if (length < lengths[links[at + 1]]) {
+            lengths[links[at + 1]] = length;
+            improved = true;
+          }
         }
       }
     }
