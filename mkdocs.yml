@@ -3,7 +3,6 @@ site_name: Accrete
 docs_dir: target/site-source
 site_dir: target/site
 use_directory_urls: false
-hooks: [bin/lib/site_hooks.py]
 
 theme:
   name: material
@@ -18,39 +17,38 @@ markdown_extensions:
 nav:
   - Accrete: README.md
   - Contents: docs/README.md
-  - Tutorial: docs/tutorial.md
+  - Tutorial: docs/guide/tutorial.md
   - Guides:
-      - docs/install.md
-      - docs/simulations.md
-      - docs/refresh.md
-      - docs/versions.md
-      - docs/library.md
-      - docs/python.md
-      - docs/fast-rules.md
-      - docs/console.md
-      - docs/operations.md
-      - docs/backup.md
+      - docs/guide/install.md
+      - docs/guide/simulations.md
+      - docs/guide/refresh.md
+      - docs/guide/versions.md
+      - docs/guide/library.md
+      - docs/guide/python.md
+      - docs/guide/fast-rules.md
+      - docs/guide/console.md
+      - docs/operations/cluster.md
+      - docs/operations/backup.md
   - Reference:
-      - docs/language.md
-      - docs/optimiser.md
-      - docs/small-queries.md
-      - docs/cli.md
-      - docs/formats.md
-      - docs/api.md
-      - docs/limits.md
-      - docs/storage-format.md
-      - docs/glossary.md
+      - docs/reference/language.md
+      - docs/internals/optimiser.md
+      - docs/internals/small-queries.md
+      - docs/reference/cli.md
+      - docs/reference/formats.md
+      - docs/reference/api.md
+      - docs/reference/limits.md
+      - docs/internals/storage-format.md
+      - docs/reference/glossary.md
   - Explanations:
       - ARCHITECTURE.md
-      - docs/promises.md
-      - docs/promise-list.md
-      - docs/simulator.md
-      - docs/sharing.md
-      - docs/performance.md
-      - docs/scale.md
-      - docs/comparison.md
+      - verification/README.md
+      - verification/promise-list.md
+      - docs/internals/simulator.md
+      - docs/operations/sharing.md
+      - docs/operations/performance.md
+      - docs/operations/scale.md
+      - docs/guide/comparison.md
   - Project:
       - CONTRIBUTING.md
       - CHANGELOG.md
       - SECURITY.md
-      - journal/README.md

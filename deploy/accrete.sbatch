@@ -8,7 +8,7 @@
 # should be able to write in it.
 # The data lives on each machine's own disk, under LOCAL_DISK. No later job uses it, and this one
 # does not delete it, so choose a folder that your site clears after each job. To keep a data set, pass
-# --backups FOLDER, and see docs/backup.md.
+# --backups FOLDER, and see docs/operations/backup.md.
 #
 #SBATCH --job-name=accrete
 #SBATCH --exclusive

@@ -1,4 +1,4 @@
-"""Draws the plots of journal/performance-runs.md from runs.csv. Needs matplotlib."""
+"""Draws the plots of journal/runs/performance-runs.md from runs.csv. Needs matplotlib."""
 
 import csv
 from pathlib import Path

@@ -26,7 +26,7 @@ make_cache() (
 
 # ACCRETE_NO_CACHE saves making the cache once after each build, which was not timed. It is off by
 # default because `accrete status` took 0.39 to 0.57 s with the cache, and 0.66 to 0.84 without. Set
-# it when you rebuild often and run few commands. See journal/client.md.
+# it when you rebuild often and run few commands. See journal/decisions/client.md.
 if ! cache_is_current && [[ ${1:-} != node && -w $runtime && -z ${ACCRETE_NO_CACHE:-} ]]; then
   make_cache || true
 fi

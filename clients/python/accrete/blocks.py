@@ -1,4 +1,4 @@
-"""Row blocks, the form in which rows travel (docs/api.md), and their digest.
+"""Row blocks, the form in which rows travel (docs/reference/api.md), and their digest.
 
 A column is a numpy array of one of `DTYPES`. A symbol is a str, in which bytes that are not UTF-8
 are kept as surrogates, so that they make the way back unchanged.

@@ -165,7 +165,7 @@ class Cluster:
         """Loads the inputs of the program `schema` from files here, all or nothing.
 
         `files` maps relations to files or globs; others are looked for in `folder`. Keywords say
-        how to read them, such as format="csv" or columns=["haloId", "np"]: see docs/formats.md.
+        how to read them, such as format="csv" or columns=["haloId", "np"]: see docs/reference/formats.md.
         """
         self.check(schema)
         sources = [f"{relation}={os.fspath(file)}" for relation, file in (files or {}).items()]

@@ -148,7 +148,7 @@ class Connection:
     def _handshake(self, link):
         """Returns a token that is good only at this node, once it has proved that it is one.
 
-        See "Tokens without TLS" in docs/api.md.
+        See "Tokens without TLS" in docs/reference/api.md.
         """
         peer = link.peer()
         challenge = secrets.token_hex(16)

@@ -10,7 +10,7 @@ from .errors import Unavailable
 
 _KEEPALIVE_SECONDS = 30
 
-#: Guards a request or a reply where TLS does not. See "Checksums without TLS" in docs/api.md.
+#: Guards a request or a reply where TLS does not. See "Checksums without TLS" in docs/reference/api.md.
 _CHECKSUM = "Accrete-Checksum"
 
 

@@ -24,7 +24,7 @@ class Query:
         return f"<Query {self.id}>"
 
     def status(self):
-        """A dict with `state`, `seconds`, `recoveries` and more: see docs/cli.md."""
+        """A dict with `state`, `seconds`, `recoveries` and more: see docs/reference/cli.md."""
         return self._connection.json("GET", path("queries", self.id))
 
     def profile(self):

@@ -97,7 +97,7 @@ class Answer(_Outputs):
         return self._connection.json("GET", path("queries", self.id, "profile"))["rules"]
 
     def provenance(self) -> dict:
-        """The query's `submission`, and the versions of its `inputs`: see docs/versions.md."""
+        """The query's `submission`, and the versions of its `inputs`: see docs/guide/versions.md."""
         return self._connection.json("GET", path("queries", self.id, "provenance"))
 
     def __repr__(self):

@@ -1,4 +1,4 @@
-"""Writes one tree of three haloes in SubLink's and in Galacticus's format, for docs/library.md."""
+"""Writes one tree of three haloes in SubLink's and in Galacticus's format, for docs/guide/library.md."""
 
 import h5py
 

@@ -1,5 +1,5 @@
 // Without TLS, any user of a machine can listen on a dead node's loopback port. So the token itself
-// is not sent there, and a reply must prove its origin: see "Tokens without TLS" in docs/api.md.
+// is not sent there, and a reply must prove its origin: see "Tokens without TLS" in docs/reference/api.md.
 
 const LOOPBACK = /^(127(\.\d+){3}|\[::1\])$/;
 

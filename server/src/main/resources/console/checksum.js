@@ -1,4 +1,4 @@
-// What guards plain HTTP against flipped bits: see "Checksums without TLS" in docs/api.md.
+// What guards plain HTTP against flipped bits: see "Checksums without TLS" in docs/reference/api.md.
 
 const HEADER = "Accrete-Checksum";
 

@@ -113,7 +113,7 @@ final class BenchmarkOptions {
   int partitions;
 
   // Times what real clusters pay: up to a fifth on first runs. Off by default, as it is for a local
-  // cluster. Turn it on to judge a change to the transport. See journal/performance-runs.md.
+  // cluster. Turn it on to judge a change to the transport. See journal/runs/performance-runs.md.
   @Option(names = "--tls", description = "Encrypt all traffic.")
   boolean tls;
 
@@ -176,7 +176,7 @@ final class BenchmarkOptions {
   List<PeerSystem> peers = List.of();
 
   // It gains nothing on this build, where that is the default. Turn it on to compare with an older
-  // build's clustered loads. See journal/clustering.md.
+  // build's clustered loads. See journal/decisions/clustering.md.
   @Option(
       names = "--clustered",
       description = "Load the main relation with --cluster-by its first column.")

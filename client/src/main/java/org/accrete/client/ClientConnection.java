@@ -26,7 +26,7 @@ import org.accrete.client.api.HttpReply;
  * HTTP/1.1 on one connection to a node, with checksums where there is no TLS.
  *
  * <p>The JDK's clients connect again without saying so. They could therefore not check who listens
- * on a port before they send it a request (journal/bug-forged-answers-on-loopback.md).
+ * on a port before they send it a request (journal/bugs/forged-answers-on-loopback.md).
  */
 final class ClientConnection {
   static final String NOT_A_NODE = "its answer is not from a node of this cluster";

@@ -31,7 +31,7 @@ class DiskLimitTest {
   @Test
   void soDoesASmallOne() {
     ExpectedFailure.of(
-        "bug-disk-limit.md",
+        "bugs/disk-limit.md",
         "the log may take",
         () -> assertLeavesRoomForTheLog(64 << 20, 448 << 20));
   }

@@ -33,7 +33,7 @@ class DocumentsTest {
     assertEquals(
         List.of(),
         pagesIn(folder).stream()
-            .map(page -> page.getFileName().toString())
+            .map(page -> ROOT.resolve(folder).relativize(page).toString())
             .filter(name -> !name.equals("README.md"))
             .filter(name -> !listed.contains("(" + name) && !listed.contains("docs/" + name))
             .toList(),
@@ -63,8 +63,7 @@ class DocumentsTest {
   @Test
   void commitsAreNamedOnlyInTheJournal() throws IOException {
     Pattern hash = Pattern.compile("`(?=\\w*\\d)(?=\\w*[a-f])[0-9a-f]{7,10}`");
-    for (Path page : Stream.concat(pagesIn(".").stream(), pagesIn("docs").stream()).toList()) {
-
+    for (Path page : PageExamples.pages(ROOT)) {
       assertEquals(
           List.of(),
           hash.matcher(Files.readString(page)).results().map(each -> each.group()).toList(),
@@ -73,7 +72,7 @@ class DocumentsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ARCHITECTURE.md, [A-Z]\\w+", "docs/promises.md, \\w+Test"})
+  @CsvSource({"ARCHITECTURE.md, [A-Z]\\w+", "verification/README.md, \\w+Test"})
   void theClassesThatAreNamedExist(String page, String className) throws IOException {
     Set<String> files;
     try (Stream<Path> modules = Files.list(ROOT)) {
@@ -102,12 +101,12 @@ class DocumentsTest {
     assertEquals(0, site.exitValue(), output);
     assertTrue(
         Files.readString(ROOT.resolve("target/site/search/search_index.json"))
-            .contains("docs/tutorial.html"));
+            .contains("docs/guide/tutorial.html"));
   }
 
   private static List<Path> pagesIn(String folder) throws IOException {
     return MarkdownLinks.pages(ROOT).stream()
-        .filter(page -> ROOT.resolve(folder).equals(page.getParent()))
+        .filter(page -> page.startsWith(ROOT.resolve(folder)))
         .toList();
   }
 

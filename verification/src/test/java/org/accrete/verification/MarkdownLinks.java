@@ -20,12 +20,23 @@ public final class MarkdownLinks {
   /** The pages at the top of the tree, and in the folders that hold documents. */
   public static List<Path> pages(Path root) throws IOException {
     List<Path> pages = new ArrayList<>();
-    for (String folder : List.of(".", "docs", "journal", "benchmarks", "deploy/fault-check")) {
-      try (Stream<Path> files = Files.list(root.resolve(folder))) {
-        files.filter(file -> file.toString().endsWith(".md")).sorted().forEach(pages::add);
-      }
+    for (String folder : List.of(".", "benchmarks", "verification")) {
+      pages.addAll(pagesIn(root.resolve(folder), 1));
+    }
+    for (String folder : List.of("docs", "journal", "deploy")) {
+      pages.addAll(pagesIn(root.resolve(folder), 2));
     }
     return pages;
+  }
+
+  /** A release lacks some of the folders. */
+  private static List<Path> pagesIn(Path folder, int depth) throws IOException {
+    if (!Files.exists(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.walk(folder, depth)) {
+      return files.filter(file -> file.toString().endsWith(".md")).sorted().toList();
+    }
   }
 
   public static List<String> broken(Path root) throws IOException {

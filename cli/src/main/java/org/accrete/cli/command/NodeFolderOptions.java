@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 public final class NodeFolderOptions {
   // Makes `load --on-nodes` possible; its gain over an upload was not measured. Off by default
   // because analysts can then load any file in the folder. Set it to where the simulations are, if
-  // every node sees them. See journal/scale-runs.md.
+  // every node sees them. See journal/runs/scale-runs.md.
   @Option(
       names = "--allow",
       paramLabel = "FOLDER",
@@ -20,7 +20,7 @@ public final class NodeFolderOptions {
 
   // Makes backups possible (30 million edges took 4.1 s). Off by default because it lets requests
   // write files, and needs a folder that all nodes share. Set it wherever data cannot be loaded
-  // again. See journal/release.md.
+  // again. See journal/decisions/release.md.
   @Option(
       names = "--backups",
       paramLabel = "FOLDER",

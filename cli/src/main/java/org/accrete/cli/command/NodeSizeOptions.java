@@ -28,7 +28,7 @@ public final class NodeSizeOptions {
 
   // Keeps room for other users of the volume; there is no gain in speed to measure. Off by default
   // because work that passes the limit fails though the disk has room. Set it if the volume is
-  // shared. See journal/disk-space.md and journal/bug-disk-limit.md.
+  // shared. See journal/decisions/disk-space.md and journal/bugs/disk-limit.md.
   @Option(
       names = "--disk",
       paramLabel = "SIZE",

@@ -39,7 +39,7 @@ public final class InputOptions {
       paramLabel = "[RELATION.]KEY=VALUE",
       description =
           "A parameter of .input, for one relation or all: format, columns, delimiter, headers."
-              + " See docs/formats.md.")
+              + " See docs/reference/formats.md.")
   private Map<String, String> parameters = new LinkedHashMap<>();
 
   public @Nullable Path folder() {

@@ -51,7 +51,7 @@ public final class ErrorReporter {
         "");
     // Shows where an error arose, which gains nothing to measure. Off by default because a message
     // should be enough for users. Turn it on to report a bug. The command's journal entry,
-    // journal/client.md, has no figure for it.
+    // journal/decisions/client.md, has no figure for it.
     if (System.getenv("ACCRETE_DEBUG") != null) {
       StringWriter trace = new StringWriter();
       failure.printStackTrace(new PrintWriter(trace));

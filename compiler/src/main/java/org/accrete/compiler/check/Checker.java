@@ -149,7 +149,7 @@ public final class Checker {
   // Disabling a pass shows what the pass is worth. No pass is disabled by default, because nearly
   // all save time. The measured exception is `match-components` on a power-law graph, which ran in
   // under half the time without it. Use the pragma to time a pass, or to rule one out as the cause
-  // of a bug. See journal/optimiser.md.
+  // of a bug. See journal/decisions/optimiser.md.
   private static List<String> disabledPasses(List<Statement> statements) {
     return statements.stream()
         .flatMap(statement ->

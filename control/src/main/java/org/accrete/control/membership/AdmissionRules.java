@@ -65,7 +65,8 @@ final class AdmissionRules {
       refusedNodes.refuse(
           joiner.id(),
           ("node %s stays out: this cluster was made for the one host %s. Give it coordinators on"
-                  + " several hosts with `accrete recover`; see 'Machines' in docs/operations.md")
+                  + " several hosts with `accrete recover`; see 'Machines' in"
+                  + " docs/operations/cluster.md")
               .formatted(joiner.id(), host));
     }
     return false;

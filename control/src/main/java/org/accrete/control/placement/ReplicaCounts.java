@@ -20,7 +20,10 @@ import org.accrete.core.env.NodeId;
 final class ReplicaCounts {
   static final double ROUNDING_ERROR = 1e-6;
 
-  /** Over how many other hosts one host's backups are scattered. See journal/three-copies.md. */
+  /**
+   * Over how many other hosts one host's backups are scattered. See
+   * journal/decisions/three-copies.md.
+   */
   private static final int SCATTER_WIDTH = 12;
 
   /**

@@ -107,7 +107,7 @@ class OutageTest extends QueryScenario {
     cluster.wallErrorMillis = 0;
     cluster.restartAllAfter(20_000);
     ExpectedFailure.of(
-        "bug-outage-left-out.md",
+        "bugs/outage-left-out.md",
         "seconds lost",
         () -> assertEquals(20, lostSeconds(query), 2, "seconds lost"));
   }

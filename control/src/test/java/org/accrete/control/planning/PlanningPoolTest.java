@@ -161,7 +161,7 @@ class PlanningPoolTest implements Scheduler {
       throws IOException, InterruptedException {
     String output = runWithASmallHeap(PlanInStepWithOthers.class, "-Dgarbage=20");
     ExpectedFailure.of(
-        "bug-honest-plan-fails.md",
+        "bugs/honest-plan-fails.md",
         "the plan gave -1",
         () -> assertTrue(output.contains("the plan gave 1"), output));
   }

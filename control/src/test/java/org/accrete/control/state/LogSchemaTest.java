@@ -29,7 +29,7 @@ class LogSchemaTest {
       """
       // The coordinators' log. Each entry, and each snapshot, is one LogEntry. The file last-seen
       // holds a LastSeen.
-      // Written by bin/update-schema from the records' @Tag annotations; see docs/storage-format.md.
+      // Written by bin/update-schema from the records' @Tag annotations; see docs/internals/storage-format.md.
       syntax = "proto3";
 
       package accrete;

@@ -1,8 +1,8 @@
 package org.accrete.core.plan;
 
 /**
- * What expressions and tests are made of; docs/language.md gives each one's exact meaning. Unless
- * noted, an operator has two operands, and they and its result are all of one type.
+ * What expressions and tests are made of; docs/reference/language.md gives each one's exact
+ * meaning. Unless noted, an operator has two operands, and they and its result are all of one type.
  */
 public enum ScalarOperator {
   ADD,

@@ -3,8 +3,8 @@ package org.accrete.formats.text;
 import java.math.BigDecimal;
 
 /**
- * Rounds a decimal to a float, in double-double arithmetic. journal/ordinary-files.md says why no
- * library does it.
+ * Rounds a decimal to a float, in double-double arithmetic. journal/decisions/ordinary-files.md
+ * says why no library does it.
  */
 final class NearestFloat {
   /** Within this, no product overflows and no correction underflows. */

@@ -216,7 +216,8 @@ final class LogRecovery {
     if (loss.isPresent()) {
       throw new IOException(
           loss.get()
-              + ", and no other coordinator has a copy; see 'A damaged log' in docs/operations.md");
+              + ", and no other coordinator has a copy; see 'A damaged log' in"
+              + " docs/operations/cluster.md");
     }
   }
 

@@ -35,7 +35,9 @@ import org.accrete.control.port.LastSeen;
  * {@link LastSeenFiles}.
  */
 final class IdentityFiles implements FolderIdentity, AutoCloseable {
-  /** Raised with every release that changes anything stored; see docs/storage-format.md. */
+  /**
+   * Raised with every release that changes anything stored; see docs/internals/storage-format.md.
+   */
   static final int FORMAT_VERSION = 6;
 
   private static final int OLDEST_READABLE_VERSION = 2;

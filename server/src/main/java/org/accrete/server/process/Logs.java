@@ -21,7 +21,7 @@ public final class Logs {
   /** {@code ACCRETE_LOG=debug} shows everything that the libraries have to say, too. */
   public static void configure(Level level) {
     // Off by default because the libraries' lines bury ours; its cost was not measured. Turn it on
-    // to trace an election or a stall of the log, as in journal/coordinators.md.
+    // to trace an election or a stall of the log, as in journal/decisions/coordinators.md.
     boolean debug = "debug".equals(System.getenv("ACCRETE_LOG"));
     LogManager.getLogManager().reset();
     ConsoleHandler handler = new ConsoleHandler();

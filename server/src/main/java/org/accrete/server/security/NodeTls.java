@@ -11,7 +11,7 @@ import java.util.Optional;
  *
  * <p>It is BoringSSL wherever that loads, and otherwise the JDK's. A large cluster's first query
  * has each node shake hands with hundreds at once, which the JDK's does slowly enough to keep
- * heartbeats waiting (journal/scale.md).
+ * heartbeats waiting (journal/decisions/scale.md).
  *
  * @param required otherwise the node dials in plain text, and takes both kinds of connection
  */

@@ -60,7 +60,9 @@ class AuthenticatorTest {
     authenticator.verify(showing(token));
     wall = wall.plus(Duration.ofDays(30));
     ExpectedFailure.of(
-        "bug-token-expires-by-one-clock.md", "expired", () -> authenticator.verify(showing(token)));
+        "bugs/token-expires-by-one-clock.md",
+        "expired",
+        () -> authenticator.verify(showing(token)));
   }
 
   private static RequestHandler.Head showing(String token) {

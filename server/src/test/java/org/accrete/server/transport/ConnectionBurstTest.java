@@ -27,7 +27,7 @@ class ConnectionBurstTest {
   void aClientDoesNotWaitBehindABurstThatTheNodeHasNotYetTaken() throws Exception {
     int takenBefore = takenBeforeTheLast();
     ExpectedFailure.of(
-        "bug-burst-of-connections.md",
+        "bugs/burst-of-connections.md",
         "waited behind",
         () -> assertTrue(takenBefore < 20, "it waited behind " + takenBefore + " connections"));
   }

@@ -18,7 +18,7 @@ final class PageCachePressure {
   // Tells the node of a cache that is smaller than the kernel says, so that partitions take turns
   // before they thrash. The gain in a container was not measured. Off by default because the
   // kernel's figure is right elsewhere. Set it in a container whose limit /proc/meminfo does not
-  // show, and in tests. See journal/spilling.md.
+  // show, and in tests. See journal/decisions/spilling.md.
   private static final long MOST_CACHED_BYTES = Long.getLong("accrete.page-cache", Long.MAX_VALUE);
 
   /** Even a spinning disk can be kept this busy. */

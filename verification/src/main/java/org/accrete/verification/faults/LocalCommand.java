@@ -61,7 +61,7 @@ final class LocalCommand implements Callable<Integer> {
 
   // Puts handshakes and certificates under faults; what that finds was not measured. Off by
   // default, as it is for a local cluster. Turn it on after a change to the transport. See
-  // journal/checks-on-one-machine.md.
+  // journal/runs/checks-on-one-machine.md.
   @Option(names = "--tls", description = "Encrypt all traffic.")
   private boolean tls;
 

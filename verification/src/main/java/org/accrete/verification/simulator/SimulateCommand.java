@@ -25,10 +25,12 @@ public final class SimulateCommand implements Callable<Integer> {
   private int seeds = 1;
 
   // These three series are off by default because each draws other runs for the same seed. Use
-  // --calm after a change to the planner (journal/simulator.md), --ambush after one to sealing or
-  // recovery (journal/components.md), and --wide after one to components, views or spills, where
+  // --calm after a change to the planner (journal/decisions/simulator.md), --ambush after one to
+  // sealing or
+  // recovery (journal/decisions/components.md), and --wide after one to components, views or
+  // spills, where
   // one seed in ten finds two known bugs when they are put back
-  // (journal/bug-self-loops-split-components.md). Their gains over ordinary seeds were not
+  // (journal/bugs/self-loops-split-components.md). Their gains over ordinary seeds were not
   // otherwise measured.
   @Option(names = "--calm", description = "No faults, and more programs instead.")
   private boolean calm;

@@ -277,7 +277,7 @@ final class PlannedErrorsTest {
     Example example =
         withCopiesOf(33, "x / y > 0, e(x + %d - %<d, _), min v%<d : { e(x, v%<d) } >= 0", 1);
     ExpectedFailure.of(
-        "bug-guarded-formula-fails.md", "too many aggregates", () -> runOnce(example));
+        "bugs/guarded-formula-fails.md", "too many aggregates", () -> runOnce(example));
   }
 
   @Test

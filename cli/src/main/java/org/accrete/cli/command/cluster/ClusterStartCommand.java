@@ -63,8 +63,8 @@ final class ClusterStartCommand extends Subcommand {
 
   // Lets a browser tell the console from an impostor on a dead node's port. Off by default because
   // browsers warn of the certificate, and first runs took up to a fifth longer. Turn it on to use
-  // the console on a shared machine. See journal/bug-forged-answers-on-loopback.md and
-  // journal/performance-runs.md.
+  // the console on a shared machine. See journal/bugs/forged-answers-on-loopback.md and
+  // journal/runs/performance-runs.md.
   @Option(names = "--tls", description = "Encrypt all traffic, as a cluster of real machines does.")
   private boolean tls;
 

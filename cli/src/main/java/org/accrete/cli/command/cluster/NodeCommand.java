@@ -85,7 +85,7 @@ public final class NodeCommand extends Subcommand {
 
   // Sizes the partitions and the limits on silence for the whole cluster, and not for the nodes
   // that start first. Its gain was not measured alone. Off by default because a node cannot guess
-  // the number. Set it on every cluster of real machines. See journal/scale.md.
+  // the number. Set it on every cluster of real machines. See journal/decisions/scale.md.
   @Option(
       names = "--expect-nodes",
       paramLabel = "N",
@@ -96,13 +96,13 @@ public final class NodeCommand extends Subcommand {
 
   // Hides traffic from the machine's other users, and lets a browser check which node serves the
   // console. Off by default on loopback, where it cost first runs up to a fifth (6.3 s became 7.7).
-  // Turn it on if the machine is shared. See journal/performance-runs.md.
+  // Turn it on if the machine is shared. See journal/runs/performance-runs.md.
   @Option(names = "--tls", description = "Use TLS even on loopback.")
   private boolean tls;
 
   // Saves what TLS costs: on one machine, first runs took 6.3, 2.9 and 2.3 s for 7.7, 3.1 and 2.3.
   // The gain between machines was not measured. Off by default because it exposes data and tokens.
-  // Turn it on only if nobody else can reach the network. See journal/performance-runs.md.
+  // Turn it on only if nobody else can reach the network. See journal/runs/performance-runs.md.
   @Option(
       names = "--insecure-plaintext",
       description = "Use no TLS even off loopback. Anyone on the network can then take over.")

@@ -76,8 +76,9 @@ public final class LoadCommand extends Subcommand {
 
   // The rows no longer pass through the client: 2.2 GB of text took 8 to 12 s on small machines,
   // but the gain over an upload was not measured. Off by default because every node must see the
-  // same files. Turn it on for large input on a shared file system. See journal/scale-runs.md and
-  // journal/copies-of-input.md.
+  // same files. Turn it on for large input on a shared file system. See journal/runs/scale-runs.md
+  // and
+  // journal/decisions/copies-of-input.md.
   @Option(
       names = "--on-nodes",
       description = "Have the nodes read FACTS in parallel. They must all see it, and --allow it.")

@@ -27,7 +27,7 @@ import org.accrete.core.plan.Store.Merge;
 /**
  * Gives {@link LabelPropagation} over symmetric links to the connected-components operator.
  * Propagation joins every link at least once, takes as many hops as the graph is wide, and on a
- * path with rising labels is quadratic. docs/optimiser.md says which programs qualify.
+ * path with rising labels is quadratic. docs/internals/optimiser.md says which programs qualify.
  */
 final class MatchComponents implements Pass {
 

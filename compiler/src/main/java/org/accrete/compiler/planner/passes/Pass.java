@@ -28,7 +28,7 @@ public interface Pass {
    * Whether a clause that it changes still has every binding in which an operation fails. The
    * {@link Optimizer} then checks the rule only if the operation itself is no longer evaluated.
    *
-   * <p>A pass that says so needs a proof in {@code journal/bug-exempt-passes.md}, and programs in
+   * <p>A pass that says so needs a proof in {@code journal/bugs/exempt-passes.md}, and programs in
    * {@code InjectedErrorsTest}.
    */
   default boolean preservesErrors() {

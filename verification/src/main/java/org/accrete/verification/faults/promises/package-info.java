@@ -1,2 +1,2 @@
-/** One checker for each promise in {@code docs/promises.md} that a record can refute. */
+/** One checker for each promise in {@code verification/README.md} that a record can refute. */
 package org.accrete.verification.faults.promises;
