@@ -23,6 +23,8 @@ build_runtime() {
   local folder=$runtimes/$1 log=$runtimes/build.log jars
   source "$root/bin/lib/maven.sh"
   echo "Building Accrete (once for each change to the sources) ..." >&2
+  # A jar of an earlier version would otherwise be copied beside the new one.
+  rm -f "$root/$launched/target/accrete-$launched"-*.jar
   if ! maven --quiet --projects "$launched" --also-make -DskipTests package >"$log" 2>&1; then
     head -n 40 "$log" >&2
     echo "error: the build failed. Its whole output is in $log" >&2
