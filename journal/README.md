@@ -206,6 +206,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Repartitioning deleted the table of an empty clustered relation](bugs/empty-clustered-relation.md) | fixed |
 | [`--partitions` was not fixed for good](bugs/fixed-partitions.md) | fixed |
 | [A power cut to all lost an index, and the stage that read it](bugs/unsynced-indexes.md) | fixed |
+| [A finished answer had only one synced copy](bugs/answer-never-synced.md) | fixed |
 | [A block's checksum could miss a few flipped bits](bugs/block-checksum.md) | fixed |
 | [A repartition that was too long for the log deposed each leader](bugs/large-repartition.md) | fixed |
 | **Requests, tokens and connections** | |

@@ -148,11 +148,6 @@ final class StorageAgent implements Agent {
       return;
     }
     repair.recheck(view.update(next), io.nanos());
-    // Files that were staged count as copies of input only once a check has fsynced them.
-    previous.staged().stream()
-        .filter(table -> !next.staged().contains(table) && next.irreplaceable().contains(table))
-        .flatMap(table -> next.committed().getOrDefault(table, List.of()).stream())
-        .forEach(local::markSuspect);
     if (!next.placement().equals(previous.placement())) {
       gc.placementChanged();
     }

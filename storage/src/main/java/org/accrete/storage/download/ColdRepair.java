@@ -67,9 +67,9 @@ final class ColdRepair {
 
   /** The part must be committed, and one that this node keeps as a cold replica. */
   void reconsider(Part part) {
-    boolean verified = local.isVerified(part);
-    if (verified ? missing.remove(part) : missing.add(part)) {
-      count(part, verified ? -1 : 1);
+    boolean stored = local.isStored(part, view.protection(part));
+    if (stored ? missing.remove(part) : missing.add(part)) {
+      count(part, stored ? -1 : 1);
     }
   }
 

@@ -84,7 +84,7 @@ public final class PartFetcher {
   }
 
   public void offered(NodeId from, Part part, List<Part> mergedFrom, MemorySegment payload) {
-    if (local.isVerified(part)) {
+    if (isStored(part)) {
       io.send(from, new StorageMessage.Stored(part));
     } else if (requests.size() < MAX_REQUESTS_FOR_OFFERS || requests.containsKey(part)) {
       boolean isNews = !requests.containsKey(part);
@@ -110,9 +110,9 @@ public final class PartFetcher {
     }
   }
 
-  /** Makes available a file that the caller claimed, wrote and fsynced. */
-  public void install(Part part) {
-    local.install(part);
+  /** Makes available a file that the caller claimed and wrote. */
+  public void install(Part part, Protection given) {
+    local.install(part, given);
     if (TemporaryRuns.contains(part)
         || (view.owns(view.partitionOf(part)) && part.bytes() <= EAGER_MAPPING_BYTES)) {
       local.map(part);
@@ -151,6 +151,10 @@ public final class PartFetcher {
     wantedRuns.clear();
   }
 
+  private boolean isStored(Part part) {
+    return local.isStored(part, view.protection(part));
+  }
+
   private FetchRequest renew(Part part, Priority priority) {
     FetchRequest request = requests.computeIfAbsent(part, FetchRequest::new);
     request.renewedNanos = io.nanos();
@@ -186,7 +190,7 @@ public final class PartFetcher {
 
     /** Says whether the request is over. */
     boolean advance() {
-      if (local.isVerified(part)) {
+      if (isStored(part)) {
         offerers.forEach(node -> io.send(node, new StorageMessage.Stored(part)));
         offerers.clear();
         if (download != null) {
@@ -222,10 +226,13 @@ public final class PartFetcher {
           expired = false;
           download = downloads.start(part, priority, this);
         }
-      } else if (local.has(part) && priority == Priority.DEMANDED) {
-        local.map(part);
-      } else if (local.has(part) && !local.isVerified(part)) {
-        local.verify(part);
+      } else if (local.has(part)) {
+        if (priority == Priority.DEMANDED) {
+          local.map(part);
+        }
+        if (!isStored(part)) {
+          local.verifyAndSync(part);
+        }
       }
     }
 
@@ -245,7 +252,7 @@ public final class PartFetcher {
               merger.make(part, from, mapped);
               return true;
             },
-            _ -> io.runBlocking(this::seal, () -> install(part), downloadInstead),
+            _ -> io.runBlocking(this::seal, () -> install(part, protection), downloadInstead),
             downloadInstead);
       } else if (runs.stream().anyMatch(PartFetcher.this::isStuck)) {
         recipe = null;
@@ -279,7 +286,7 @@ public final class PartFetcher {
     public void arrived() {
       download = null;
       failure = null;
-      install(part);
+      install(part, protection);
     }
 
     @Override

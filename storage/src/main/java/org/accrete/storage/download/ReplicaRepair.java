@@ -89,9 +89,9 @@ public final class ReplicaRepair {
 
   private void reconsider(Part part) {
     Set<Part> missing = missingByTable.computeIfAbsent(part.table(), _ -> new LinkedHashSet<>());
-    boolean verified = local.isVerified(part);
-    if (verified ? missing.remove(part) : missing.add(part)) {
-      count(part, verified ? -1 : 1);
+    boolean stored = local.isStored(part, view.protection(part));
+    if (stored ? missing.remove(part) : missing.add(part)) {
+      count(part, stored ? -1 : 1);
     }
     if (missing.isEmpty()) {
       missingByTable.remove(part.table());

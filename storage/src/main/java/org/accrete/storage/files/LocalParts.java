@@ -15,16 +15,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.accrete.core.table.Part;
-import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.manifest.Protection;
 import org.accrete.storage.message.StorageIo;
 
 /**
  * The state of each part's file on this node.
  *
- * <p>Invariant: a part is {@linkplain #isVerified verified} only if this process has both seen its
- * bytes match its name and fsynced it (but see {@link ManifestView#protection}), and only such a
- * part is mapped for readers. That says nothing of rot since, which readers and the {@link
- * Scrubber} find.
+ * <p>Invariant: a part is {@linkplain #isVerified verified} only if this process has seen its bytes
+ * match its name, and only such a part is mapped for readers. That says nothing of rot since, which
+ * readers and the {@link Scrubber} find. A part counts as a copy only if it is also {@linkplain
+ * #isStored stored} as its table now requires, which may be more than when it was written.
  *
  * <p>No failure deletes a file. One that fails a check may be the last copy, or hold the blocks
  * that the other copy lacks, so it stays until a good file takes its name or {@link ReplicaGc} has
@@ -56,6 +56,7 @@ public final class LocalParts {
 
   private static final class Copy {
     State state;
+    boolean synced;
     boolean checking;
     final long sinceNanos;
     long recheckNanos;
@@ -158,6 +159,12 @@ public final class LocalParts {
     return copy != null && copy.state == State.VERIFIED;
   }
 
+  /** Whether the file is verified, and this process has fsynced it if it must be. */
+  public boolean isStored(Part part, Protection required) {
+    return isVerified(part)
+        && (required == Protection.NONE || requireNonNull(copies.get(part)).synced);
+  }
+
   /** Whether there is a file that is good, or has yet to be checked. */
   public boolean has(Part part) {
     return copies.containsKey(part) && !isUnusable(part);
@@ -198,10 +205,12 @@ public final class LocalParts {
     claimed.add(part);
   }
 
-  public void install(Part part) {
+  public void install(Part part, Protection given) {
     forget(part);
     claimed.remove(part);
-    copies.put(part, new Copy(State.VERIFIED, io.nanos()));
+    Copy copy = new Copy(State.VERIFIED, io.nanos());
+    copy.synced = given != Protection.NONE;
+    copies.put(part, copy);
   }
 
   /** Lets readers use a mapping of the installed file, which had this revision. */
@@ -235,8 +244,18 @@ public final class LocalParts {
 
   /** Starts checking a file on the device. Says false, and does nothing, if it cannot start now. */
   public boolean verify(Part part) {
+    return verify(part, false);
+  }
+
+  /** The same, and fsyncs the file. Readers of a verified file keep their mapping meanwhile. */
+  public void verifyAndSync(Part part) {
+    verify(part, true);
+  }
+
+  private boolean verify(Part part, boolean sync) {
     return check(
         part,
+        sync,
         () -> {
           files.verify(part);
           return Optional.empty();
@@ -247,6 +266,7 @@ public final class LocalParts {
   boolean verifySuspect(Part part) {
     return check(
         part,
+        false,
         () -> {
           files.verifyCached(part);
           files.verify(part);
@@ -271,6 +291,7 @@ public final class LocalParts {
     if (!mappings.containsKey(part)) {
       check(
           part,
+          false,
           () -> {
             long revision = files.revision(part);
             if (!verified) {
@@ -281,27 +302,29 @@ public final class LocalParts {
     }
   }
 
-  private boolean check(Part part, StorageIo.DiskCall<Optional<Mapping>> call) {
+  private boolean check(Part part, boolean sync, StorageIo.DiskCall<Optional<Mapping>> call) {
     Copy copy = copies.get(part);
     if (copy == null || checks >= MAX_CHECKS || copy.checking) {
       return false;
     }
     // A process that was killed may have left a whole file in the page cache and nowhere else.
-    boolean unsynced = copy.state != State.VERIFIED;
+    boolean unverified = copy.state != State.VERIFIED;
+    boolean syncs = sync || unverified;
     copy.checking = true;
     checks++;
     io.callBlocking(
         () -> {
           Optional<Mapping> mapping = call.run();
-          if (unsynced) {
+          if (syncs) {
             files.sync(part);
           }
           return mapping;
         },
         mapping -> {
-          boolean distrustedMeanwhile = !unsynced && copy.state == State.FOUND;
+          boolean distrustedMeanwhile = !unverified && copy.state == State.FOUND;
           if (endCheck(part, copy) && !distrustedMeanwhile) {
             copy.state = State.VERIFIED;
+            copy.synced |= syncs;
             unusable.remove(part);
             changes.add(part);
             mapping.ifPresent(checked -> keepMapping(part, checked));

@@ -74,7 +74,8 @@ public final class ReplicaGc {
     if (view.manifest().version() >= request.version()) {
       List<Part> kept =
           request.parts().stream()
-              .filter(part -> view.isPlacedHere(part) && local.isVerified(part))
+              .filter(
+                  part -> view.isPlacedHere(part) && local.isStored(part, view.protection(part)))
               .toList();
       io.send(from, new StorageMessage.Confirmed(request.round(), kept));
     }

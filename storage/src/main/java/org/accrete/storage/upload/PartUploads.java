@@ -74,7 +74,7 @@ public final class PartUploads {
 
   private void storeLocally(PartUpload upload) {
     Part part = upload.part();
-    if (local.isVerified(part)) {
+    if (local.isStored(part, upload.protection())) {
       io.post(() -> upload.storedAt(io.self()));
     } else if (local.mayClaim(part)) {
       upload.acquire().ifPresent(bytes -> write(upload, bytes));
@@ -82,7 +82,7 @@ public final class PartUploads {
       // It was lost and has been made again, and the download that looks for it holds its file.
       fetcher.stopDownload(part);
     } else if (local.has(part)) {
-      local.verify(part);
+      local.verifyAndSync(part);
     }
   }
 
@@ -104,10 +104,10 @@ public final class PartUploads {
         revision -> {
           upload.release();
           if (file.isPresent()) {
-            local.install(part);
+            local.install(part, protection);
             local.adoptMapping(part, bytes, revision);
           } else {
-            fetcher.install(part);
+            fetcher.install(part, protection);
           }
           upload.storedAt(io.self());
         },
