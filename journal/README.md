@@ -89,6 +89,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [release](decisions/release.md) | An archive that needs nothing installed, and backups as Parquet |
 | [runs on eight machines](runs/eight-machines-with-runs.md) | The run format and the new plans at the density of the main job |
 | [eight machines, with fewer passes](runs/eight-machines-with-fewer-passes.md) | Loads, components and losses at the density of the main job, and beyond it |
+| [release 0.2 on machines](runs/release-0.2-on-machines.md) | The main job on 8 and 200 machines, 500 million rows a machine, and wide rows |
 | [ordered groups](decisions/ordered-groups.md) | Limits, ranks, quantiles and sorted outputs from one running total |
 | [ordinary files](decisions/ordinary-files.md) | What other tools write, what stays ambiguous, and how a simulation's fields are keyed |
 | [formats](decisions/formats.md) | Fast text, and distrust of HDF5 and Parquet libraries |
@@ -311,6 +312,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Without TLS, frames and loaded blocks had only TCP's checksum](bugs/unchecked-frames.md) | fixed |
 | [A stage was given up although the holders of its input were back in two seconds](bugs/stage-given-up-at-once.md) | fixed |
 | **Recovery** | |
+| [a healthy node was called sick after another machine died](bugs/link-to-a-dead-node.md) | fixed |
 | [a crash repeated all of a long firing](bugs/long-firing-redone.md) | fixed |
 | [`lost_seconds` left out an interrupted firing](bugs/lost-seconds-understated.md) | fixed |
 | [parked rows were never freed](bugs/parked-rows.md) | fixed |

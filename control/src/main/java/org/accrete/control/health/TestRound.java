@@ -110,8 +110,16 @@ final class TestRound {
     return Optional.empty();
   }
 
-  /** The rate that most of the peers reached, if they were tested. */
+  /**
+   * The rate that most of the peers reached, if they were tested. A link whose other end did not
+   * answer has nothing to live up to.
+   */
   Optional<Double> rateOfPeers() {
+    if (resource == Resource.LINK
+        && partners.size() > 1
+        && !results.containsKey(partners.get(subject))) {
+      return Optional.of(0.0);
+    }
     List<Double> rates =
         partners.keySet().stream()
             .filter(node -> !node.equals(subject))

@@ -5,9 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.accrete.control.api.Sickness;
 import org.accrete.control.api.Sickness.Resource;
 import org.accrete.control.leadership.ManualClock;
@@ -33,6 +35,9 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
 
   /** As fractions of a healthy rate. */
   private final Map<NodeId, Double> speeds = new HashMap<>();
+
+  /** They answer nothing, and the links of SLOW to them carry nothing. */
+  private final Set<NodeId> silent = new HashSet<>();
 
   private final Map<NodeId, List<TestRequest>> requests = new HashMap<>();
   private final FailSlowDetector detector =
@@ -112,6 +117,16 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
   }
 
   @Test
+  void aLinkToADeadNodeIsNotHeldAgainstItsOtherEnd() {
+    NodeId dead = Members.id(2);
+    silent.add(dead);
+    strains.put(SLOW, new Strain(Map.of(), Map.of(dead, 50.0)));
+    pass(10);
+    assertTrue(tests > 0);
+    assertEquals(List.of(), sick());
+  }
+
+  @Test
   void eachRelapseLengthensTheProbation() {
     List<Integer> probations = new ArrayList<>();
     for (int spell = 0; spell < 3; spell++) {
@@ -162,10 +177,12 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
     for (int tick = 0; tick < 4 * seconds; tick++) {
       clock.advance(250);
       strains.forEach(detector::handle);
+      requests.keySet().removeAll(silent);
       requests.forEach((node, asked) -> {
         for (TestRequest request : asked) {
           double rate = speeds.getOrDefault(node, 1.0) * Speeds.healthyRate(request.resource());
-          detector.handle(node, new TestResult(request.test(), rate, 0));
+          boolean carriesNothing = node.equals(SLOW) && silent.contains(request.partner());
+          detector.handle(node, new TestResult(request.test(), carriesNothing ? 0 : rate, 0));
         }
       });
       requests.clear();
