@@ -14,3 +14,13 @@ A second reading found one more restart that only the old checker would catch: a
 A cut that is kept but ignored would still pass, but the leader drops whatever a plan does not need when the next stage starts. All other titles are judged as before.
 
 **Test.** `PromisesTest.cutsThatShareATitleAreARestartOnlyIfOneTableIsSealedAgain`, `aCutThatOnlyItsIndexHasReadIsUnread` and `aCutThatIsDroppedUnreadAfterARecoveryIsARestartWhateverReplacesIt`, and the seed in `SimulationTest`.
+
+## The same with two versions of a helper
+**How it showed.** Seed 379: "groups of mean in r5" was sealed twice around a recovery, and once on the twin. The log shows two tables of different names. The first was sealed after
+the recovery, read by an error check and then dropped. The second was made from a restricted relation, for which the twin's samples chose another plan. Nothing was done again.
+
+**Fix.** Any other title that is sealed more often than on the twin is still a restart, unless the log shows all of this: no name of the query was sealed in two epochs, the title's tables
+had different names, and each was dropped in the epoch in which it was begun or last read. A query that admits to losing both copies of a table gets no such benefit.
+The cuts' rule was not reused, since it would pass a table that was read once and then thrown away by a recovery.
+
+**Test.** `PromisesTest.twoVersionsOfAHelperAreARestartUnlessTheFirstOutlivedTheRecovery`, with six restarts that must be caught.

@@ -27,7 +27,8 @@ import org.accrete.verification.simulator.promises.FaultLog.Fault;
  *
  * <p>All the cuts of a relation's rules share a title too, but how many there are depends on the
  * samples, which the twin does not share. So those count only if the log has one table sealed
- * twice, or thrown away unread.
+ * twice, or thrown away unread. One plan may also derive two versions of a helper relation where
+ * another derives one, and the log must then show that no recovery took either away.
  */
 final class QueriesNeverRestart extends QueryPromise {
   /** How long after a crash its node may still be away. */
@@ -88,22 +89,32 @@ final class QueriesNeverRestart extends QueryPromise {
   private Optional<String> restartOf(QueryReport status) {
     List<String> again = sealedAroundARecovery(status);
     if (again.isEmpty() || status.state() != QueryState.COMPLETE) {
-      return status.recoveries().stream()
-          .map(QueryReport.Recovery::cause)
-          .filter(cause -> cause.contains("both copies"))
-          .map(cause -> "went back, since " + cause)
-          .findFirst();
+      return admissionOf(status);
     }
     List<String> done = titles(sealed(status));
     List<String> needed = titles(sealed(twin.apply(exampleOf(status.id())).ending()));
     return again.stream()
         .filter(needed::contains)
         .filter(title -> timesSealed(done, title) > timesSealed(needed, title))
-        .filter(title ->
-            !title.startsWith(SealedTables.CUT)
-                || SealedTables.mayRepeatAfterARecovery(log.get(), status.id()))
+        .filter(title -> mayBeRepeated(title, status))
         .map(title -> "sealed \"" + title + "\" more often than without faults")
         .findFirst();
+  }
+
+  private static Optional<String> admissionOf(QueryReport status) {
+    return status.recoveries().stream()
+        .map(QueryReport.Recovery::cause)
+        .filter(cause -> cause.contains("both copies"))
+        .map(cause -> "went back, since " + cause)
+        .findFirst();
+  }
+
+  private boolean mayBeRepeated(String title, QueryReport status) {
+    if (title.startsWith(SealedTables.CUT)) {
+      return SealedTables.mayRepeatAfterARecovery(log.get(), status.id());
+    }
+    return admissionOf(status).isPresent()
+        || !SealedTables.areDifferentTables(log.get(), status.id(), storesOf(title));
   }
 
   /** What else a stage derives depends on the layouts of the inputs, which the twin's may lack. */

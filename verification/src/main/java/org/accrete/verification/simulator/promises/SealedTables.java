@@ -33,6 +33,15 @@ final class SealedTables {
   /** Of those that were dropped in a later epoch than they began in. */
   private final Set<String> wastedLabels = new HashSet<>();
 
+  /** The epoch in which a table was begun, or last read by a sealed stage that is no index. */
+  private record Use(String label, long epoch) {}
+
+  /** By the table that is held, which may be the index of the one that the label names. */
+  private final Map<Long, Use> lastUses = new HashMap<>();
+
+  /** By label, whether each such table was sealed once, and dropped only just after a use. */
+  private final Map<String, Boolean> accountedFor = new HashMap<>();
+
   private List<Long> held = List.of();
   private long epoch;
   private boolean repeats;
@@ -44,11 +53,27 @@ final class SealedTables {
    * that no cut of an earlier epoch was dropped unread for another of the same relation.
    */
   static boolean mayRepeatAfterARecovery(List<byte[]> log, long query) {
+    SealedTables seen = read(log, query);
+    return seen.repeats || seen.firstEpochByName.isEmpty();
+  }
+
+  /**
+   * True only if the log shows no such repeat, that the tables of these labels all had different
+   * names, and that none was dropped in a later epoch than its last use.
+   */
+  static boolean areDifferentTables(List<byte[]> log, long query, List<String> labels) {
+    SealedTables seen = read(log, query);
+    return !seen.repeats
+        && labels.stream().allMatch(label -> seen.accountedFor.getOrDefault(label, false));
+  }
+
+  private static SealedTables read(List<byte[]> log, long query) {
     SealedTables seen = new SealedTables();
     for (byte[] bytes : log) {
       LogEntry entry = StoredCodec.decode(LogEntry.class, bytes);
       if (!entry.pieces().isEmpty()) {
-        return true;
+        seen.repeats = true;
+        break;
       }
       List<CatalogueEntry> puts = entry.edits().puts();
       for (CatalogueEntry put : puts) {
@@ -64,7 +89,7 @@ final class SealedTables {
         }
       }
     }
-    return seen.repeats || seen.firstEpochByName.isEmpty();
+    return seen;
   }
 
   private void note(SealedWork work) {
@@ -81,6 +106,12 @@ final class SealedTables {
       }
     });
     unreadCuts.keySet().retainAll(held);
+    lastUses.forEach((table, use) -> {
+      if (use.epoch() < epoch && !held.contains(table)) {
+        accountedFor.put(use.label(), false);
+      }
+    });
+    lastUses.keySet().retainAll(held);
     repeats |=
         fresh.stream()
             .anyMatch(table -> wastedLabels.contains(RelationNames.label(table.getKey())));
@@ -93,6 +124,7 @@ final class SealedTables {
     }
     RunningStage stage = stages.floorEntry(table).getValue();
     long begunIn = stage.rewinds().getFirst().epoch();
+    noteUses(name, table, stage, begunIn);
     repeats |= firstEpochByName.computeIfAbsent(name, _ -> begunIn) != begunIn;
     for (long input : stage.inputs()) {
       Cut cut = unreadCuts.remove(input);
@@ -102,6 +134,19 @@ final class SealedTables {
     }
     if (name.startsWith(CUT)) {
       unreadCuts.put(table, new Cut(RelationNames.label(name), begunIn));
+    }
+  }
+
+  private void noteUses(String name, long table, RunningStage stage, long begunIn) {
+    String label = RelationNames.label(name);
+    accountedFor.merge(label, !firstEpochByName.containsKey(name), Boolean::logicalAnd);
+    lastUses.put(table, new Use(label, begunIn));
+    for (long input : stage.inputs()) {
+      if (stage.plan().title().startsWith("index of")) {
+        lastUses.computeIfPresent(table, (_, own) -> lastUses.getOrDefault(input, own));
+      } else {
+        lastUses.computeIfPresent(input, (_, use) -> new Use(use.label(), epoch));
+      }
     }
   }
 }

@@ -193,14 +193,38 @@ final class PromisesTest {
     judgeTwoCuts(sealed, cut, index);
   }
 
-  /** The twin has made one cut. The log shows these tables in turn, each time in a new epoch. */
+  @Test
+  void twoVersionsOfAHelperAreARestartUnlessTheFirstOutlivedTheRecovery() {
+    String helper = "groups of r";
+    Map<String, Long> first = Map.of(helper + "~1", 1L);
+    Map<String, Long> second = Map.of(helper + "~2", 3L);
+    Map<String, Long> reader = Map.of(helper + "~1", 1L, "reader", 2L);
+    Map<String, Long> index = Map.of(helper + "~1", 1L, "index", 2L);
+    Table read = new Table(1, List.of(), new Route.Anywhere(), List.of(), Statistics.EMPTY);
+    judgeTwo(helper, List.of(first, second), read);
+    for (List<Map<String, Long>> restart :
+        List.<List<Map<String, Long>>>of(
+            List.of(),
+            List.of(first, Map.of(helper + "~1", 3L)),
+            List.of(first, Map.of(), second),
+            List.of(first, reader, Map.of("reader", 2L), second),
+            List.of(first, index, Map.of(), second))) {
+      assertThrows(Promise.Broken.class, () -> judgeTwo(helper, restart, read), restart::toString);
+    }
+    assertThrows(Promise.Broken.class, () -> judgeTwo(helper, List.of(first, second)));
+  }
+
   private static void judgeTwoCuts(List<Map<String, Long>> sealed, Table... read) {
-    String cut = "first joins of r";
-    QueryReport ending = sealing(List.of(cut, cut));
+    judgeTwo("first joins of r", sealed, read);
+  }
+
+  /** The twin has sealed one. The log shows these tables in turn, each time in a new epoch. */
+  private static void judgeTwo(String label, List<Map<String, Long>> sealed, Table... read) {
+    QueryReport ending = sealing(List.of(label, label));
     List<byte[]> log = new ArrayList<>();
     for (Map<String, Long> tables : sealed) {
       long id = tables.values().stream().max(Long::compare).orElse(0L);
-      String title = tables.containsKey("index") ? "index of " + cut : cut;
+      String title = tables.containsKey("index") ? "index of " + label : label;
       StagePlan plan = new StagePlan(title, List.of(read), List.of(), List.of());
       List<Rewind> start = List.of(Rewind.start(log.size() + 1));
       RunningStage stage =
@@ -214,7 +238,7 @@ final class PromisesTest {
     }
     QueriesNeverRestart promise =
         new QueriesNeverRestart(
-            () -> 0, _ -> new FaultFreeRun(0, sealing(List.of(cut))), () -> log);
+            () -> 0, _ -> new FaultFreeRun(0, sealing(List.of(label))), () -> log);
     promise.check(SUBMITTED);
     promise.check(new Observation.Reported(ending));
   }
