@@ -17,37 +17,42 @@ markdown_extensions:
 nav:
   - Accrete: README.md
   - Contents: docs/README.md
-  - Tutorial: docs/guide/tutorial.md
-  - Guides:
+  - docs/known-issues.md
+  - Guide:
       - docs/guide/install.md
+      - docs/guide/tutorial.md
       - docs/guide/simulations.md
-      - docs/guide/refresh.md
-      - docs/guide/versions.md
       - docs/guide/library.md
       - docs/guide/python.md
+      - docs/guide/refresh.md
+      - docs/guide/versions.md
       - docs/guide/fast-rules.md
       - docs/guide/console.md
+      - docs/guide/comparison.md
+  - Operations:
       - docs/operations/cluster.md
+      - docs/operations/security.md
+      - docs/operations/sharing.md
+      - docs/operations/monitoring.md
+      - docs/operations/repair.md
       - docs/operations/backup.md
+      - docs/operations/performance.md
+      - docs/operations/scale.md
   - Reference:
       - docs/reference/language.md
-      - docs/internals/optimiser.md
-      - docs/internals/small-queries.md
       - docs/reference/cli.md
       - docs/reference/formats.md
       - docs/reference/api.md
       - docs/reference/limits.md
-      - docs/internals/storage-format.md
       - docs/reference/glossary.md
-  - Explanations:
+  - Internals:
       - ARCHITECTURE.md
+      - docs/internals/optimiser.md
+      - docs/internals/small-queries.md
+      - docs/internals/storage-format.md
       - verification/README.md
       - verification/promise-list.md
-      - docs/internals/simulator.md
-      - docs/operations/sharing.md
-      - docs/operations/performance.md
-      - docs/operations/scale.md
-      - docs/guide/comparison.md
+      - verification/simulator.md
   - Project:
       - CONTRIBUTING.md
       - CHANGELOG.md

@@ -1,4 +1,4 @@
-# Prometheus's alerting rules for Accrete. Name this file under `rule_files`; see docs/operations/cluster.md.
+# Prometheus's alerting rules for Accrete. Name this file under `rule_files`; see docs/operations/monitoring.md.
 # Every node reports the whole cluster, so most rules take the maximum over a job's nodes.
 groups:
   - name: accrete

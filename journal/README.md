@@ -122,6 +122,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [renaming](decisions/renaming.md) | Old and new names; earlier entries use the old ones |
 | [a newcomer's reading](runs/newcomer.md) | Recovery explained, a pass added and the guides followed, from the repository alone |
 | [libraries](decisions/libraries.md) | What comes from a library, and why the rest is written by hand |
+| [a short manual](decisions/short-manual.md) | What the documents keep, and [the thresholds](runs/thresholds-in-0.2.md) that they no longer give |
 
 | records of runs | |
 | --- | --- |
@@ -481,7 +482,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | **Crashes, hangs and slow queries** | |
 | [a stage that derives a hundred relations may not fit a small node's heap](../docs/reference/limits.md#the-heap) | by design: the query fails alone |
 | [a deep recursion whose index exceeds the page cache all but stops](decisions/deep-graph.md#still-open) | only slow, by a factor of 40 |
-| [some shapes of rule](../docs/internals/optimiser.md#shapes-that-stay-expensive), and [one-way labels on a long path](runs/sharing-runs.md), may not end in any useful time | only slow |
+| [some shapes of rule](../docs/guide/fast-rules.md#shapes-that-stay-expensive), and [one-way labels on a long path](runs/sharing-runs.md), may not end in any useful time | only slow |
 | [a plan can drop a cut of a join, and derive it again](bugs/cuts-taken-for-a-restart.md) | only slow |
 | [one very slow machine sets everyone's pace](decisions/overload.md) | only slow |
 | [keys that are chosen to collide can fill one partition](bugs/colliding-keys.md) | only slow |
@@ -511,7 +512,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | three tests of the log fail if their leader steps down under them, as it did at a load average of 430 on 32 cores | seen once; they need processors of their own |
 | [the drill `NARROWED_JOIN` stopped catching its planted flaw](decisions/strict-checks.md) | never explained |
 | a restart beside a paused leader, and a second kill during a recovery, count as several machines at once | [each still excuses a minute](../verification/README.md#how-promise-4-is-judged) |
-| [the simulator has no real log, paging or processors](../docs/internals/simulator.md#what-it-cannot-see) | by design |
+| [the simulator has no real log, paging or processors](../verification/simulator.md#what-it-cannot-see) | by design |
 | the systemd unit, the Slurm script and ARM64; [files that AREPO itself wrote](decisions/raw-output.md); [backups on a network file system](decisions/release.md) | no test |
 | repartitioning at size, billions of rows from files, and eight analysts at full size | never run to the end |
 | the outside check on separate machines, with these fixes, or for a whole hour | never run |

@@ -8,7 +8,7 @@ a restart needs all three votes.
 
 **Fix.** None can bring the decision back, and this is more than the loss of one machine. But the loss is no longer silent. The leader that
 acknowledged the load has [recorded that outside its folder](old-coordinators.md), so the cluster serves nobody and deletes nothing until the right
-disks return, or the operator [gives the decision up](../../docs/operations/cluster.md#a-wrong-folder).
+disks return, or the operator [gives the decision up](../../docs/operations/repair.md#a-wrong-folder).
 
 **Test.** `WrongStartTest` has the refusal, for one coordinator and for three. `CoordinatorLimitsTest.aDecisionSurvivesTheRollbackOfBothItsCopies` asks for the decision itself, and is expected to fail.
 `aDecisionThatTheThirdHasSurvivesTwoRollbacks` passes.

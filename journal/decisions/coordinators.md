@@ -109,7 +109,7 @@ took so long over restarting that the deposed leader had stepped down by itself.
 
 **The price.** With one of three gone, a restart of a second stops the cluster until the first is back,
 with any disk. From the inside this cannot be told from the first story. The operator can break the tie
-by vouching for the disk ([operations](../../docs/operations/cluster.md#a-coordinator-that-is-gone)). Two disks
+by vouching for the disk ([operations](../../docs/operations/repair.md#a-coordinator-that-is-gone)). Two disks
 rolled back at once are beyond this scheme, and so is one coordinator alone.
 
 ## A full disk

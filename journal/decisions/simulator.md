@@ -2,7 +2,7 @@
 
 **The problem.** Some mistakes in termination and recovery give a wrong answer once in thousands of runs,
 and only if a crash falls into a window of milliseconds. Tests on processes cannot run that often or replay
-a failure. [docs/internals/simulator.md](../../docs/internals/simulator.md) says what was built; this is how it went.
+a failure. [verification/simulator.md](../../verification/simulator.md) says what was built; this is how it went.
 
 ## Choices
 - **Whole nodes, judged from outside.** It could have driven the engine alone, behind a stand-in for the

@@ -207,7 +207,7 @@ snapshot that went back. The worst losses are the largest that we noted, and som
 - **On two cores** both breaches were one event. After a power cut to every machine both copies of a derived table were
   gone, so a stage of 54 seconds was begun again. That is bug 16.
 - **At `1eeda22`** all four were one event. The leader was paused for 67 seconds just before a restarted coordinator could vote, so there was
-  [no quorum](../../docs/operations/cluster.md#a-coordinator-that-is-gone). **The system would still stall there.** The timetable leaves 8 seconds between that restart and the pause,
+  [no quorum](../../docs/operations/repair.md#a-coordinator-that-is-gone). **The system would still stall there.** The timetable leaves 8 seconds between that restart and the pause,
   but each machine counted from the start of its own script, and one ran 4 seconds late. They now count from one instant, with the same seeds and
   gaps; someone else checked that change. Two other queries in that run lost 65 and 69 seconds after two leaders in a row were killed, which a full disk happened to excuse.
 
@@ -246,7 +246,7 @@ snapshot that went back. The worst losses are the largest that we noted, and som
 16. **A power cut cost a long stage its indexes and checkpoints**, which had never been synced. They now are, after 15 seconds
     ([journal](../decisions/recovery.md#when-both-holders-go)). A derived table can still be lost so, as the last check shows.
 
-Of the first fourteen, all but 2, 4 and 14 are [cases in the simulator](../../docs/internals/simulator.md#drills), which fail when the fix is taken out. For 8 and 9 it
+Of the first fourteen, all but 2, 4 and 14 are [cases in the simulator](../../verification/simulator.md#drills), which fail when the fix is taken out. For 8 and 9 it
 tests the node's part, against a model of the links. It runs neither Ratis nor the client, so tests of their own guard the other three:
 `BadDiskTest.itCatchesUpWhenItsLogEndsBeforeItsSnapshot`, `itCatchesUpWhenASecondSnapshotComesWhileItLoadsTheFirst`, and `RosterTest`.
 Bug 16 has the drill `BLACKOUT`. Bug 15 has no case, since simulated nodes do not compete for a processor.

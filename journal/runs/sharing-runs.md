@@ -118,10 +118,10 @@ alone, in five sittings with standard errors of about 0.02. While files were che
 | symbols, a rule's size, `match` | see [limits.md](../../docs/reference/limits.md) | `o is too much for node ...` |
 | the disk | what is free, less a reserve | `relation n outgrew node ...: ... the disk under ... is full` |
 
-The operator sets [ceilings](../../docs/reference/limits.md#ceilings) on the first two. Only that query fails. We ran a negative cycle, an ever-growing set and ever-growing symbols on nodes of
+The operator sets [ceilings](../../docs/operations/sharing.md#ceilings) on the first two. Only that query fails. We ran a negative cycle, an ever-growing set and ever-growing symbols on nodes of
 512 MiB, and no node died. A cancelled query's 7.8 GiB of spills and checkpoints were gone in three seconds.
 
-[One full disk](../../docs/operations/cluster.md#a-full-disk) fails nothing, given three hosts or more. The node gives up its
+[One full disk](../../docs/operations/repair.md#a-full-disk) fails nothing, given three hosts or more. The node gives up its
 partitions until it has room, which cost a running query 0.3 s.
 
 ## Taking turns

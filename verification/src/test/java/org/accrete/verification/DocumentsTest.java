@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -94,6 +96,27 @@ class DocumentsTest {
   }
 
   @Test
+  void thePagesAndSectionsThatTheSourcesNameExist() throws IOException {
+    Pattern reference = Pattern.compile("(?:'([A-Z][\\w ]+)' in )?(docs/[\\w/-]+\\.md)");
+    List<String> missing = new ArrayList<>();
+    int sections = 0;
+    for (Path source : mainSources()) {
+      // The formatter splits a long message into several literals.
+      String text = Files.readString(source).replaceAll("\"\\s+\\+ \"", "");
+      for (MatchResult named : reference.matcher(text).results().toList()) {
+        Path page = ROOT.resolve(named.group(2));
+        String heading = named.group(1) == null ? "" : "# " + named.group(1) + "\n";
+        sections += heading.isEmpty() ? 0 : 1;
+        if (!Files.exists(page) || !Files.readString(page).contains(heading)) {
+          missing.add(source.getFileName() + " names " + named.group());
+        }
+      }
+    }
+    assertEquals(List.of(), missing);
+    assertTrue(sections > 0, "no message names a section: has their form changed?");
+  }
+
+  @Test
   void theSiteBuildsWithASearchIndex() throws Exception {
     Process site = new ProcessBuilder("../bin/site").redirectErrorStream(true).start();
     String output = site.inputReader().readAllAsString();
@@ -108,6 +131,20 @@ class DocumentsTest {
     return MarkdownLinks.pages(ROOT).stream()
         .filter(page -> page.startsWith(ROOT.resolve(folder)))
         .toList();
+  }
+
+  private static List<Path> mainSources() throws IOException {
+    List<Path> sources = new ArrayList<>();
+    try (Stream<Path> modules = Files.list(ROOT)) {
+      for (Path main : modules.map(module -> module.resolve("src/main/java")).toList()) {
+        if (Files.isDirectory(main)) {
+          try (Stream<Path> files = Files.walk(main)) {
+            files.filter(Files::isRegularFile).forEach(sources::add);
+          }
+        }
+      }
+    }
+    return sources;
   }
 
   private static Stream<String> fileNames(Path folder) {

@@ -62,7 +62,7 @@ final class RefusedNodes {
           node,
           ("node %s stays out of the cluster: it has been away for so many elections that its"
                   + " folder cannot be checked. Nothing was deleted; see 'A wrong folder' in"
-                  + " docs/operations/cluster.md")
+                  + " docs/operations/repair.md")
               .formatted(node));
       return true;
     }

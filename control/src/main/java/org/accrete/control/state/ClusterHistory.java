@@ -79,7 +79,7 @@ public record ClusterHistory(@Tag(1) long cluster, @Tag(2) String build, @Tag(3)
                 .formatted(
                     HistoryPosition.format(position.cluster()),
                     terms.isEmpty() ? "none" : HistoryPosition.format(cluster));
-    return "node %s stays out of the cluster: it %s. Nothing was deleted; see 'A wrong folder' in docs/operations/cluster.md"
+    return "node %s stays out of the cluster: it %s. Nothing was deleted; see 'A wrong folder' in docs/operations/repair.md"
         .formatted(node, cause);
   }
 

@@ -40,7 +40,7 @@ final class ElectionMonitor {
   private static final long HURRIED_ROUND_NANOS = 10_000_000;
   private static final long FRESH_NANOS = 3 * ROUND_NANOS;
 
-  static final String SEE = "; see 'A coordinator that is gone' in docs/operations/cluster.md";
+  static final String SEE = "; see 'A coordinator that is gone' in docs/operations/repair.md";
 
   private record PeerStatus(CoordinatorStatus status, long atNanos) {}
 
@@ -138,14 +138,14 @@ final class ElectionMonitor {
               .formatted(peers.self(), server.configuration().all()));
     } else if (!missing.isEmpty() && hasMoved()) {
       return Optional.of(
-          "the log of %s names the coordinators %s, which do not answer. If their addresses have changed, see 'New addresses' in docs/operations/cluster.md"
+          "the log of %s names the coordinators %s, which do not answer. If their addresses have changed, see 'New addresses' in docs/operations/repair.md"
               .formatted(peers.self(), missing));
     } else if (!empty.isEmpty()
         && !server.configuration().isMajority(mayHaveLogs)
         && !empty.contains(peers.self())
         && !server.isUnused()) {
       return Optional.of(
-          "the coordinators %s have lost their logs. Mount their folders, or run `accrete recover`; see 'Recovering a cluster' in docs/operations/cluster.md"
+          "the coordinators %s have lost their logs. Mount their folders, or run `accrete recover`; see 'Recovering a cluster' in docs/operations/repair.md"
               .formatted(empty));
     } else if (missing.isEmpty()) {
       return Optional.empty();

@@ -68,7 +68,7 @@ final class HistoryCheck {
 
   private void refuse(NodeId peer, String cause) throws IOException {
     String message =
-        cause + ", so they refuse each other; see 'A wrong folder' in docs/operations/cluster.md";
+        cause + ", so they refuse each other; see 'A wrong folder' in docs/operations/repair.md";
     if (refused.put(peer, new Refusal(message, System.nanoTime())) == null) {
       LOG.warning(message);
     }

@@ -217,7 +217,7 @@ final class LogRecovery {
       throw new IOException(
           loss.get()
               + ", and no other coordinator has a copy; see 'A damaged log' in"
-              + " docs/operations/cluster.md");
+              + " docs/operations/repair.md");
     }
   }
 
