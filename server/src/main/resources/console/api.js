@@ -35,6 +35,8 @@ let wholeToken;
 export const token = {
   get: () => wholeToken,
   set: (value) => (wholeToken = value),
+  /** The name that the token begins with. It means something only once a node has taken the token. */
+  holder: () => wholeToken.split(".").slice(0, -2).join("."),
   forget() {
     wholeToken = undefined;
     sessionStorage.removeItem("token");
@@ -80,6 +82,7 @@ async function call(method, path, body, silence) {
   // Each node is tried twice, the second time with more patience.
   const attempts = [silence, 4 * silence].flatMap((limit) => [...origins].map((at) => [at, limit]));
   let reason = "no node answers";
+  let kind;
   let doubted;
   for (const [origin, limit] of attempts) {
     try {
@@ -91,14 +94,14 @@ async function call(method, path, body, silence) {
       // An impostor can send a 401 too, so one without a proof is believed last.
       if (error.unproven) doubted = error;
       else if (error instanceof Refusal && error.status !== UNAVAILABLE) throw error;
-      else if (error instanceof Refusal) reason = error.message;
+      else if (error instanceof Refusal) ({ message: reason, kind } = error);
       origins.delete(origin);
       origins.add(origin);
       if (error.kind === "no_quorum") break;
     }
   }
   const message = `The cluster cannot answer now: ${reason}.`;
-  throw doubted ?? new Refusal(UNAVAILABLE, { message });
+  throw doubted ?? new Refusal(UNAVAILABLE, { kind, message });
 }
 
 /** A node that has restarted refuses the token that was bound to its earlier process. */

@@ -1,5 +1,5 @@
 // Chooses the page that the address names, and keeps it fresh.
-// A page is {element, title, refresh(cluster)}; `refresh` is optional.
+// A page is {element, title, refresh(cluster), unanswered(error)}; the last two are optional.
 
 import { redeem, survey, token, UNAUTHENTICATED, UNAVAILABLE } from "./api.js";
 import { datasetPage } from "./dataset.js";
@@ -15,6 +15,7 @@ const HIDDEN_REFRESH_MILLIS = 3000;
 const main = document.querySelector("main");
 const trouble = document.getElementById("trouble");
 const summary = document.getElementById("health");
+const user = document.getElementById("user");
 let current;
 
 async function route() {
@@ -54,6 +55,7 @@ async function refresh(page) {
   try {
     const cluster = await survey();
     patch(summary, health(cluster));
+    patch(user, `Signed in as ${token.holder()}`);
     await page.refresh?.(cluster);
     report(null);
   } catch (error) {
@@ -61,9 +63,13 @@ async function refresh(page) {
     if (error.status === UNAUTHENTICATED) {
       token.forget();
       patch(summary);
+      patch(user);
       show(signInPage(route, error.message));
     } else {
-      if (error.status === UNAVAILABLE) patch(summary, badge("down", "no answer"));
+      if (error.status === UNAVAILABLE) {
+        patch(summary, badge("down", error.kind === "no_quorum" ? "no quorum" : "no answer"));
+        page.unanswered?.(error);
+      }
       report(error.message);
     }
   }

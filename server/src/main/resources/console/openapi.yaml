@@ -391,6 +391,7 @@ paths:
                   inputs: *schemas
                   outputs: *schemas
                   datasets: {type: array, items: *string, description: Those that the inputs name}
+                  missing: {type: array, items: *string, description: The inputs that are neither supplied nor stored}
                   parameters: &parameters {type: array, items: {type: object, properties: {name: *string, type: *string, value: *string}}}
                   warnings: &diagnostics {type: array, items: {$ref: "#/components/schemas/Diagnostic"}}
         default: *problem

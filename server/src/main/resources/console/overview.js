@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { declaration } from "./dataset.js";
-import { badge, card, h, patch, table } from "./dom.js";
+import { badge, button, card, h, patch, table } from "./dom.js";
 import { bytes, count, exact, hasEnded, seconds, several } from "./units.js";
 
 const PAST_QUERIES_SHOWN = 25;
@@ -12,10 +12,35 @@ const LISTING_MILLIS = 1500;
 
 export function overviewPage() {
   const nodes = h("div");
-  const listings = h("div");
+  const [waiting, ended, sets] = [h("div.queue"), h("div.ended"), h("div")];
   let listedAt = -Infinity;
+  let members = [];
+  let past = [];
+  let shown = PAST_QUERIES_SHOWN;
+
+  const more = button("button", "Show more", ended, () => {
+    shown *= 4;
+    listPast();
+  });
+  more.hidden = true;
+
+  function listPast() {
+    patch(ended, queryTable(past.slice(0, shown), "No query has ended yet."));
+    more.hidden = past.length <= shown;
+  }
+
+  /** Without a leader, nothing is known of a node unless the refusal names it as missing. */
+  function unanswered({ message }) {
+    const named = message.replace(/\.$/, "").split(/[\s,;]+/);
+    const state = (node) => (named.includes(node.id) ? "missing" : "unknown");
+    const tiles = members.map((node) =>
+      tile({ ...node, state: state(node), leader: false, sick: false }),
+    );
+    patch(nodes, card("Nodes", h("div.nodes", tiles)));
+  }
 
   async function refresh(cluster) {
+    members = cluster.nodes;
     patch(
       nodes,
       card(
@@ -30,16 +55,14 @@ export function overviewPage() {
     const [{ queries }, { datasets }] = await Promise.all([get("queries"), get("datasets")]);
     listedAt = performance.now();
     const queue = queries.filter((query) => !hasEnded(query)).reverse();
-    const past = queries.filter(hasEnded).slice(0, PAST_QUERIES_SHOWN);
-    patch(
-      listings,
-      card("Queue", queryTable(queue, "Nothing is running or waiting.")),
-      card("Ended lately", queryTable(past, "No query has ended yet.")),
-      card("Data sets", datasetTable(datasets)),
-    );
+    past = queries.filter(hasEnded);
+    patch(waiting, queryTable(queue, "Nothing is running or waiting."));
+    listPast();
+    patch(sets, datasetTable(datasets));
   }
 
-  return { title: "Cluster", element: h("div", nodes, listings), refresh };
+  const cards = [card("Queue", waiting), card("Ended lately", ended, more), card("Data sets", sets)];
+  return { title: "Cluster", element: h("div", nodes, cards), refresh, unanswered };
 }
 
 export function health(cluster) {

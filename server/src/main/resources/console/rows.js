@@ -2,13 +2,14 @@
 
 import { getRows } from "./api.js";
 import { button, h, patch, table } from "./dom.js";
-import { symbol } from "./symbol.js";
+import { MOST_SORTED_ROWS, sorted } from "./sort.js";
+import { symbol, withEveryByte } from "./symbol.js";
 import { exact, several } from "./units.js";
 
 const PAGE_ROWS = 20;
 
-/** A download is put together in the tab's memory. */
-const MOST_DOWNLOADED_CHARACTERS = 500_000_000;
+/** A download is put together in the tab's memory, and rows are sorted there. */
+const MOST_HELD_CHARACTERS = 500_000_000;
 
 /**
  * `path` is the API's address of the relation's pages, ending in ? or &. It must name rows that
@@ -18,7 +19,10 @@ export function rowBrowser({ name, columns, rows: total, path, partial = false }
   const [position, content, errors] = [h("span.quiet"), h("div"), h("div")];
   const headings = columns.map((each) => (each.type === "symbol" ? "" : "#") + each.name);
   const lastPage = Math.max(0, Math.ceil(total / PAGE_ROWS) - 1);
+  const progress = h("span.quiet.progress", { role: "status" });
   let page = 0;
+  /** All the rows, while they are shown in an order that the user has chosen. */
+  let ordered;
 
   /** The server shortens a page of long symbols, so one request may not be enough. */
   async function* read(from, to) {
@@ -33,8 +37,7 @@ export function rowBrowser({ name, columns, rows: total, path, partial = false }
   async function show(wanted) {
     const next = Math.min(Math.max(wanted, 0), lastPage);
     const [from, to] = [next * PAGE_ROWS, Math.min(total, (next + 1) * PAGE_ROWS)];
-    const rows = [];
-    for await (const some of read(from, to)) rows.push(...some);
+    const rows = ordered?.slice(from, to) ?? (await Array.fromAsync(read(from, to))).flat();
     page = next;
     const range = lastPage > 0 ? `${exact(from + 1)}–${exact(to)} of ` : "";
     patch(position, range + several(total, "row") + (partial ? " so far" : ""));
@@ -44,16 +47,44 @@ export function rowBrowser({ name, columns, rows: total, path, partial = false }
     patch(errors);
   }
 
+  /** Says how far it has come. */
+  async function* readAll() {
+    let [done, characters] = [0, 0];
+    try {
+      patch(progress, `0 of ${several(total, "row")} read`);
+      for await (const rows of read(0, total)) {
+        done += rows.length;
+        for (const row of rows) for (const value of row) characters += value.length + 1;
+        if (characters > MOST_HELD_CHARACTERS) {
+          throw new Error(`${name} is too large for a browser; use the accrete command or Python.`);
+        }
+        patch(progress, `${exact(done)} of ${several(total, "row")} read`);
+        yield rows;
+      }
+    } finally {
+      patch(progress);
+    }
+  }
+
+  async function sort() {
+    const choice = order.selectedIndex - 1;
+    if (choice < 0) ordered = undefined;
+    else if (total > MOST_SORTED_ROWS) {
+      order.selectedIndex = 0;
+      const limit = exact(MOST_SORTED_ROWS);
+      throw new Error(`A page sorts up to ${limit} rows. For more, run a query with "order by".`);
+    } else {
+      const all = ordered ?? (await Array.fromAsync(readAll())).flat();
+      const column = Math.floor(choice / 2);
+      ordered = sorted(all, column, columns[column].type, choice % 2 === 1);
+    }
+    await show(0);
+  }
+
   async function download() {
     const pieces = [columns.map((each) => each.name).join(",") + "\n"];
-    let characters = 0;
-    for await (const rows of read(0, total)) {
-      const text = rows.map((row) => csvLine(row, columns)).join("");
-      pieces.push(withEveryByte(text));
-      characters += text.length;
-      if (characters > MOST_DOWNLOADED_CHARACTERS) {
-        throw new Error(`${name} is too large for a browser; use the accrete command or Python.`);
-      }
+    for await (const rows of readAll()) {
+      pieces.push(withEveryByte(rows.map((row) => csvLine(row, columns)).join("")));
     }
     const href = URL.createObjectURL(new Blob(pieces, { type: "text/csv" }));
     h("a", { href, download: `${name}${partial ? ".partial" : ""}.csv` }).click();
@@ -66,13 +97,26 @@ export function rowBrowser({ name, columns, rows: total, path, partial = false }
     button("button", "Next", errors, () => show(page + 1)),
     button("button", "Last", errors, () => show(lastPage)),
   ];
-  show(0).catch((error) => patch(errors, h("pre.notice.bad", error.message)));
+  const report = (error) => patch(errors, h("pre.notice.bad", error.message));
+  const order = h(
+    "select",
+    { name: "order", "aria-label": "Order of the rows" },
+    new Option("Sort by…"),
+    columns.map((each) => [new Option(`${each.name} ↑`), new Option(`${each.name} ↓`)]),
+  );
+  order.addEventListener("change", async () => {
+    order.disabled = true;
+    await sort().catch(report);
+    order.disabled = false;
+  });
+  const save = button("button", "Download", errors, download);
+  show(0).catch(report);
   return h(
     "div.output",
     h("div.row.wrapping", h("strong.grow", name), position),
     content,
     errors,
-    h("div.row.pager", pager, h("span.grow"), button("button", "Download", errors, download)),
+    h("div.row.pager", pager, total > 1 && order, h("span.grow"), progress, save),
   );
 }
 
@@ -81,17 +125,4 @@ function csvLine(values, columns) {
   const field = (value, at) =>
     columns[at].type === "symbol" ? `"${value.replaceAll('"', '""')}"` : value;
   return values.map(field).join(",") + "\n";
-}
-
-/** In a page, a lone surrogate stands for a byte that is not UTF-8. */
-function withEveryByte(text) {
-  const pieces = text.split(/([\udc80-\udcff])/u);
-  const encoder = new TextEncoder();
-  const bytes = new Uint8Array(3 * text.length);
-  let length = 0;
-  pieces.forEach((piece, at) => {
-    if (at % 2) bytes[length++] = piece.charCodeAt(0) & 0xff;
-    else length += encoder.encodeInto(piece, bytes.subarray(length)).written;
-  });
-  return bytes.slice(0, length);
 }

@@ -22,3 +22,16 @@ function escaped(character) {
   const isByte = code >= 0xdc80 && code <= 0xdcff;
   return isByte ? `\\x${(code & 0xff).toString(16)}` : `\\u{${code.toString(16)}}`;
 }
+
+/** In a page, a lone surrogate stands for a byte that is not UTF-8. */
+export function withEveryByte(text) {
+  const pieces = text.split(/([\udc80-\udcff])/u);
+  const encoder = new TextEncoder();
+  const bytes = new Uint8Array(3 * text.length);
+  let length = 0;
+  pieces.forEach((piece, at) => {
+    if (at % 2) bytes[length++] = piece.charCodeAt(0) & 0xff;
+    else length += encoder.encodeInto(piece, bytes.subarray(length)).written;
+  });
+  return bytes.slice(0, length);
+}

@@ -2,7 +2,10 @@
 
 import { get } from "../api.js";
 
-/** `missing` says which facts a copied query had that the cluster did not keep. */
+/**
+ * `typed` says that the rules have edits that no query has kept. `missing` says which facts a copied
+ * query had that the cluster did not keep.
+ */
 const BLANK = {
   name: "untitled.dl",
   text: `// Write rules here, or take a program from the library.

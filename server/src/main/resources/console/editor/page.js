@@ -10,6 +10,15 @@ import { parameterFields, sourceFields } from "./inputs.js";
 const TYPING_PAUSE_MILLIS = 250;
 const MOST_FACT_LINES_SHOWN = 8;
 
+/** The compiler's names for what comes from the fields, whose lines the user never sees. */
+const FIELDS = new Map([
+  ["<parameters>", "In a parameter"],
+  ["<outputs>", "In the outputs"],
+  ["<use>", "In the choice of data sets"],
+  ["<stored relations>", "In the data set"],
+  ["fact", "In a fact"],
+]);
+
 export function editorPage() {
   const opened = draft.get();
   const [library, verdict, outlet] = [h("div.library"), h("div.verdict"), h("div")];
@@ -61,7 +70,17 @@ export function editorPage() {
     code.mark(here(outcome.diagnostics), here(outcome.warnings));
     if (outcome.parameters) parameters.offer(outcome.parameters);
     save();
-    patch(verdict, outcome instanceof Error ? complaints(outcome) : signature(outcome, datasets));
+    if (outcome instanceof Error) return patch(verdict, complaints(outcome));
+    const refusal = draft.get().missing ? null : await refusalOf(outcome);
+    if (askedAt === edits) patch(verdict, signature(outcome, datasets, refusal));
+  }
+
+  /** Sound rules may still lack an input, or have a bad fact or parameter, which planning finds. */
+  async function refusalOf({ missing: inputs }) {
+    const planned = await post("explain", submission()).catch((e) => e);
+    if (planned instanceof Error) return complaints(planned);
+    const remedy = "Choose a data set that has them, or give them as facts.";
+    return inputs.length > 0 && h("p.notice.bad", `No rows for ${inputs.join(", ")}. ${remedy}`);
   }
 
   function submission() {
@@ -72,18 +91,23 @@ export function editorPage() {
   }
 
   const run = button("button.primary", "Run", outlet, async () => {
-    const query = await post("queries", { ...submission(), request_id: newRequestId() });
+    const query = await post("queries", { ...submission(), request_id: newRequestId() }).catch(
+      (e) => e,
+    );
+    if (query instanceof Error) return patch(outlet, complaints(query));
+    draft.change({ typed: false });
     location.hash = `#/queries/${query.id}`;
   });
   const explain = button("button", "Explain", outlet, async () => {
     const askedAt = edits;
-    const { plan } = await post("explain", submission());
-    if (askedAt === edits) patch(outlet, h("pre.listing", plan));
+    const outcome = await post("explain", submission()).catch((e) => e);
+    if (askedAt !== edits) return;
+    patch(outlet, outcome instanceof Error ? complaints(outcome) : h("pre.listing", outcome.plan));
   });
   const goOn = button("button", "Go on without them", outlet, () => {
     draft.change({ missing: null });
     missing.remove();
-    patch(outlet);
+    edited();
   });
   const missing = opened.missing && h("p.notice.warning.missing", opened.missing, " ", goOn);
 
@@ -121,11 +145,12 @@ export function editorPage() {
   return { title: "New query", element: h("div.editor", card("Library", library), sheet), refresh };
 }
 
-function signature({ inputs, outputs, datasets, warnings }, chosen) {
+function signature({ inputs, outputs, datasets, warnings }, chosen, refusal) {
   const others = datasets.filter((name) => !chosen.includes(name)).join(", ");
   const names = (schemas) => schemas.map((schema) => schema.name).join(", ") || "nothing";
+  const relations = `Reads ${names(inputs)}; gives ${names(outputs)}.`;
   return [
-    h("p.notice.good", `No errors. Reads ${names(inputs)}; gives ${names(outputs)}.`),
+    refusal ? [refusal, h("p.notice", relations)] : h("p.notice.good", `No errors. ${relations}`),
     others && h("p.notice.warning", `The rules themselves name the data set ${others}.`),
     warnings.map((warning) => diagnostic("warning", warning)),
   ];
@@ -136,7 +161,8 @@ function complaints(error) {
   return error.diagnostics.map((each) => diagnostic("bad", each));
 }
 
-function diagnostic(tone, { file, line, column, message, remedy }) {
-  const place = h("strong", `${file}:${line}:${column} ${message}`);
-  return h(`p.notice.${tone}`, place, h("br"), remedy);
+function diagnostic(tone, { file, line, column, message, remedy, text }) {
+  const quoted = text.split("\n")[1].trim();
+  const place = FIELDS.has(file) ? `${FIELDS.get(file)}, ${quoted}:` : `${file}:${line}:${column}`;
+  return h(`p.notice.${tone}`, h("strong", `${place} ${message}`), h("br"), remedy);
 }

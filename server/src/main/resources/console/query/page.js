@@ -2,7 +2,7 @@
 
 import { get, newRequestId, post } from "../api.js";
 import { badge, button, card, h, patch } from "../dom.js";
-import { copyQuery } from "../editor/draft.js";
+import { copyQuery, draft } from "../editor/draft.js";
 import { bytes, count, hasEnded, seconds } from "../units.js";
 import { inputs } from "./inputs.js";
 import { profile } from "./profile.js";
@@ -17,6 +17,9 @@ export function queryPage(id) {
   let settled = false;
 
   const edit = button("button", "Edit a copy", errors, async () => {
+    if (draft.get().typed && !confirm(`Replace the rules in the editor by those of query ${id}?`)) {
+      return;
+    }
     await copyQuery(id);
     location.hash = "#/editor";
   });

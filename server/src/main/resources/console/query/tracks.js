@@ -1,6 +1,6 @@
 // Stages, recoveries, plots and each node's load, one above another on one axis of time.
 
-import { h, patch } from "../dom.js";
+import { fitTables, h, patch, table } from "../dom.js";
 import { hasEnded, seconds } from "../units.js";
 import { loadMap } from "./load-map.js";
 import { plot } from "./plot.js";
@@ -12,6 +12,7 @@ const PLOTS = [
 
 export function tracks() {
   const [above, below] = [h("div"), h("div")];
+  const stages = h("div");
   const plots = PLOTS.map((each) => {
     const [chart, overlay] = [plot(each.rgb), h("div.overlay")];
     const element = h(
@@ -42,7 +43,17 @@ export function tracks() {
         h("div.note", note),
       );
     const stage = ({ title, at_seconds: at, seconds: length, sealed }) =>
-      h(sealed ? "span.stage" : "span.stage.open", { style: span(at, length), title }, title);
+      h(
+        sealed ? "span.stage" : "span.stage.open",
+        { style: span(at, length), title },
+        h("span", title),
+      );
+    const times = query.stages.map((each) => [
+      h("code", each.title),
+      seconds(each.at_seconds),
+      seconds(each.seconds),
+    ]);
+    patch(stages, table(["stage", "#began", "#took"], times, "No stage has begun."));
 
     patch(above, track("stages", "Stages", query.stages.map(stage)));
     for (const { chart, overlay, element, field } of plots) {
@@ -61,7 +72,9 @@ export function tracks() {
   }
 
   const elements = plots.map((each) => each.element);
-  return { element: h("section.card", above, elements, below), update };
+  const list = h("details.stage-list", h("summary", "Every stage by name"), stages);
+  list.addEventListener("toggle", fitTables);
+  return { element: h("section.card", above, elements, below, list), update };
 }
 
 function recovery({ cause, at_seconds: at, lost_seconds: lost }) {

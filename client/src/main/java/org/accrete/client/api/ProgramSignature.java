@@ -11,11 +11,13 @@ import org.jspecify.annotations.Nullable;
  * The answer of {@code POST /api/v1/check}: what a sound program takes and gives.
  *
  * @param datasets those that its inputs name, once it has been linked
+ * @param missing the inputs that are neither supplied nor stored
  */
 public record ProgramSignature(
     List<Schema> inputs,
     List<Schema> outputs,
     List<String> datasets,
+    List<String> missing,
     List<Parameter> parameters,
     List<ErrorResponse.Diagnostic> warnings) {
   /** A {@code .param}, with its default or the value that it was given. */

@@ -21,9 +21,11 @@ import org.accrete.compiler.link.IncludedFiles;
 import org.accrete.compiler.link.LinkOptions;
 import org.accrete.compiler.link.Linker;
 import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.core.memory.LruMap;
+import org.accrete.core.rows.IoDirective;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.wire.Footprint;
 
@@ -93,6 +95,21 @@ final class ProgramLinker {
             requireNonNullElse(given.supplied(), Set.of()),
             requireNonNullElse(given.datasets(), List.of()),
             requireNonNullElse(given.use(), Map.of())));
+  }
+
+  /** The inputs of a linked program for which a query would find no rows, and be refused. */
+  List<String> missingInputs(Program program, ProgramSignature.Context given) {
+    Set<String> found = new HashSet<>(requireNonNullElse(given.supplied(), Set.of()));
+    program.facts().forEach(fact -> found.add(fact.relation()));
+    Stream.ofNullable(given.datasets())
+        .flatMap(names -> names.stream().limit(1))
+        .flatMap(name -> await(service.schemas(name)).stream())
+        .forEach(stored -> found.add(stored.relation()));
+    return program.inputs().stream()
+        .filter(input -> input.inputs().stream().noneMatch(IoDirective::namesDataset))
+        .map(Relation::name)
+        .filter(name -> !found.contains(name))
+        .toList();
   }
 
   private Linked link(ProgramText source, LinkOptions options) {

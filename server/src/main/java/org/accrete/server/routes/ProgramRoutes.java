@@ -22,8 +22,8 @@ final class ProgramRoutes {
   }
 
   private static ProgramSignature check(RouteRequest request, ProgramLinker linker) {
-    ProgramLinker.Linked linked =
-        linker.link(request.json(ProgramText.class), request.json(ProgramSignature.Context.class));
+    ProgramSignature.Context context = request.json(ProgramSignature.Context.class);
+    ProgramLinker.Linked linked = linker.link(request.json(ProgramText.class), context);
     Program program = linked.program();
     return new ProgramSignature(
         schemas(program.inputs()),
@@ -33,6 +33,7 @@ final class ProgramRoutes {
             .flatMap(input -> Stream.ofNullable(input.parameters().get("dataset")))
             .distinct()
             .toList(),
+        linker.missingInputs(program, context),
         RuleLibrary.parameters(program),
         linked.warnings());
   }
