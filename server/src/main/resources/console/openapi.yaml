@@ -281,7 +281,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [schema, folder], properties: {schema: &program {$ref: "#/components/schemas/Program"}, folder: *string, compare_every_byte: {type: boolean}}}
+            schema: {type: object, required: [schema, folder], properties: {schema: &program {$ref: "#/components/schemas/Program"}, folder: *string, compare_every_byte: {type: boolean}, share: {type: object, required: [index, count], properties: {index: {type: integer}, count: {type: integer}}}}}
       responses: *source
   /api/v1/sources/simulation:
     post:

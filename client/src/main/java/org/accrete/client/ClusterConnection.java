@@ -31,6 +31,11 @@ final class ClusterConnection {
     this.timeout = timeout;
   }
 
+  /** For requests that no other node can answer. */
+  ClusterConnection onlyTo(String node) {
+    return new ClusterConnection(transport, List.of(node), timeout);
+  }
+
   /** A name as it may appear in a path. */
   static String escape(String name) {
     return URLEncoder.encode(name, UTF_8).replace("+", "%20");

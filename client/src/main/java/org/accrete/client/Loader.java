@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
@@ -37,6 +39,15 @@ public final class Loader {
   /** Where the rows go. {@code version} is that on which a replacement was decided. */
   record Target(String dataset, boolean append, boolean replace, Optional<String> version) {}
 
+  /** A request that stores rows, and the nodes that can take it. */
+  private record Task(ClusterConnection nodes, ApiRequest request) {}
+
+  /** Tasks, the nodes that can run them, and how many workers those have. */
+  private record Share(ClusterConnection nodes, List<LoadApi.Task> tasks, int workers) {}
+
+  /** Numbered jobs, of which so many run at once. */
+  private record Jobs(int count, int threads, IntConsumer job) {}
+
   private final ClusterConnection connection;
   private final Target target;
   private final List<String> clusterBy;
@@ -44,7 +55,7 @@ public final class Loader {
   private final AtomicLong blocks = new AtomicLong();
   private final AtomicInteger nextBlock = new AtomicInteger();
   private final AtomicLong rows = new AtomicLong();
-  private final Map<String, ApiRequest> tasksBySplit = new ConcurrentHashMap<>();
+  private final Map<String, Task> tasksBySplit = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable ClusterError> abortedFor = new AtomicReference<>();
 
   Loader(
@@ -77,7 +88,10 @@ public final class Loader {
             Schema.of(sources.stream().map(RowSource::schema).distinct().toList(), simulation),
             false);
     return finish(
-        load, splits.size(), ParallelJobs.threads(), job -> send(load, splits.get(job), job));
+        load,
+        List.of(
+            new Jobs(
+                splits.size(), ParallelJobs.threads(), job -> send(load, splits.get(job), job))));
   }
 
   /** Has the nodes make synthetic rows. */
@@ -91,6 +105,37 @@ public final class Loader {
     LoadApi.Source source = describe("sources/files", files);
     source.leftOut().forEach(leftOut);
     return readOnNodes(source, () -> describe("sources/files", compared));
+  }
+
+  /** Has each node read its own files. The load fails rather than leave out a node's. */
+  public DatasetInfo readOnEachNode(LoadApi.ServerFiles files, Consumer<String> leftOut) {
+    List<ClusterStatus.Member> nodes = connection.discoverNodes().nodes();
+    for (ClusterStatus.Member node : nodes) {
+      if (node.state() != ClusterStatus.State.UP) {
+        throw new ClusterError(
+            ErrorResponse.Kind.UNAVAILABLE,
+            "node " + node.id() + " is not up, so its files cannot be read.");
+      }
+    }
+    LoadApi.Source[] sources = new LoadApi.Source[nodes.size()];
+    Share[] shares = new Share[nodes.size()];
+    ParallelJobs.forEach(
+        nodes.size(),
+        ParallelJobs.threads(),
+        index -> {
+          ClusterConnection node = connection.onlyTo(nodes.get(index).id());
+          var share = new LoadApi.Share(index, nodes.size());
+          var own = new LoadApi.ServerFiles(files.schema(), files.folder(), null, share);
+          sources[index] =
+              node.call(ApiRequest.post("sources/files", own).asCostly(), LoadApi.Source.class);
+          shares[index] = new Share(node, sources[index].tasks(), nodes.get(index).threads());
+        });
+    sources[0].leftOut().stream()
+        .filter(name -> Stream.of(sources).allMatch(source -> source.leftOut().contains(name)))
+        .forEach(leftOut);
+    return run(
+        Stream.of(sources).flatMap(source -> source.relations().stream()).distinct().toList(),
+        List.of(shares));
   }
 
   /**
@@ -122,9 +167,7 @@ public final class Loader {
     var drop = new LoadApi.SnapshotDrop(UUID.randomUUID().toString(), snapshots);
     return finish(
         begin(ApiRequest.post("datasets/" + escape(target.dataset()) + "/snapshot-drops", drop)),
-        0,
-        1,
-        _ -> {});
+        List.of());
   }
 
   private DatasetInfo readOnNodes(
@@ -152,20 +195,27 @@ public final class Loader {
             .filter(node -> node.state() == ClusterStatus.State.UP)
             .mapToInt(ClusterStatus.Member::threads)
             .sum();
+    return run(source.relations(), List.of(new Share(connection, source.tasks(), workers)));
+  }
 
-    String load = begin(source.relations(), true);
-    int atOnce = ParallelJobs.remoteTasks(workers);
+  private DatasetInfo run(List<Schema> relations, List<Share> shares) {
+    String load = begin(relations, true);
+    return finish(load, shares.stream().map(share -> jobsOf(load, share)).toList());
+  }
+
+  private Jobs jobsOf(String load, Share share) {
+    int atOnce = ParallelJobs.remoteTasks(share.workers());
     // A task goes where the last one has just ended, so that no node waits for a slower one.
     Queue<Integer> freeTurns =
         new ConcurrentLinkedQueue<>(IntStream.range(0, atOnce).boxed().toList());
-    return finish(
-        load,
-        source.tasks().size(),
+    return new Jobs(
+        share.tasks().size(),
         atOnce,
         job -> {
           int turn = freeTurns.remove();
           try {
-            store(ApiRequest.post(load + "/tasks", source.tasks().get(job)), turn);
+            ApiRequest request = ApiRequest.post(load + "/tasks", share.tasks().get(job));
+            store(new Task(share.nodes(), request.asCostly()), turn);
           } finally {
             freeTurns.add(turn);
           }
@@ -194,17 +244,32 @@ public final class Loader {
                 .id());
   }
 
-  private DatasetInfo finish(String load, int jobs, int threads, IntConsumer job) {
+  private DatasetInfo finish(String load, List<Jobs> groups) {
+    int total = groups.stream().mapToInt(Jobs::count).sum();
     AtomicInteger done = new AtomicInteger();
+    AtomicBoolean failed = new AtomicBoolean();
     try {
       ParallelJobs.forEach(
-          jobs,
-          threads,
-          number -> {
-            runJob(load, job, number);
-            progress.update(rows.get(), (double) done.incrementAndGet() / jobs);
+          groups.size(),
+          groups.size(),
+          group -> {
+            Jobs jobs = groups.get(group);
+            try {
+              ParallelJobs.forEach(
+                  jobs.count(),
+                  jobs.threads(),
+                  number -> {
+                    if (!failed.get()) {
+                      runJob(load, jobs.job(), number);
+                      progress.update(rows.get(), (double) done.incrementAndGet() / total);
+                    }
+                  });
+            } catch (RuntimeException failure) {
+              failed.set(true);
+              throw failure;
+            }
           });
-      awaitClustering(load, threads);
+      awaitClustering(load, groups.stream().mapToInt(Jobs::threads).sum());
     } catch (RuntimeException failure) {
       if (abortedFor.get() == null) {
         abandon(load, failure);
@@ -241,7 +306,10 @@ public final class Loader {
       ParallelJobs.forEach(
           lost.size(),
           threads,
-          job -> connection.call(Objects.requireNonNull(tasksBySplit.get(lost.get(job))), job));
+          job -> {
+            Task task = Objects.requireNonNull(tasksBySplit.get(lost.get(job)));
+            task.nodes().call(task.request(), job);
+          });
       status = connection.call(close, LoadApi.Clustering.class);
     }
   }
@@ -251,20 +319,20 @@ public final class Loader {
     AtomicInteger blocksSent = new AtomicInteger();
     split.read(block -> {
       int number = nextBlock.getAndIncrement();
-      store(
-          ApiRequest.postBytes(path + number, block.encode()), turn + blocksSent.getAndIncrement());
+      ApiRequest request = ApiRequest.postBytes(path + number, block.encode()).asCostly();
+      store(new Task(connection, request), turn + blocksSent.getAndIncrement());
     });
   }
 
-  private void store(ApiRequest request, int turn) {
-    LoadApi.Receipt receipt = connection.call(request.asCostly(), LoadApi.Receipt.class, turn);
+  private void store(Task task, int turn) {
+    LoadApi.Receipt receipt = task.nodes().call(task.request(), LoadApi.Receipt.class, turn);
     blocks.addAndGet(receipt.blocks());
     rows.addAndGet(receipt.rows());
     if (receipt.split() != null) {
-      tasksBySplit.put(receipt.split(), request.asCostly());
+      tasksBySplit.put(receipt.split(), task);
     }
     if (receipt.furtherSplits() != null) {
-      receipt.furtherSplits().forEach(split -> tasksBySplit.put(split, request.asCostly()));
+      receipt.furtherSplits().forEach(split -> tasksBySplit.put(split, task));
     }
   }
 

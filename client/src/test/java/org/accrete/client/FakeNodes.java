@@ -51,10 +51,20 @@ final class FakeNodes implements ClientTransport {
    * A working node: it answers status requests and probes, and leaves the rest to the behaviour.
    */
   static Behaviour healthy(Behaviour rest) {
+    return healthy(List.of(), rest);
+  }
+
+  static ClusterStatus.Member member(String id, ClusterStatus.State state) {
+    return new ClusterStatus.Member(
+        id, "", null, 0, "", state, true, true, false, 1, 1, List.of(), 1, null, null);
+  }
+
+  /** The same, in a cluster that has these members. */
+  static Behaviour healthy(List<ClusterStatus.Member> members, Behaviour rest) {
     HttpReply status =
         HttpReply.json(
             new ClusterStatus(
-                "", 0, true, 0, 0, 0, true, 1, 1, List.of(), "", false, 1, 1, List.of(), List.of(),
+                "", 0, true, 0, 0, 0, true, 1, 1, members, "", false, 1, 1, List.of(), List.of(),
                 null));
     HttpReply datasets = HttpReply.json(new DatasetInfo.Listing(List.of()));
     return request ->

@@ -3,6 +3,7 @@ package org.accrete.workloads;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
 
@@ -37,6 +38,10 @@ public enum GeneratorKind {
   }
 
   public List<GeneratorOption> options() {
+    return Stream.concat(ownOptions().stream(), Stream.of(WidenedRelation.PROPERTIES)).toList();
+  }
+
+  private List<GeneratorOption> ownOptions() {
     return switch (this) {
       case UNIVERSE, HALO_GRAPH, DEEP_FOREST, REALISTIC_GRAPH ->
           List.of(MergerHistory.SNAPSHOTS, MergerHistory.GALAXIES);

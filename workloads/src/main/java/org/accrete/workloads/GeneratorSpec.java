@@ -1,5 +1,6 @@
 package org.accrete.workloads;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -34,7 +35,12 @@ public record GeneratorSpec(String kind, long seed, long rows, Map<String, Strin
         throw error("there is no option " + name, "Its options are " + known + ".");
       }
     }
-    return chosen.sources(this);
+    List<RowSource> sources = new ArrayList<>(chosen.sources(this));
+    int properties = (int) number(WidenedRelation.PROPERTIES, 0, WidenedRelation.MOST_PROPERTIES);
+    if (properties > 0) {
+      sources.set(0, new WidenedRelation(sources.getFirst(), properties));
+    }
+    return List.copyOf(sources);
   }
 
   /** About what its {@link #sources} keep on the heap. Making them takes twice as much. */

@@ -86,11 +86,26 @@ public record LoadApi(String id) {
    *
    * @param compareEveryByte for a second try, after a task has met a {@link
    *     ErrorResponse.Kind#CONFLICT}
+   * @param share given if each node has files of its own. Only the node that is asked can then run
+   *     the tasks.
    */
-  public record ServerFiles(ProgramText schema, String folder, @Nullable Boolean compareEveryByte) {
+  public record ServerFiles(
+      ProgramText schema,
+      String folder,
+      @Nullable Boolean compareEveryByte,
+      @Nullable Share share) {
+    public ServerFiles(ProgramText schema, String folder, @Nullable Boolean compareEveryByte) {
+      this(schema, folder, compareEveryByte, null);
+    }
+
     public ServerFiles(ProgramText schema, String folder) {
       this(schema, folder, null);
     }
+  }
+
+  /** One of the {@code count} sources of a load, whose blocks are numbered apart. */
+  public record Share(int index, int count) {
+    public static final Share WHOLE = new Share(0, 1);
   }
 
   /**

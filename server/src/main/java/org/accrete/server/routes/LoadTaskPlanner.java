@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -69,7 +70,7 @@ final class LoadTaskPlanner {
   }
 
   LoadApi.Source plan(GeneratorSpec spec) {
-    return plan(List.of(new Generator(spec)));
+    return plan(List.of(new Generator(spec)), LoadApi.Share.WHOLE);
   }
 
   LoadApi.Source plan(LoadApi.Simulation given) {
@@ -110,7 +111,8 @@ final class LoadTaskPlanner {
                         each,
                         simulation.appendedTo()))
                 .orElse(Set.of()),
-            Optional.of(SimulationListing.of(folder, selection, found, opening, allowed)));
+            Optional.of(SimulationListing.of(folder, selection, found, opening, allowed)),
+            LoadApi.Share.WHOLE);
     return load.isPresent() && found.isEmpty()
         ? source.of(List.of(SimulationSurvey.NO_SNAPSHOTS.schema()), load)
         : source.from(load);
@@ -134,9 +136,11 @@ final class LoadTaskPlanner {
                 opening));
       }
     }
-    LoadApi.Source source = plan(origins);
+    LoadApi.Source source =
+        plan(origins, Objects.requireNonNullElse(files.share(), LoadApi.Share.WHOLE));
     if (source.relations().isEmpty()) {
-      throw Refusal.badRequest(files.folder() + " holds none of the program's .input relations");
+      String where = files.folder() + (files.share() == null ? "" : " on node " + self);
+      throw Refusal.badRequest(where + " holds none of the program's .input relations");
     }
     List<String> found = source.relations().stream().map(Schema::name).toList();
     List<String> leftOut =
@@ -146,7 +150,9 @@ final class LoadTaskPlanner {
 
   LoadApi.Source plan(BackupApi.Restore restore) {
     LoadApi.Source source =
-        plan(List.of(new Backup(restore.folder(), UUID.randomUUID().toString())));
+        plan(
+            List.of(new Backup(restore.folder(), UUID.randomUUID().toString())),
+            LoadApi.Share.WHOLE);
     BackupApi.Manifest manifest =
         BackupReader.manifest(allowed.check(Path.of(restore.folder())), allowed);
     List<Schema> stored = manifest.relations().stream().map(BackupApi.Relation::schema).toList();
@@ -157,22 +163,26 @@ final class LoadTaskPlanner {
     return origins.parallelStream().map(sources::open).toList();
   }
 
-  private LoadApi.Source plan(List<Origin> origins) {
-    return plan(origins, openAll(origins), Set.of(), Optional.empty());
+  private LoadApi.Source plan(List<Origin> origins, LoadApi.Share share) {
+    if (share.index() < 0 || share.index() >= share.count()) {
+      throw Refusal.badRequest("a share's index must be at least 0, and less than its count");
+    }
+    return plan(origins, openAll(origins), Set.of(), Optional.empty(), share);
   }
 
   private LoadApi.Source plan(
       List<Origin> origins,
       List<Opened> opened,
       Set<RelationSchema> leftOut,
-      Optional<SimulationListing> simulation) {
+      Optional<SimulationListing> simulation,
+      LoadApi.Share share) {
     requireWholeRelations(origins, opened);
     Map<RelationSchema, Long> totals = new LinkedHashMap<>();
     opened.stream()
         .flatMap(each -> each.sources().stream())
         .filter(source -> !leftOut.contains(source.schema()))
         .forEach(source -> totals.merge(source.schema(), (long) source.splits(), Long::sum));
-    if (totals.values().stream().anyMatch(total -> total > LoadTask.MAX_SPLITS)) {
+    if (totals.values().stream().anyMatch(total -> total > LoadTask.MAX_SPLITS / share.count())) {
       throw Refusal.badRequest("that is too much for one load; append it in pieces");
     }
     Omissions omissions = new Omissions(emptyInputs(origins, opened), simulation);
@@ -190,7 +200,8 @@ final class LoadTaskPlanner {
         int total = totals.getOrDefault(source.schema(), 0L).intValue();
         int splits = leftOut.contains(source.schema()) ? 0 : source.splits();
         for (int index = 0; index < splits; index++) {
-          Place place = new Place(numbered.merge(source.schema(), 1, Integer::sum) - 1, total);
+          int number = numbered.merge(source.schema(), 1, Integer::sum) - 1;
+          Place place = new Place(number * share.count() + share.index(), total * share.count());
           boolean carries = carriers.nextDouble() * bytesIfInEveryTask <= OMISSIONS_BYTES;
           tasks.add(
               new LoadTask(

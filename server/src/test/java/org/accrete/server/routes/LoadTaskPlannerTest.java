@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -117,6 +118,32 @@ class LoadTaskPlannerTest {
     write("b", OTHER_ROW, 0);
     Refusal refusal = assertThrows(Refusal.class, () -> run(tasks));
     assertTrue(refusal.toString().contains("the files of b in"), refusal::toString);
+  }
+
+  @Test
+  void theSharesOfALoadNumberTheirBlocksApart() throws IOException {
+    List<Integer> firstBlocks = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      write("file" + index, ROW, 0);
+      LoadTaskPlanner node = node("node:" + (index + 1));
+      for (LoadApi.Task task : node.plan(share(index, 3)).tasks()) {
+        LoadTaskReader.Split split = node.reader().open(task);
+        if (!split.relation().isEmpty()) {
+          firstBlocks.add(split.firstBlock());
+        }
+      }
+    }
+    assertTrue(firstBlocks.size() >= 3, firstBlocks::toString);
+    assertEquals(firstBlocks.stream().distinct().toList(), firstBlocks);
+    assertThrows(Refusal.class, () -> node("node:1").plan(share(3, 3)));
+    assertThrows(Refusal.class, () -> node("node:1").plan(share(-1, 0)));
+  }
+
+  private LoadApi.ServerFiles share(int index, int count) {
+    ProgramText schema =
+        new ProgramText("r.dl", ".decl r(x: number) .input r(filename=\"*.facts\")");
+    return new LoadApi.ServerFiles(
+        schema, folder.toString(), null, new LoadApi.Share(index, count));
   }
 
   @Test

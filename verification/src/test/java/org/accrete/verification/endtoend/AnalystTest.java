@@ -156,6 +156,22 @@ class AnalystTest {
   }
 
   @Test
+  void eachNodeReadsItsOwnFolderAndWideParquetRowsAreAsManyAsNarrowOnes() throws Exception {
+    shell.json("generate graph --rows 5K --properties 2 --format parquet -D roads/wide");
+    shell.json("generate graph --rows 5K --dataset narrow");
+    shell.write(
+        "wide.dl",
+        """
+        .decl edge(from: number, to: number, weight: number, property1: number, property2: number)
+        .input edge(filename="edge.parquet")
+        """);
+    shell.json("load wide --schema wide.dl -F roads/wide --on-each-node");
+    assertEquals(edgesOf("narrow").get("rows"), edgesOf("wide").get("rows"));
+    assertTrue(edgesOf("wide").get("loaded_rows").asLong() >= 2 * 5000, "every node has read it");
+    shell.run("load none --schema wide.dl -F roads --on-each-node").expect(2, "on node");
+  }
+
+  @Test
   void whatIsCachedCanBeListedAndDropped() throws Exception {
     shell.json("generate graph --rows 200K --dataset cached --cluster-by to");
     JsonNode outputs = shell.json("query shortest-paths --dataset cached").get("outputs");

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.command.Subcommand;
@@ -35,6 +36,11 @@ import picocli.CommandLine.Parameters;
           accrete generate graph --seed 2 --rows 10M --hub 1000000 -D facts
         """)
 public final class GenerateCommand extends Subcommand {
+  private enum Format {
+    FACTS,
+    PARQUET
+  }
+
   @Parameters(paramLabel = "KIND", description = "One of those below.")
   private String kind;
 
@@ -66,6 +72,12 @@ public final class GenerateCommand extends Subcommand {
       description = "Write NAME.facts files here instead.")
   private @Nullable Path folder;
 
+  @Option(
+      names = "--format",
+      paramLabel = "facts|parquet",
+      description = "The format of those files, and their extension. Default: facts.")
+  private Format format = Format.FACTS;
+
   @Mixin private ClusteringOption clustering;
 
   @Override
@@ -95,7 +107,8 @@ public final class GenerateCommand extends Subcommand {
     Map<String, Long> written = new LinkedHashMap<>();
     TextTable text = new TextTable();
     for (RowSource source : sources) {
-      Path file = folder.resolve(source.schema().relation() + ".facts");
+      Path file =
+          folder.resolve(source.schema().relation() + "." + format.name().toLowerCase(Locale.ROOT));
       long count =
           OutputOptions.write(source, file, terminal().progressListener("Writing " + file));
       written.put(file.toString(), count);

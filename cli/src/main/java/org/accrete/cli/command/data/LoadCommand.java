@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.files.InputOptions;
@@ -84,6 +85,11 @@ public final class LoadCommand extends Subcommand {
       description = "Have the nodes read FACTS in parallel. They must all see it, and --allow it.")
   private boolean onNodes;
 
+  @Option(
+      names = "--on-each-node",
+      description = "Like --on-nodes, but each node has different files in FACTS, on its own disk.")
+  private boolean onEachNode;
+
   @Mixin private ClusteringOption clustering;
   @Mixin private InputOptions input;
   @Mixin private SimulationOptions simulation;
@@ -98,11 +104,14 @@ public final class LoadCommand extends Subcommand {
     if (append && replace) {
       throw CommandFailure.badInput("give either --append or --replace.");
     }
+    if (onEachNode && (onNodes || !hasSchema)) {
+      throw CommandFailure.badInput("--on-each-node cannot go with --on-nodes or --simulation.");
+    }
     if (!hasSchema) {
       return loadSimulation(connect());
     }
     ProgramFile file = ProgramFile.read(schema, lines);
-    Function<Loader, DatasetInfo> load = onNodes ? onNodes(file) : fromHere(file);
+    Function<Loader, DatasetInfo> load = onNodes || onEachNode ? onNodes(file) : fromHere(file);
     Client client = connect();
     Optional<DatasetInfo> existing = replace ? find(client) : Optional.empty();
     return report(
@@ -175,14 +184,14 @@ public final class LoadCommand extends Subcommand {
     Path folder = input.folder();
     if (folder == null || input.overridesDirectives()) {
       throw CommandFailure.badInput(
-          "--on-nodes takes only -F. Put file names and formats in the program's .input"
-              + " directives.");
+          (onEachNode ? "--on-each-node" : "--on-nodes")
+              + " takes only -F. Put file names and formats in the program's .input directives.");
     }
+    var files = new LoadApi.ServerFiles(file.source(), folder.toAbsolutePath().toString());
+    Consumer<String> leftOut =
+        relation -> terminal().warn("Leaving out " + relation + ": the nodes have no file for it");
     return loader ->
-        loader.readOnNodes(
-            new LoadApi.ServerFiles(file.source(), folder.toAbsolutePath().toString()),
-            relation ->
-                terminal().warn("Leaving out " + relation + ": the nodes have no file for it"));
+        onEachNode ? loader.readOnEachNode(files, leftOut) : loader.readOnNodes(files, leftOut);
   }
 
   private Function<Loader, DatasetInfo> fromHere(ProgramFile file) {
