@@ -209,6 +209,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [`--partitions` was not fixed for good](bugs/fixed-partitions.md) | fixed |
 | [A power cut to all lost an index, and the stage that read it](bugs/unsynced-indexes.md) | fixed |
 | [A finished answer had only one synced copy](bugs/answer-never-synced.md) | fixed |
+| [A test took replaced blocks for lost files](bugs/staged-blocks-taken-for-lost-files.md) | fixed |
 | [A block's checksum could miss a few flipped bits](bugs/block-checksum.md) | fixed |
 | [A repartition that was too long for the log deposed each leader](bugs/large-repartition.md) | fixed |
 | **Requests, tokens and connections** | |

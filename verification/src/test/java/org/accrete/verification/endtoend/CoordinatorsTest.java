@@ -174,6 +174,10 @@ class CoordinatorsTest {
     for (int query = 0; query < 12; query++) {
       shell.json("query small.dl");
     }
+    // Small answers share one table, so it takes loads to pass the ids of the workers' tables.
+    for (int load = 0; lastTable(coordinators(status)) <= lastTable(workers); load++) {
+      shell.json("generate graph --rows 1k --dataset other" + load);
+    }
     for (JsonNode node : workers) {
       startNode(node.get("id").asText(), folder(node), seeds);
     }
@@ -184,6 +188,7 @@ class CoordinatorsTest {
   /** One worker runs throughout, and the other is restarted too. Returns the workers' files. */
   private List<Path> restartOnWrongFolders(JsonNode status, boolean old) throws Exception {
     List<JsonNode> coordinators = coordinators(status);
+    shell.until("cluster status", _ -> areStagedBlocksGone(status));
     kill(worker(status));
     coordinators.forEach(CoordinatorsTest::kill);
     List<Path> parts = workersParts(status);
@@ -246,6 +251,27 @@ class CoordinatorsTest {
     for (Process node : started) {
       node.destroyForcibly().waitFor();
     }
+  }
+
+  /** They have one copy each, and are deleted about a second after their load has replaced them. */
+  private static boolean areStagedBlocksGone(JsonNode status) {
+    List<String> names = partNames(status.get("nodes").valueStream().toList());
+    return names.stream().allMatch(name -> Collections.frequency(names, name) > 1);
+  }
+
+  private static long lastTable(List<JsonNode> nodes) {
+    return partNames(nodes).stream()
+        .filter(name -> Character.isDigit(name.charAt(0)))
+        .mapToLong(name -> Long.parseLong(name.substring(0, name.indexOf('-'))))
+        .max()
+        .orElse(0);
+  }
+
+  private static List<String> partNames(List<JsonNode> nodes) {
+    return nodes.stream()
+        .flatMap(node -> Stream.ofNullable(folder(node).resolve("store/parts").toFile().list()))
+        .flatMap(Stream::of)
+        .toList();
   }
 
   private static List<Path> workersParts(JsonNode status) throws IOException {
