@@ -24,6 +24,7 @@ nav:
       - docs/guide/simulations.md
       - docs/guide/library.md
       - docs/guide/python.md
+      - docs/guide/sql-and-pandas.md
       - docs/guide/refresh.md
       - docs/guide/versions.md
       - docs/guide/fast-rules.md

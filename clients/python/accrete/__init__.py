@@ -9,6 +9,7 @@
 """
 
 from .cluster import Cluster, connect, start
+from .dataset import Dataset
 from .errors import (
     AccreteError,
     Changed,
@@ -24,12 +25,14 @@ from .plotting import plot_tree
 from .programs import ProgramWarning
 from .query import Query
 from .results import Answer, Snapshot
+from .rows import Rows
 
 __all__ = [
     "AccreteError",
     "Answer",
     "Changed",
     "Cluster",
+    "Dataset",
     "Forbidden",
     "InputError",
     "NotFound",
@@ -38,6 +41,7 @@ __all__ = [
     "Query",
     "QueryCancelled",
     "QueryFailed",
+    "Rows",
     "Snapshot",
     "Unavailable",
     "connect",

@@ -53,7 +53,8 @@ def digest(rows, columns):
     hashes = np.full(rows, _SEED, np.uint64)
     for column in columns:
         if column.dtype == object:
-            column = np.array([_hash(_bytes(symbol)) for symbol in column], np.uint64)
+            distinct = {symbol: _hash(_bytes(symbol)) for symbol in set(column)}
+            column = np.fromiter(map(distinct.get, column), np.uint64, rows)
         hashes = _extend(hashes, column.view(np.uint64))
     return int(hashes.sum())
 
@@ -64,9 +65,13 @@ def _bytes(symbol):
 
 def _read_bits(block, at, rows):
     width, base = struct.unpack_from("<BQ", block, at)
-    offsets = np.zeros((rows, 8), np.uint8)
-    offsets[:, :width] = np.frombuffer(block, np.uint8, rows * width, at + 9).reshape(rows, width)
-    return offsets.view("<u8").ravel() + np.uint64(base), at + 9 + rows * width
+    if not width or not rows:
+        return np.full(rows, base, np.uint64), at + 9
+    # Each value is the top of the eight bytes that end with it. The first's begin in the base.
+    words = np.ndarray(rows, "<u8", block, at + 1 + width, (width,))
+    bits = words >> np.uint64(64 - 8 * width)
+    bits += np.uint64(base)
+    return bits, at + 9 + rows * width
 
 
 def _read_symbols(block, at, rows):

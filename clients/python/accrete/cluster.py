@@ -11,11 +11,13 @@ from pathlib import Path
 
 from . import backups, blocks, command, programs, refreshes, selections, whereabouts
 from .connection import Connection, change, path
+from .dataset import Dataset
 from .errors import Forbidden, InputError, NotFound
+from .facts import declare, typed
 from .loading import Loader
 from .progress import Bar
 from .query import Query
-from .results import PAGE_ROWS
+from .rows import PAGE_ROWS
 from .tables import Table
 
 #: Every snapshot that is loaded gives `scale` one row.
@@ -86,6 +88,10 @@ class Cluster:
     def datasets(self):
         return self._connection.json("GET", "datasets")["datasets"]
 
+    def dataset(self, name: str, *others: str) -> Dataset:
+        """Answers the daily questions about a data set, or several together, with no Datalog."""
+        return Dataset(self._connection, self.submit, [name, *others])
+
     def drop(self, dataset, relation=None):
         """Deletes a data set, or one of its relations. Queries that are reading it go on."""
         if "" in (dataset, relation):
@@ -155,7 +161,10 @@ class Cluster:
         Columns take the types that the program `schema` declares, or else their own. With
         `replace`, they take the place of the relations of the same names.
         """
-        tables = self._tables(relations, schema and self._program(schema))
+        if schema:
+            tables = typed(self._connection, self._program(schema), relations)
+        else:
+            tables = [Table(name, data) for name, data in relations.items()]
         with Bar(progress) as bar:
             return self._loader(dataset, append, replace, bar).upload(tables)
 
@@ -359,23 +368,16 @@ class Cluster:
     def _submission(self, program, dataset, facts, only=None, **options):
         source = self._program(program)
         context = programs.context(dataset, **options)
+        source, tables = (
+            declare(self._connection, source, context, facts) if facts else (source, [])
+        )
         encoded = [
             {"relation": table.name, "rows": base64.b64encode(table.block(rows)).decode()}
-            for table in (self._tables(facts, {**source, **context}) if facts else [])
+            for table in tables
             for rows in table.slices()
         ]
         only = [only] if isinstance(only, str) else only
         return {"program": source, "blocks": encoded, "only": only, **context}
-
-    def _tables(self, relations, source):
-        if not source:
-            return [Table(name, data) for name, data in relations.items()]
-        request = {**source, "supplied": list(relations)}
-        inputs = self._connection.json("POST", "check", request)["inputs"]
-        declared = {schema["name"]: schema["columns"] for schema in inputs}
-        for name in relations.keys() - declared.keys():
-            raise InputError(f"{name} is not among the program's inputs: {', '.join(declared)}")
-        return [Table(name, data, declared[name]) for name, data in relations.items()]
 
 
 def _is_file(program):

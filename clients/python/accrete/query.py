@@ -1,6 +1,7 @@
 """A handle on a query, which lives in the cluster and outlives this process."""
 
 import math
+import re
 import sys
 import time
 import warnings
@@ -13,6 +14,7 @@ from .results import Answer, Snapshot
 
 _POLL_SECONDS = 0.25
 _ENDED = ("complete", "failed", "cancelled")
+_EMPTY_OUTPUT = re.compile(r"`[^`]+` is empty")
 
 
 class Query:
@@ -31,8 +33,11 @@ class Query:
         """A dict for each rule, the costliest first: `rule`, `line`, `seconds`, `rows`, `joined`."""
         return self._connection.json("GET", path("queries", self.id, "profile"))["rules"]
 
-    def wait(self, timeout=math.inf, *, progress=None):
-        """Returns the `Answer`, or raises `QueryFailed`. On a `TimeoutError` the query goes on."""
+    def wait(self, timeout=math.inf, *, progress=None, explain_empty=True):
+        """Returns the `Answer`, or raises `QueryFailed`. On a `TimeoutError` the query goes on.
+
+        With `explain_empty`, a warning names the rule that left an output empty.
+        """
         try:
             with Bar(progress) as bar:
                 status = self._follow(time.monotonic() + timeout, bar)
@@ -41,7 +46,8 @@ class Query:
             raise
         if status["state"] == "complete":
             for note in status["notes"]:
-                warnings.warn(note, ProgramWarning, stacklevel=2)
+                if explain_empty or not _EMPTY_OUTPUT.match(note):
+                    warnings.warn(note, ProgramWarning, stacklevel=2)
             return Answer(self._connection, status)
         error = QueryCancelled if status["state"] == "cancelled" else QueryFailed
         raise error(f"query {self.id} {status['state']}: {status['reason']}")

@@ -2,18 +2,8 @@
 
 from collections.abc import Mapping
 
-import numpy as np
-
-from . import blocks
 from .connection import path
-from .errors import AccreteError, NotFound
-from .loading import in_parallel
-
-PAGE_ROWS = 1 << 16
-
-
-class _NoSuchOutput(NotFound, KeyError):
-    __str__ = NotFound.__str__
+from .rows import NoSuchName, Rows
 
 
 class _Outputs(Mapping):
@@ -38,19 +28,15 @@ class _Outputs(Mapping):
         return name in self._outputs
 
     def __getitem__(self, name):
-        if name not in self:
-            raise _NoSuchOutput(f"there is no output {name}, only {', '.join(self)}")
         if name not in self._fetched:
-            self._fetched[name] = self._fetch(name, self._outputs[name])
+            self._fetched[name] = self._rows(name).array()
         return self._fetched[name]
 
     def frame(self, name=None):
         """An output as a pandas frame. The name may be left out if there is only one."""
         import pandas
 
-        if name is None and len(self) != 1:
-            raise _NoSuchOutput(f"say which output: {', '.join(self)}")
-        frame = pandas.DataFrame(self[name or next(iter(self))])
+        frame = pandas.DataFrame(self[name or self._only_name()])
         frame.attrs["complete"] = self.complete
         if not self.complete:
             frame.columns.name = "PARTIAL"
@@ -59,29 +45,15 @@ class _Outputs(Mapping):
     def _sizes(self):
         return ", ".join(f"{name} ({each['rows']:,} rows)" for name, each in self._outputs.items())
 
-    def _fetch(self, name, output):
-        fields = [(column["name"], blocks.DTYPES[column["type"]]) for column in output["columns"]]
-        array = np.empty(output["rows"], fields)
+    def _only_name(self) -> str:
+        if len(self) != 1:
+            raise NoSuchName(f"say which output: {', '.join(self)}")
+        return next(iter(self))
 
-        def read(turn, first):
-            """Wide rows come in shorter pages, so this may take several."""
-            end = min(len(array), first + PAGE_ROWS)
-            digest = 0
-            while first < end:
-                page = {"from": first, "limit": end - first, "format": "block", **self._selector}
-                target = path("queries", self._query, "outputs", name, **page)
-                block = self._connection.call("GET", target, turn=turn, costly=True)
-                rows, columns = blocks.decode(block)
-                for (field, _), column in zip(fields, columns):
-                    array[field][first : first + rows] = column
-                digest += blocks.digest(rows, columns)
-                first = first + rows if rows else end
-            return digest
-
-        digest = sum(in_parallel(read, range(0, len(array), PAGE_ROWS))) % 2**64
-        if digest != int(output["digest"], 16):
-            raise AccreteError(f"{name} arrived with the wrong digest. Fetch it again.")
-        return array
+    def _rows(self, name: str) -> Rows:
+        if name not in self:
+            raise NoSuchName(f"there is no output {name}, only {', '.join(self)}")
+        return Rows(self._connection, self._query, name, self._outputs[name], self._selector)
 
 
 class Answer(_Outputs):
@@ -91,6 +63,10 @@ class Answer(_Outputs):
         super().__init__(connection, status["id"], status["outputs"])
         self.id = status["id"]
         self.status = status
+
+    def rows(self, name: "str | None" = None) -> Rows:
+        """An output, to read in batches or through Arrow. The name is as for `frame`."""
+        return self._rows(name or self._only_name())
 
     def profile(self):
         """As `Query.profile`."""

@@ -5,8 +5,9 @@ from numbers import Integral, Real
 
 import numpy as np
 
-from . import blocks
+from . import arrow, blocks
 from .errors import InputError
+from .rows import Rows
 
 _BLOCK_VALUES = 1 << 19
 _BLOCK_SYMBOL_CHARACTERS = 4 << 20
@@ -58,6 +59,10 @@ class Table:
 
 def _split(name, data, arity):
     """Returns the columns' names, or None if they have none, and the columns."""
+    if isinstance(data, Rows):
+        data = data.array()
+    if arrow.is_exported(data):
+        return arrow.read(data)
     if isinstance(data, Mapping) or hasattr(data, "columns"):
         keys = getattr(data, "colnames", data)  # An astropy table iterates over its rows.
         columns = [data[key] for key in keys]
@@ -108,6 +113,9 @@ def _array(values):
     """Python's values stay objects, since numpy would turn [1, 2**63] into floats."""
     if hasattr(values, "dtype"):
         return np.asanyarray(values)
+    if arrow.is_exported(values):
+        names, columns = arrow.read(values)
+        return np.empty((0, 0)) if names else columns[0]
     if isinstance(values, (Mapping, str, bytes)) or hasattr(values, "columns"):
         # Iterating would give labels or letters. This shape is refused if the column is wanted.
         return np.empty((0, 0))

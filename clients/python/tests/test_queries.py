@@ -103,7 +103,7 @@ def test_a_change_that_arrives_late_leaves_newer_data_alone(cluster, monkeypatch
             cluster.drop("raced")
         else:
             cluster.query(counting(3), save_as="raced", replace=True)
-    assert sorted(cluster.preview("raced", "n")["x"]) == [7, 8]
+    assert sorted(cluster.dataset("raced").rows("n")["x"]) == [7, 8]
     cluster.drop("raced")
 
 

@@ -24,6 +24,7 @@ def test_the_notebook_on_gadget4s_output(gadget4, tmp_path, monkeypatch):
     assert "1360  halo(" in text and "MADE UP" not in text
     # Counted in GADGET-4's own tree files.
     assert "131 haloes, 21 on the main branch" in text
+    assert "76 central haloes" in text
 
 
 def test_the_notebook_without_it(tmp_path, monkeypatch):

@@ -142,8 +142,8 @@ def test_a_drop_of_snapshots_leaves_the_users_own_relations(
     cluster.tag(name, "before")
     commit()
     assert values(cluster, name, "chosen") == [21]
-    assert sorted(cluster.preview(name, "scale")["snapshot"]) == [20, 22]
-    assert sorted(cluster.preview(name + "@before", "scale")["snapshot"]) == [20, 21, 22]
+    assert sorted(cluster.dataset(name).rows("scale")["snapshot"]) == [20, 22]
+    assert sorted(cluster.dataset(name + "@before").rows("scale")["snapshot"]) == [20, 21, 22]
     with pytest.raises(accrete.NotFound, match="no snapshot 21, only 20,22"):
         cluster.drop_snapshots(name, 21)
     with pytest.raises(accrete.InputError, match="all the snapshots"):

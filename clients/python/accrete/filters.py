@@ -1,0 +1,196 @@
+"""Turns a filter, written in Python as for `DataFrame.query`, into a condition of a rule.
+
+The text is parsed and never run. It keeps Python's meaning where the rule language has another:
+`/` does not truncate, `//` and `%` round down, and integers mix with floats.
+"""
+
+from __future__ import annotations
+
+import ast
+import operator
+import re
+from collections.abc import Callable, Mapping
+from numbers import Integral, Real
+from typing import Any, NamedTuple, Union
+
+import numpy as np
+
+from .errors import InputError
+from .writing import ProgramWriter, Term
+
+_COMPARISONS = {
+    ast.Eq: "=",
+    ast.NotEq: "!=",
+    ast.Lt: "<",
+    ast.LtE: "<=",
+    ast.Gt: ">",
+    ast.GtE: ">=",
+}
+_ARITHMETIC: dict[type, tuple[str, Callable]] = {
+    ast.Add: ("({a} + {b})", operator.add),
+    ast.Sub: ("({a} - {b})", operator.sub),
+    ast.Mult: ("({a} * {b})", operator.mul),
+    ast.Div: ("({a} / {b})", operator.truediv),
+    ast.Pow: ("({a} ^ {b})", operator.pow),
+    ast.Mod: ("(({a} % {b} + {b}) % {b})", operator.mod),
+    ast.FloorDiv: ("(({a} - ({a} % {b} + {b}) % {b}) / {b})", operator.floordiv),
+}
+_CONNECTIVES = {ast.And: ", ", ast.BitAnd: ", ", ast.Or: "; ", ast.BitOr: "; "}
+_FUNCTIONS = ("abs", "sqrt", "exp", "log", "log10", "floor", "ceil")
+
+#: Strings come first, so that a back quote inside one is passed over.
+_BACK_QUOTED = re.compile(r""""(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`([^`]*)`""")
+
+
+class _Constant(NamedTuple):
+    """It takes the type of whatever it meets."""
+
+    value: Any
+
+    @property
+    def type(self) -> str:
+        if isinstance(self.value, Integral):
+            return "number"
+        return "float" if isinstance(self.value, Real) else "symbol"
+
+
+_Operand = Union[Term, _Constant]
+
+
+class Filter:
+    """`column` finds a column or a field by name, and `params` has the other names' values."""
+
+    def __init__(
+        self, writer: ProgramWriter, column: Callable[[str], Term], params: Mapping[str, object]
+    ):
+        self._writer = writer
+        self._column = column
+        self._params = params
+        self._back_quoted: dict[str, str] = {}
+
+    def condition(self, text: str) -> str:
+        if not isinstance(text, str):
+            raise InputError('where takes text, such as "snapshot == 23 and mass > 1e12"')
+        try:
+            tree = ast.parse(f"({_BACK_QUOTED.sub(self._stand_in, text)}\n)", mode="eval")
+        except (SyntaxError, ValueError):
+            raise InputError(
+                f"the filter {text!r} is not a Python expression.\n  Write ==, and, or and not."
+                " Put back quotes round a name such as `from`, and give variables in params=."
+            ) from None
+        return self._test(tree.body)
+
+    def _stand_in(self, found: re.Match) -> str:
+        if found[1] is None:
+            return found[0]
+        name = f"back_quoted_{len(self._back_quoted)}"
+        self._back_quoted[name] = found[1]
+        return f" {name} "
+
+    def _test(self, node: ast.expr) -> str:
+        if isinstance(node, (ast.BoolOp, ast.BinOp)) and type(node.op) in _CONNECTIVES:
+            parts = node.values if isinstance(node, ast.BoolOp) else [node.left, node.right]
+            return f"({_CONNECTIVES[type(node.op)].join(map(self._test, parts))})"
+        if isinstance(node, ast.UnaryOp) and isinstance(node.op, (ast.Not, ast.Invert)):
+            return f"!({self._test(node.operand)})"
+        if not isinstance(node, ast.Compare):
+            raise _refusal(node, "is not a comparison, such as mass > 0")
+        lefts = [node.left, *node.comparators]
+        return f"({', '.join(map(self._comparison, lefts, node.ops, node.comparators))})"
+
+    def _comparison(self, left: ast.expr, test: ast.cmpop, right: ast.expr) -> str:
+        whole = ast.Compare(left, [test], [right])
+        one = self._operand(left)
+        if isinstance(test, (ast.In, ast.NotIn)):
+            listed = self._writer.listed(self._list(right), one.type)
+            return f"{'!' * isinstance(test, ast.NotIn)}{listed}({self._as(one, one.type)})"
+        if type(test) not in _COMPARISONS:
+            raise _refusal(whole, "is not a comparison that a filter has. Write == or !=")
+        other = self._operand(right)
+        kind = _common_type(whole, one, other)
+        rounds = any(isinstance(each, Term) and each.type != kind for each in (one, other))
+        if kind == "float" and rounds and isinstance(test, (ast.Eq, ast.NotEq)):
+            raise _refusal(whole, "equates an integer with a float, which may have lost digits")
+        return f"{self._as(one, kind)} {_COMPARISONS[type(test)]} {self._as(other, kind)}"
+
+    def _list(self, node: ast.expr) -> object:
+        if isinstance(node, ast.Name) and node.id in self._params:
+            return self._params[node.id]
+        if isinstance(node, (ast.List, ast.Tuple, ast.Set)):
+            items = list(map(self._operand, node.elts))
+            values = [item.value for item in items if isinstance(item, _Constant)]
+            if len(values) == len(items):
+                return values
+        raise _refusal(node, "is not a list of constants, or a name in params=")
+
+    def _operand(self, node: ast.expr) -> _Operand:
+        if isinstance(node, ast.Constant):
+            return _constant(node, node.value)
+        if isinstance(node, ast.Name) and node.id in self._params:
+            return _constant(node, self._params[node.id])
+        if isinstance(node, ast.Name):
+            return self._column(self._back_quoted.get(node.id, node.id))
+        if isinstance(node, ast.Attribute) and isinstance(node.value, ast.Name):
+            return self._column(f"{node.value.id}.{node.attr}")
+        if isinstance(node, ast.UnaryOp) and isinstance(node.op, (ast.USub, ast.UAdd)):
+            sign = ast.Sub if isinstance(node.op, ast.USub) else ast.Add
+            return self._arithmetic(node, _Constant(0), sign, self._operand(node.operand))
+        if isinstance(node, ast.BinOp) and type(node.op) in _ARITHMETIC:
+            left, right = self._operand(node.left), self._operand(node.right)
+            return self._arithmetic(node, left, type(node.op), right)
+        if isinstance(node, ast.BinOp) and type(node.op) in _CONNECTIVES:
+            raise _refusal(node, "joins two values. Write and or or, or bracket each comparison")
+        if isinstance(node, ast.Call):
+            return self._call(node)
+        raise _refusal(node, "is not a column, a constant or arithmetic")
+
+    def _call(self, node: ast.Call) -> Term:
+        name = ast.unparse(node.func)
+        if name not in _FUNCTIONS or len(node.args) != 1 or node.keywords:
+            raise _refusal(node, f"is not one of {', '.join(_FUNCTIONS)}, with one argument")
+        argument = self._operand(node.args[0])
+        kind = _common_type(node, argument, _Constant(0 if name == "abs" else 0.0))
+        return Term(f"{name}({self._as(argument, kind)})", kind)
+
+    def _arithmetic(self, node: ast.expr, left: _Operand, sign: type, right: _Operand) -> _Operand:
+        kind = _common_type(node, left, right)
+        template, calculate = _ARITHMETIC[sign]
+        if kind == "symbol":
+            raise _refusal(node, "calculates with text")
+        if isinstance(left, _Constant) and isinstance(right, _Constant):
+            try:
+                return _constant(node, calculate(left.value, right.value))
+            except ArithmeticError as error:
+                raise _refusal(node, f"cannot be calculated: {error}") from None
+        if kind == "float" and sign in (ast.Mod, ast.FloorDiv):
+            raise _refusal(node, "needs integers. For floats, use floor(x / y)")
+        stays_whole = isinstance(right, _Constant) and right.value >= 0
+        if sign is ast.Div or (sign is ast.Pow and not stays_whole):
+            kind = "float"
+        return Term(template.format(a=self._as(left, kind), b=self._as(right, kind)), kind)
+
+    def _as(self, operand: _Operand, kind: str) -> str:
+        if isinstance(operand, _Constant):
+            return self._writer.constant(operand.value, kind)
+        return operand.text if operand.type == kind else f"to_{kind}({operand.text})"
+
+
+def _constant(node: ast.expr, value: object) -> _Constant:
+    value = value.item() if isinstance(value, np.generic) else value
+    if not isinstance(value, (Real, str, bytes)):
+        raise _refusal(node, "is not one number or text")
+    return _Constant(value)
+
+
+def _common_type(node: ast.expr, *operands: _Operand) -> str:
+    types = {operand.type for operand in operands}
+    if "symbol" in types and len(types) > 1:
+        raise _refusal(node, "mixes text with a number")
+    if types & {"symbol", "float"}:
+        return "symbol" if "symbol" in types else "float"
+    columns = {operand.type for operand in operands if isinstance(operand, Term)}
+    return "unsigned" if columns == {"unsigned"} else "number"
+
+
+def _refusal(node: ast.expr, why: str) -> InputError:
+    return InputError(f"in the filter, `{ast.unparse(node)}` {why}.")
