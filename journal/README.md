@@ -347,6 +347,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a new leader evicted an index that a running query needed](bugs/new-leader-evicts.md) | fixed |
 | [a sealed table was dropped while its holders restarted](bugs/sealed-table-not-awaited.md) | fixed |
 | [two disks that are lost at once cost the whole stage](bugs/two-disks-lost-at-once.md) | impossible with two copies |
+| [two restarts at once among three queries can cost just over a minute](bugs/both-holders-among-queries.md) | open; cause not yet measured |
 | [a run of crashes costs over a minute each when state is spilled](bugs/crashes-with-spilled-state.md) | partly fixed |
 | [crashes cost over a minute when memory or processors are short](bugs/crashes-under-overload.md) | partly fixed; each case has its own entry |
 | [a crash could fail a query that holds many symbols](bugs/inherited-symbols.md) | fixed |

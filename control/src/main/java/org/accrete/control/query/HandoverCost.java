@@ -1,5 +1,11 @@
 package org.accrete.control.query;
 
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import org.accrete.control.state.Member;
+import org.accrete.core.env.NodeId;
+
 /** What evening out the placement after a query's last fault has cost it, and is not yet logged. */
 final class HandoverCost {
   /** The query's whole history is logged again each time. */
@@ -12,7 +18,11 @@ final class HandoverCost {
   private long lastMillis;
   private double unsavedMillis;
 
+  /** The members at the last look, if nothing was then being redone, copied or moved. */
+  private List<Member> membersAtRest = List.of();
+
   void begin(long nowMillis) {
+    membersAtRest = List.of();
     accruing = true;
     lastMillis = nowMillis;
   }
@@ -23,6 +33,26 @@ final class HandoverCost {
 
   boolean isAccruing() {
     return accruing;
+  }
+
+  /**
+   * Whether the cluster had come to rest after the fault, and a node has since been added or
+   * drained. What that costs is not due to the fault, until a node that was away returns.
+   */
+  boolean followsResizing(Collection<Member> members) {
+    List<NodeId> away = ids(membersAtRest, member -> !member.live());
+    Predicate<Member> staying = member -> !member.draining();
+    return !membersAtRest.isEmpty()
+        && !ids(members, staying).equals(ids(membersAtRest, staying))
+        && ids(members, Member::live).stream().noneMatch(away::contains);
+  }
+
+  void noteMembers(Collection<Member> members, boolean atRest) {
+    membersAtRest = atRest ? List.copyOf(members) : List.of();
+  }
+
+  private static List<NodeId> ids(Collection<Member> members, Predicate<Member> chosen) {
+    return members.stream().filter(chosen).map(Member::id).toList();
   }
 
   /** This fraction of the time since the last call, or since the stage began, was lost. */

@@ -109,6 +109,10 @@ final class HistoryRecorder {
     if (!cost.isAccruing()) {
       return;
     }
+    if (cost.followsResizing(state.all(Member.class))) {
+      cost.accrue(stage.startedAtMillis(), workingState.millis(), 0);
+      return;
+    }
     boolean open = state.get(QueryHistoryEntry.class, run.id()).openRecovery().isPresent();
     boolean redoing =
         progress(stage).filter(seen -> stage.isRedoing(seen, state.epoch().number())).isPresent();
@@ -117,7 +121,9 @@ final class HistoryRecorder {
     double pace = (1 - copying) * (1 - rebalancer.wastedFraction());
     double slowedBy = stage.suspended() ? 0 : 1 - pace;
     cost.accrue(stage.startedAtMillis(), workingState.millis(), open ? 0 : redoing ? 1 : slowedBy);
-    if (!open && !redoing && copying == 0 && rebalancer.isSettled()) {
+    boolean atRest = !open && !redoing && copying == 0 && rebalancer.moving() == 0;
+    cost.noteMembers(state.all(Member.class), atRest);
+    if (atRest && rebalancer.isSettled()) {
       cost.end();
     }
     if (cost.isDueForSaving()) {

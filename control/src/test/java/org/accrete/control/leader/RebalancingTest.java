@@ -7,8 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
+import org.accrete.control.api.Caller;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.Members;
 import org.accrete.core.query.QueryState;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageProgress;
@@ -158,6 +160,20 @@ class RebalancingTest extends QueryScenario {
     showCaughtUp(0);
     cluster.pass(600_000);
     assertEquals(4 + 12 / 2, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
+  }
+
+  @Test
+  void aLaterAddOrDrainIsNotChargedToACrash() {
+    long query = submit(ADA, request(REACH));
+    cluster.pass(120_000);
+    recoverFor(4_000, () -> cluster.kill(3));
+    cluster.pass(600_000);
+    cluster.start(Members.of(5, 1, 1).getLast().identity());
+    cluster.ask(
+        new LeaderRequest.Drain(Caller.OPERATOR, Members.id(2), true), LeaderReply.Done.class);
+    showCaughtUp(50);
+    cluster.pass(20_000);
+    assertEquals(4, cluster.status(query).recoveries().getFirst().lostSeconds(), 1);
   }
 
   @Test
