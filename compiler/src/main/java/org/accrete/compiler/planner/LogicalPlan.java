@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.accrete.compiler.planner.analysis.ExpensiveShapes;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.context.PlanningContext;
@@ -64,6 +65,41 @@ final class LogicalPlan {
             Optimizer.passesWithout(Lists.concat(program.disabledPasses(), leftOut)));
     named = StructuralIdentity.assign(optimized.program());
     tombstones = new Tombstones(lowered.inputs().values(), context);
+  }
+
+  private LogicalPlan(
+      LogicalPlan other, Map<String, RelationStats> inputs, PlanningContext context) {
+    this.context = context;
+    sorted = other.sorted;
+    lowered =
+        new ProgramLowering.Lowered(
+            other.lowered.program(),
+            inputs,
+            other.statistics().copyFor(inputs, context),
+            other.rules());
+    optimized =
+        new Optimizer.Result(other.optimized.program(), other.optimized.rulesToCheck(), List.of());
+    named = other.named;
+    tombstones = new Tombstones(inputs.values(), context);
+  }
+
+  /** A copy that is only good for {@link #at}, since it lets go of the inputs' samples. */
+  LogicalPlan withoutInputs() {
+    return new LogicalPlan(this, Map.of(), context);
+  }
+
+  /** A copy for a context that differs only in what the query has derived. */
+  LogicalPlan at(Program program, PlanningContext now) {
+    return new LogicalPlan(this, ProgramLowering.inputs(program, answers(), now), now);
+  }
+
+  /** How many goals it has, before and after the passes. */
+  long size() {
+    return Stream.of(lowered.program(), named)
+        .flatMap(program -> program.needed().stream())
+        .flatMap(definition -> definition.clauses().stream())
+        .mapToLong(clause -> 1 + clause.body().size())
+        .sum();
   }
 
   List<String> answers() {

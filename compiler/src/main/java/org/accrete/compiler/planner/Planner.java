@@ -36,8 +36,13 @@ public final class Planner {
   private Planner() {}
 
   public static NextAction next(Program program, PlanningContext context) {
+    return next(program, context, new LogicalPlanCache());
+  }
+
+  /** The same answer, sooner if the cache has served the same query before. */
+  public static NextAction next(Program program, PlanningContext context, LogicalPlanCache cache) {
     try {
-      return decide(program, context);
+      return decide(program, context, cache);
     } catch (RuleLowering.TooManyCases cause) {
       return new NextAction.Fail(reason(program, cause));
     }
@@ -49,7 +54,8 @@ public final class Planner {
         Optimizer.PASSES.stream().map(Pass::name).distinct().toList(), FusedPlanner.NAME);
   }
 
-  private static NextAction decide(Program program, PlanningContext context) {
+  private static NextAction decide(
+      Program program, PlanningContext context, LogicalPlanCache cache) {
     List<String> known = passNames();
     List<String> unknown = Lists.without(program.disabledPasses(), known);
     if (!unknown.isEmpty()) {
@@ -57,7 +63,10 @@ public final class Planner {
           "there is no pass `%s` to disable; the passes are %s"
               .formatted(unknown.getFirst(), String.join(", ", known)));
     }
-    LogicalPlan plan = new LogicalPlan(program, context);
+    return cache.with(program, context, plan -> decide(program, context, plan));
+  }
+
+  private static NextAction decide(Program program, PlanningContext context, LogicalPlan plan) {
     Worklist worklist = plan.worklist();
     Optional<SavePlanner> save = savePlanner(program, plan, worklist);
     BooleanSupplier goal = goal(plan, worklist, save);

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import org.accrete.compiler.planner.LogicalPlanCache;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.program.Rule;
@@ -40,6 +41,7 @@ final class ActiveQuery {
   final HandoverCost handoverCost = new HandoverCost();
   final ScanCounts scanCounts = new ScanCounts();
   final QuerySpace space = new QuerySpace();
+  final LogicalPlanCache logicalPlan = new LogicalPlanCache();
   final RepeatedStages repeats = new RepeatedStages();
   final RemainingTimeEstimator timeLeft = new RemainingTimeEstimator();
 

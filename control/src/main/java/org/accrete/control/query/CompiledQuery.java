@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.accrete.compiler.ProgramCache;
 import org.accrete.compiler.planner.ClusteringPlanner;
+import org.accrete.compiler.planner.LogicalPlanCache;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlanningContext;
@@ -71,11 +72,11 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
   }
 
   /** Asks the planner, which can take a while. */
-  NextAction next(QueryRequest request, PlanningContext context) {
+  NextAction next(QueryRequest request, PlanningContext context, LogicalPlanCache cache) {
     if (!request.clusterKeys().isEmpty()) {
       return ClusteringPlanner.next(request.clusterKeys(), request.excluded(), context);
     }
-    return Planner.next(program, context);
+    return Planner.next(program, context, cache);
   }
 
   /** About what this takes on the leader's heap. */

@@ -328,7 +328,9 @@ final class QueryScheduler {
                   .planningPool()
                   .submit(
                       run.analyst(),
-                      () -> compiled.next(run.submission.request(), planningContext)),
+                      () ->
+                          compiled.next(
+                              run.submission.request(), planningContext, run.logicalPlan)),
               workingState.millis());
     } else if (awaited.isDone() && pendingPlan != null) {
       switch (pendingPlan.next().resultNow()) {
@@ -398,6 +400,10 @@ final class QueryScheduler {
       run.stageBytes = bytes;
       space.stageStarts(run, next.stage());
       stages.start(run, next, planned);
+    }
+    // Only the running queries are few.
+    if (!run.admitted) {
+      run.logicalPlan.clear();
     }
   }
 

@@ -14,9 +14,11 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.ClusteringPlanner;
+import org.accrete.compiler.planner.LogicalPlanCache;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlannerThresholds;
@@ -56,6 +58,8 @@ final class InterpretedQuery {
 
   /** Happens after each stage, as other queries and operators do. */
   Runnable betweenStages = () -> {};
+
+  BiConsumer<NextAction, LogicalPlanCache> onPlan = (_, _) -> {};
 
   /** The stages of the last run. */
   final List<StagePlan> stages = new ArrayList<>();
@@ -181,8 +185,10 @@ final class InterpretedQuery {
   /** Runs the query to its end, losing so many derived tables along the way. */
   NextAction run(Program program, int losses) {
     int lost = 0;
+    LogicalPlanCache logicalPlan = new LogicalPlanCache();
     for (stages.clear(); stages.size() < MOST_STAGES; ) {
-      NextAction next = Planner.next(program, context());
+      NextAction next = Planner.next(program, context(), logicalPlan);
+      onPlan.accept(next, logicalPlan);
       if (!(next instanceof NextAction.Run(StagePlan stage, _, List<String> spent, _))) {
         if (next instanceof NextAction.Done(Map<String, Table> answers, _)) {
           program.outputs().stream()

@@ -37,9 +37,22 @@ public final class ProgramStatistics {
   private final Map<String, Definition> estimated = new HashMap<>();
 
   public ProgramStatistics(Map<String, RelationStats> inputs, PlanningContext context) {
+    this(inputs, context, new RelationBounds(inputs));
+  }
+
+  private ProgramStatistics(
+      Map<String, RelationStats> inputs, PlanningContext context, RelationBounds bounds) {
     this.inputs = inputs;
     this.context = context;
-    bounds = new RelationBounds(inputs);
+    this.bounds = bounds;
+  }
+
+  /** What is known so far, with other objects for the same inputs. */
+  public ProgramStatistics copyFor(Map<String, RelationStats> sameInputs, PlanningContext now) {
+    ProgramStatistics copy = new ProgramStatistics(sameInputs, now, bounds.copyFor(sameInputs));
+    copy.cardinalities.putAll(cardinalities);
+    copy.estimated.putAll(estimated);
+    return copy;
   }
 
   /**

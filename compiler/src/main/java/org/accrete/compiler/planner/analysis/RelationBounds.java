@@ -36,6 +36,13 @@ final class RelationBounds {
     this.inputs = inputs;
   }
 
+  /** What is known so far, with other objects for the same inputs. */
+  RelationBounds copyFor(Map<String, RelationStats> sameInputs) {
+    RelationBounds copy = new RelationBounds(sameInputs);
+    derived.forEach((name, columns) -> copy.derived.put(name, new ArrayList<>(columns)));
+    return copy;
+  }
+
   ClauseBounds of(List<Goal> body) {
     return new ClauseBounds(body, this::of);
   }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Hub;
@@ -103,6 +104,24 @@ public record PlanningContext(
         mostDerivedRows,
         thresholds,
         save);
+  }
+
+  /** The same, without what belongs to the query's own stages. */
+  public PlanningContext beforeAnyStage() {
+    Map<String, Table> cached = new TreeMap<>(sealed);
+    cached.values().removeIf(table -> !table.isCached());
+    return new PlanningContext(
+        partitions,
+        nodes,
+        stored,
+        supplied,
+        cached,
+        Set.of(),
+        List.of(),
+        Map.of(),
+        0,
+        thresholds,
+        saving);
   }
 
   /** Those of the stored relation that has this segment. */

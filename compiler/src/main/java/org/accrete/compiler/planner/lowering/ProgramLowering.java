@@ -80,6 +80,12 @@ public final class ProgramLowering {
     }
   }
 
+  /** Just the {@link Lowered#inputs}. */
+  public static Map<String, RelationStats> inputs(
+      Program program, List<String> answers, PlanningContext context) {
+    return new ProgramLowering(program, answers, context).inputs;
+  }
+
   public static Lowered lower(Program program, List<String> answers, PlanningContext context) {
     ProgramLowering lowering = new ProgramLowering(program, answers, context);
     ProgramStatistics statistics = new ProgramStatistics(lowering.inputs, context);
