@@ -28,6 +28,9 @@ final class CompareWithExtremes implements Pass {
   /** Pairing the rows of smaller groups is as quick as finding their extremes first. */
   private static final int FEWEST_ROWS = 8;
 
+  /** However often they are asked for, groups of one row are their own extremes. */
+  private static final int FEWEST_IN_GROUP = 2;
+
   @Override
   public LogicalProgram apply(LogicalProgram program, ProgramStatistics statistics) {
     RelationNames names = program.newNames();
@@ -122,7 +125,8 @@ final class CompareWithExtremes implements Pass {
         }
       }
       double pairs = size * statistics.estimate(rest).rows();
-      return pairs > statistics.thresholds().largeRows()
+      return size >= statistics.thresholds().requiredRatio(FEWEST_IN_GROUP)
+          && pairs > statistics.thresholds().largeRows()
           && pairs >= estimate.rows() * statistics.thresholds().requiredRatio(FEWEST_ROWS);
     }
 
