@@ -161,6 +161,15 @@ public final class Rows implements RowList, AutoCloseable {
     }
   }
 
+  /** Adds to three adjacent columns of a row. The sums must not overflow. */
+  public void add(int row, int column, long first, long second, long third) {
+    MemoryBlock page = page(row);
+    long at = start(row) + (long) Objects.checkIndex(column, width - 2) * Long.BYTES;
+    page.putLong(at, Math.addExact(page.getLong(at), first));
+    page.putLong(at + Long.BYTES, Math.addExact(page.getLong(at + Long.BYTES), second));
+    page.putLong(at + 2 * Long.BYTES, Math.addExact(page.getLong(at + 2 * Long.BYTES), third));
+  }
+
   /** Forgets all but the first rows, and keeps the memory and what is in it. */
   public void truncate(int rows) {
     size = Math.min(size, rows);

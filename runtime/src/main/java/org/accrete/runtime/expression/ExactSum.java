@@ -19,12 +19,15 @@ public final class ExactSum {
   /** The limb that counts rows. */
   public static final int COUNT = 0;
 
+  public static final int DIGIT_BITS = 32;
+  public static final int TERM_DIGITS = 3;
+
   private static final int POSITIVE_INFINITIES = 1;
   private static final int NEGATIVE_INFINITIES = 2;
   private static final int FIRST_DIGIT = 3;
-  private static final int DIGIT_BITS = 32;
   private static final long DIGIT_MASK = 0xFFFFFFFFL;
   private static final int FRACTION_BITS = 52;
+  private static final int INFINITE_EXPONENT = 0x7FF;
   private static final int LEAST_EXPONENT = -1074;
 
   private static final int SPARE_BITS = 2 * Long.SIZE;
@@ -33,7 +36,6 @@ public final class ExactSum {
   private final Type type;
   private final boolean hasSquares;
   private final long[] limbs;
-  private final LimbSink ownLimbs = this::addLimb;
   private int additions;
 
   public ExactSum(Type type) {
@@ -87,49 +89,63 @@ public final class ExactSum {
   }
 
   public void add(long value) {
-    split(value, ownLimbs);
-  }
-
-  /** Takes what is to be added to a limb. */
-  public interface LimbSink {
-    void add(int limb, long amount);
-  }
-
-  /** Gives what a value adds to a sum: a few amounts, each of at most 33 bits and a sign. */
-  public void split(long value, LimbSink sink) {
+    long magnitude = magnitude(value);
+    addTerm(magnitude, sign(value), position(value));
     if (hasSquares) {
-      splitSquare(value, sink);
-    }
-    if (type == Type.FLOAT) {
-      splitFloat(value, sink);
-    } else {
-      splitLimb(FIRST_DIGIT, value & DIGIT_MASK, sink);
-      splitLimb(
-          FIRST_DIGIT + 1,
-          type == Type.UNSIGNED ? value >>> DIGIT_BITS : value >> DIGIT_BITS,
-          sink);
+      addTerm(magnitude * magnitude, 1, squarePosition(value));
+      addTerm(
+          Math.unsignedMultiplyHigh(magnitude, magnitude), 1, squarePosition(value) + Long.SIZE);
     }
   }
 
-  private void splitSquare(long value, LimbSink sink) {
-    long root = type == Type.NUMBER && value < 0 ? -value : value;
-    int shift = 0;
+  private void addTerm(long magnitude, long sign, int position) {
+    int limb = position / DIGIT_BITS;
+    addLimb(limb, sign * lowDigit(magnitude, position));
+    addLimb(limb + 1, sign * middleDigit(magnitude, position));
+    addLimb(limb + 2, sign * highDigit(magnitude, position));
+  }
+
+  /** A value adds one <i>term</i>: this unsigned number, with a sign, at a position. */
+  public long magnitude(long value) {
     if (type == Type.FLOAT) {
-      root = significand(value);
-      shift = 2 * Math.max(0, exponent(value) - 1);
+      return exponent(value) == INFINITE_EXPONENT ? 1 : significand(value);
     }
-    long low = root * root;
-    long high = Math.unsignedMultiplyHigh(root, root);
-    int limb = FIRST_DIGIT + squareDigit() + shift / DIGIT_BITS;
-    long carried = 0;
-    for (int digit = 0; digit < 4; digit++) {
-      long amount =
-          (((digit < 2 ? low : high) >>> (digit % 2 * DIGIT_BITS)) & DIGIT_MASK)
-              << (shift % DIGIT_BITS);
-      splitLimb(limb + digit, (amount & DIGIT_MASK) + carried, sink);
-      carried = amount >>> DIGIT_BITS;
+    return value * sign(value);
+  }
+
+  public long sign(long value) {
+    boolean isCounted = type == Type.FLOAT && exponent(value) == INFINITE_EXPONENT;
+    return type == Type.UNSIGNED || isCounted ? 1 : (value >> (Long.SIZE - 1)) | 1;
+  }
+
+  /** In bits from the start of the first limb. An infinity is counted in a limb of its own. */
+  public int position(long value) {
+    if (type == Type.FLOAT && exponent(value) == INFINITE_EXPONENT) {
+      return (value < 0 ? NEGATIVE_INFINITIES : POSITIVE_INFINITIES) * DIGIT_BITS;
     }
-    splitLimb(limb + 4, carried, sink);
+    return FIRST_DIGIT * DIGIT_BITS + shift(value);
+  }
+
+  /** That of the lower word of the magnitude's square. */
+  public int squarePosition(long value) {
+    return (FIRST_DIGIT + squareDigit()) * DIGIT_BITS + 2 * shift(value);
+  }
+
+  private int shift(long value) {
+    return type == Type.FLOAT ? Math.max(0, exponent(value) - 1) : 0;
+  }
+
+  /** What a term adds to the first of its {@link #TERM_DIGITS} limbs. Each gets 32 bits. */
+  public static long lowDigit(long magnitude, int position) {
+    return magnitude << (position & (DIGIT_BITS - 1)) & DIGIT_MASK;
+  }
+
+  public static long middleDigit(long magnitude, int position) {
+    return magnitude << (position & (DIGIT_BITS - 1)) >>> DIGIT_BITS;
+  }
+
+  public static long highDigit(long magnitude, int position) {
+    return magnitude >>> DIGIT_BITS >>> (DIGIT_BITS - (position & (DIGIT_BITS - 1)));
   }
 
   private static int exponent(long bits) {
@@ -138,12 +154,6 @@ public final class ExactSum {
 
   private static long significand(long bits) {
     return (bits & ((1L << FRACTION_BITS) - 1)) | (exponent(bits) == 0 ? 0 : 1L << FRACTION_BITS);
-  }
-
-  private static void splitLimb(int limb, long amount, LimbSink sink) {
-    if (amount != 0) {
-      sink.add(limb, amount);
-    }
   }
 
   public int limbs() {
@@ -173,23 +183,6 @@ public final class ExactSum {
       limbs[limb] &= DIGIT_MASK;
     }
     additions = 0;
-  }
-
-  private static void splitFloat(long bits, LimbSink sink) {
-    int exponent = exponent(bits);
-    if (exponent == 0x7FF) {
-      sink.add(bits < 0 ? NEGATIVE_INFINITIES : POSITIVE_INFINITIES, 1);
-      return;
-    }
-    long significand = significand(bits);
-    int shift = Math.max(0, exponent - 1);
-    int limb = FIRST_DIGIT + shift / DIGIT_BITS;
-    long sign = bits < 0 ? -1 : 1;
-    long low = (significand & DIGIT_MASK) << (shift % DIGIT_BITS);
-    long high = (significand >>> DIGIT_BITS) << (shift % DIGIT_BITS);
-    splitLimb(limb, sign * (low & DIGIT_MASK), sink);
-    splitLimb(limb + 1, sign * ((low >>> DIGIT_BITS) + (high & DIGIT_MASK)), sink);
-    splitLimb(limb + 2, sign * (high >>> DIGIT_BITS), sink);
   }
 
   /** The sum of the finite values: in ones, or for floats in units of 2^-1074. */

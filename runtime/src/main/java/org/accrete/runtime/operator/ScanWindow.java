@@ -93,10 +93,16 @@ public final class ScanWindow {
     endsGroup = cursor == null || groups > 1;
     groups -= cursor != null && groups > 1 ? 1 : 0;
     rows = starts[groups];
-    for (int group = 0; group < groups; group++) {
-      Arrays.fill(numbers, starts[group], starts[group + 1], group);
-    }
+    numberRows();
     return rows;
+  }
+
+  private void numberRows() {
+    long group = -1;
+    for (int row = 0; row < rows; row++) {
+      group += (numbers[row] | -numbers[row]) >>> 63;
+      numbers[row] = group;
+    }
   }
 
   /** Says whether some group is then known to have ended. */

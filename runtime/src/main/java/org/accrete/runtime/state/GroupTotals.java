@@ -2,7 +2,6 @@ package org.accrete.runtime.state;
 
 import java.util.Arrays;
 import org.accrete.core.columns.SelectionVectors;
-import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.table.KeyColumns;
 
@@ -33,6 +32,7 @@ final class GroupTotals implements AutoCloseable {
   private final int width;
   private final Rows totals;
   private final RowHashIndex index;
+  private final DenseGroups dense;
   private final long[][] keys;
   private final int[] chosen;
   private final int[] looked;
@@ -50,6 +50,7 @@ final class GroupTotals implements AutoCloseable {
     this.width = width;
     totals = new Rows(scratch.memory, width + 1);
     index = new RowHashIndex(totals, width, scratch);
+    dense = new DenseGroups(width, scratch.vectorRows);
     keys = new long[width][scratch.vectorRows];
     chosen = new int[scratch.vectorRows];
     looked = new int[scratch.vectorRows];
@@ -82,6 +83,13 @@ final class GroupTotals implements AutoCloseable {
   }
 
   private void find(long[][] columns, int count) {
+    if (!dense.findAll(columns, count, found)) {
+      findByHash(columns, count);
+      dense.remember(found, count);
+    }
+  }
+
+  private void findByHash(long[][] columns, int count) {
     // Growing inserts every group again, so until it is large the index grows fourfold.
     int bits = KeyColumns.bitsFor(totals.size() + count + 1);
     index.reserve(1 << Math.min(bits + bits % 2, FOURFOLD_BITS));
@@ -160,8 +168,13 @@ final class GroupTotals implements AutoCloseable {
     }
   }
 
+  /** The number of the group of each row that was last added. */
+  int[] lastGroups() {
+    return found;
+  }
+
   /** Each group's columns, and then its total. */
-  RowList rows() {
+  Rows rows() {
     return totals;
   }
 

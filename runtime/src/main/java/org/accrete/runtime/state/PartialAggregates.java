@@ -3,7 +3,7 @@ package org.accrete.runtime.state;
 import java.util.Arrays;
 import java.util.Optional;
 import org.accrete.core.columns.SelectionVectors;
-import org.accrete.core.memory.RowList;
+import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Reduction;
 import org.accrete.runtime.expression.ExactSum;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public final class PartialAggregates implements AutoCloseable {
   private final int[] fresh;
   private final long[][] distinct;
   private final GroupTotals counts;
-  private final @Nullable Limbs limbs;
+  private final @Nullable GroupSums sums;
 
   private final long[] ones;
 
@@ -35,78 +35,8 @@ public final class PartialAggregates implements AutoCloseable {
   /** For so many more windows, rows are compared without trying the stamps. */
   private int windowsToCompare;
 
-  /** How many rows have been read, first of the counts and then of the limbs. */
+  /** How many of the counts have been read. The limbs come after them. */
   private int rowsRead;
-
-  /** The totals of each group's {@link ExactSum}, by group and limb. */
-  private final class Limbs implements ExactSum.LimbSink {
-    final ExactSum splitter;
-    final GroupTotals totals;
-    final long[][] additions = new long[groupColumns + 2][fresh.length];
-    long[][] source = {};
-    final long[] amounts;
-    final boolean[] isTouched;
-    final int[] touched;
-    int touchedCount;
-    int sourceRow;
-    int size;
-
-    Limbs(Reduction sum, ScratchBuffers scratch) {
-      splitter = new ExactSum(sum.type(), sum.function());
-      amounts = new long[splitter.limbs()];
-      isTouched = new boolean[amounts.length];
-      touched = new int[amounts.length];
-      totals = new GroupTotals(groupColumns + 1, scratch);
-    }
-
-    void addLastColumn(long[][] columns, int count) {
-      source = columns;
-      long[] values = columns[columns.length - 1];
-      for (sourceRow = 0; sourceRow < count; sourceRow++) {
-        splitter.split(values[sourceRow], this);
-        if (sourceRow + 1 == count || endsGroup()) {
-          while (touchedCount > 0) {
-            append(touched[--touchedCount]);
-          }
-        }
-      }
-      totals.add(additions, additions[groupColumns + 1], size);
-      size = 0;
-    }
-
-    /** Adjacent rows of one group are added up before its totals are looked for. */
-    @Override
-    public void add(int limb, long amount) {
-      if (!isTouched[limb]) {
-        isTouched[limb] = true;
-        touched[touchedCount++] = limb;
-      }
-      amounts[limb] += amount;
-    }
-
-    private boolean endsGroup() {
-      for (int column = 0; column < groupColumns; column++) {
-        if (source[column][sourceRow] != source[column][sourceRow + 1]) {
-          return true;
-        }
-      }
-      return false;
-    }
-
-    private void append(int limb) {
-      for (int column = 0; column < groupColumns; column++) {
-        additions[column][size] = source[column][sourceRow];
-      }
-      additions[groupColumns][size] = limb;
-      additions[groupColumns + 1][size] = amounts[limb];
-      amounts[limb] = 0;
-      isTouched[limb] = false;
-      if (++size == fresh.length) {
-        totals.add(additions, additions[groupColumns + 1], size);
-        size = 0;
-      }
-    }
-  }
 
   /** For rows of so many columns. */
   public PartialAggregates(Optional<Reduction> reduction, int width, ScratchBuffers scratch) {
@@ -118,7 +48,8 @@ public final class PartialAggregates implements AutoCloseable {
     counts = new GroupTotals(groupColumns, scratch);
     ones = new long[scratch.vectorRows];
     Arrays.fill(ones, reduces ? GroupTotals.STAMPED_ONE : 0);
-    limbs = reduction.filter(Reduction::hasLimbs).map(sum -> new Limbs(sum, scratch)).orElse(null);
+    sums =
+        reduction.filter(Reduction::hasLimbs).map(sum -> new GroupSums(sum, scratch)).orElse(null);
   }
 
   /**
@@ -138,8 +69,8 @@ public final class PartialAggregates implements AutoCloseable {
       }
       counts.add(rows, ones, kept);
     }
-    if (limbs != null) {
-      limbs.addLastColumn(rows, kept);
+    if (sums != null) {
+      sums.add(counts.lastGroups(), counts.rows().size(), rows[rows.length - 1], kept);
     }
   }
 
@@ -162,12 +93,15 @@ public final class PartialAggregates implements AutoCloseable {
   }
 
   public long bytes() {
-    return counts.bytes() + (limbs == null ? 0 : limbs.totals.bytes());
+    return counts.bytes() + (sums == null ? 0 : sums.bytes());
   }
 
   /** Begins to read, from the first row. */
   public void beginReading() {
     rowsRead = 0;
+    if (sums != null) {
+      sums.beginReading();
+    }
   }
 
   /**
@@ -175,26 +109,37 @@ public final class PartialAggregates implements AutoCloseable {
    * among them, since it must supersede what smaller slices may have reported.
    */
   public int read(long slice, long[][] into) {
-    RowList totals = counts.rows();
-    int row = rowsRead;
-    if (row >= totals.size() && limbs != null) {
-      row -= totals.size();
-      totals = limbs.totals.rows();
-    }
-    int count = Math.min(fresh.length, totals.size() - row);
     if (reduces) {
-      Arrays.fill(into[groupColumns], 0, count, ExactSum.COUNT);
-      Arrays.fill(into[into.length - 2], 0, count, slice);
+      Arrays.fill(into[groupColumns], ExactSum.COUNT);
+      Arrays.fill(into[into.length - 2], slice);
+    }
+    return rowsRead == counts.rows().size() && sums != null
+        ? readLimbs(sums, into)
+        : readCounts(into);
+  }
+
+  private int readCounts(long[][] into) {
+    Rows totals = counts.rows();
+    int count = Math.min(fresh.length, totals.size() - rowsRead);
+    if (reduces) {
       long[] amounts = into[into.length - 1];
-      totals.read(totals.width() - 1, row, count, amounts);
-      for (int i = 0; row == rowsRead && i < count; i++) {
+      totals.read(groupColumns, rowsRead, count, amounts);
+      for (int i = 0; i < count; i++) {
         amounts[i] /= GroupTotals.STAMPED_ONE;
       }
     }
-    for (int column = 0; column < totals.width() - 1; column++) {
-      totals.read(column, row, count, into[column]);
+    for (int column = 0; column < groupColumns; column++) {
+      totals.read(column, rowsRead, count, into[column]);
     }
     rowsRead += count;
+    return count;
+  }
+
+  private int readLimbs(GroupSums from, long[][] into) {
+    int count = from.read(fresh, into[groupColumns], into[into.length - 1]);
+    for (int column = 0; column < groupColumns; column++) {
+      counts.rows().gather(column, fresh, count, into[column]);
+    }
     return count;
   }
 
@@ -202,8 +147,8 @@ public final class PartialAggregates implements AutoCloseable {
   public void close() {
     recent.close();
     counts.close();
-    if (limbs != null) {
-      limbs.totals.close();
+    if (sums != null) {
+      sums.close();
     }
   }
 }
