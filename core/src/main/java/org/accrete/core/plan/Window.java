@@ -28,6 +28,9 @@ public sealed interface Window {
    *
    * @param limit a row is kept only if its total is less, and is either at least 0 or is raised
    *     above 0 by the row's own weight
+   * @param isTopK totals start from 0, every weight is 1, and the order names all other columns. A
+   *     sender may then drop any row once it has seen {@code limit} better ones of its group.
    */
-  record RunningTotal(int groupColumns, List<SortKey> order, long limit) implements Window {}
+  record RunningTotal(int groupColumns, List<SortKey> order, long limit, boolean isTopK)
+      implements Window {}
 }

@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Optional;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Window;
 import org.accrete.runtime.state.ValueRanking;
 
 /**
@@ -15,6 +17,7 @@ import org.accrete.runtime.state.ValueRanking;
  * @param hubsOnly every row is also joined where it is, so only a hub's is sent, and only elsewhere
  * @param isLastHop a row leads to nothing outside the partition where it arrives, unless it fires
  *     there. So a partition that has kept its state never needs the row again.
+ * @param topK present if only the first few rows of each group are wanted
  */
 public record Channel(
     List<Type> types,
@@ -22,10 +25,27 @@ public record Channel(
     Store.Merge merge,
     int level,
     boolean hubsOnly,
-    boolean isLastHop) {
+    boolean isLastHop,
+    Optional<Window.RunningTotal> topK) {
   /** The channel of a store. */
+  public Channel(Store store) {
+    this(
+        store.types(),
+        store.route(),
+        store.merge(),
+        0,
+        false,
+        true,
+        store
+            .seal()
+            .flatMap(Seal::window)
+            .map(window ->
+                window instanceof Window.RunningTotal total && total.isTopK() ? total : null));
+  }
+
+  /** That of a store with no window. */
   public Channel(List<Type> types, Route route, Store.Merge merge) {
-    this(types, route, merge, 0, false, true);
+    this(types, route, merge, 0, false, true, Optional.empty());
   }
 
   public boolean improves() {
@@ -40,6 +60,6 @@ public record Channel(
   }
 
   Channel onLevel(int other) {
-    return new Channel(types, route, merge, other, hubsOnly, isLastHop);
+    return new Channel(types, route, merge, other, hubsOnly, isLastHop, topK);
   }
 }

@@ -5,6 +5,8 @@ import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.plan.Route;
 import org.accrete.runtime.port.RuntimeLimits;
+import org.accrete.runtime.state.ScratchBuffers;
+import org.accrete.runtime.state.TopRows;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +24,16 @@ final class ChannelSender implements AutoCloseable {
   /** Between those, a batch is about this fraction of a vector. */
   private static final int BATCHES_PER_VECTOR = 4;
 
+  /** A row that {@link TopRows} holds takes about as much heap as so many in the buffer. */
+  private static final int BUFFERED_PER_HELD = 4;
+
   private final int number;
   private final Channel channel;
   private final FrameWriter frameWriter;
   private final Partitioner partitioner;
   private final @Nullable SenderCombiner combiner;
   private final @Nullable AdjacentRowCombiner runs;
+  private final @Nullable TopRows top;
   private final int vectorRows;
   private final int capacity;
   private final int[] targets;
@@ -66,6 +72,16 @@ final class ChannelSender implements AutoCloseable {
             .ranking()
             .map(each -> new AdjacentRowCombiner(each, channel.types().size(), vectorRows))
             .orElse(null);
+    top =
+        channel
+            .topK()
+            .map(window ->
+                new TopRows(
+                    channel.types(),
+                    window,
+                    mostRows / BUFFERED_PER_HELD,
+                    new ScratchBuffers(memory, frameWriter.symbols, vectorRows)))
+            .orElse(null);
     int vectors = Math.clamp(partitions / BATCHES_PER_VECTOR, LEAST_VECTORS, MOST_VECTORS);
     capacity = Math.clamp(mostRows, vectorRows, vectorRows * vectors);
     buffer = new long[channel.types().size()][0];
@@ -88,7 +104,12 @@ final class ChannelSender implements AutoCloseable {
       flush();
       generation = rowsGeneration;
     }
-    if (runs != null && runs.seesRuns(columns, count)) {
+    if (top != null) {
+      top.add(columns, count, this::addByGroup);
+      if (top.unsent() >= capacity) {
+        flush();
+      }
+    } else if (runs != null && runs.seesRuns(columns, count)) {
       combine(runs.merged(), runs.merge(columns, count), combinable, from);
     } else {
       combine(columns, count, combinable, from);
@@ -132,6 +153,11 @@ final class ChannelSender implements AutoCloseable {
     } else {
       add(columns, count, from);
     }
+  }
+
+  /** A window's rows go where their groups are, whichever partition has made them. */
+  private void addByGroup(long[][] columns, int count) {
+    add(columns, count, 0);
   }
 
   private void add(long[][] columns, int count, int from) {
@@ -182,7 +208,7 @@ final class ChannelSender implements AutoCloseable {
   /** The buffer starts empty, since most channels of most stages carry few rows. */
   private void makeRoom(int count) {
     if (size + count > capacity) {
-      flush();
+      writeBuffer();
     }
     if (size + count > partitions.length) {
       int rows = Math.min(capacity, 4 * (size + count));
@@ -194,10 +220,17 @@ final class ChannelSender implements AutoCloseable {
   }
 
   int bufferedRows() {
-    return size;
+    return size + (top == null ? 0 : top.unsent());
   }
 
   void flush() {
+    if (top != null && top.unsent() > 0) {
+      top.drain(this::addByGroup);
+    }
+    writeBuffer();
+  }
+
+  private void writeBuffer() {
     if (size == 0) {
       return;
     }
@@ -217,6 +250,9 @@ final class ChannelSender implements AutoCloseable {
   public void close() {
     if (combiner != null) {
       combiner.close();
+    }
+    if (top != null) {
+      top.close();
     }
   }
 }

@@ -15,9 +15,7 @@ public final class PartitionFilter {
 
   /** For rows of so many columns, which have the route's columns where the store has them. */
   public PartitionFilter(Store store, int partitions, int width, int vectorRows) {
-    partitioner =
-        new Partitioner(
-            new Channel(store.types(), store.route(), store.merge()), partitions, vectorRows);
+    partitioner = new Partitioner(new Channel(store), partitions, vectorRows);
     wanted = new boolean[partitions];
     targets = new int[vectorRows];
     kept = new long[width][vectorRows];

@@ -51,7 +51,7 @@ public final class FragmentedPlan {
     probedTables = probedBy(plan);
     for (Store store : plan.stores()) {
       keyedProbes.add(KeyedProbe.of(plan, channels.size()));
-      channels.add(new Channel(store.types(), store.route(), store.merge()));
+      channels.add(new Channel(store));
     }
     Map<Integer, List<PlanFragment>> accumulating = new TreeMap<>();
     for (int number = 0; number < plan.pipelines().size(); number++) {
@@ -282,7 +282,8 @@ public final class FragmentedPlan {
               Store.Merge.COLLECT,
               ++level,
               hubsOnly && steps.subList(0, at).stream().noneMatch(Step.Exchange.class::isInstance),
-              fragment.steps().stream().allMatch(this::staysInPartition)));
+              fragment.steps().stream().allMatch(this::staysInPartition),
+              Optional.empty()));
     }
   }
 

@@ -79,7 +79,7 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
 
   private static List<List<Value>> apply(Window window, List<List<Value>> part) {
     List<List<Value>> sorted = part.stream().sorted(SortedRows.by(window.order())).toList();
-    if (!(window instanceof Window.RunningTotal(int groupColumns, _, long limit))) {
+    if (!(window instanceof Window.RunningTotal(int groupColumns, _, long limit, _))) {
       return sorted;
     }
     SymbolDictionary none = new SymbolDictionary();

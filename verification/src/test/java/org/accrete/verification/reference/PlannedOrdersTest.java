@@ -10,6 +10,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Window;
 import org.accrete.verification.programs.Dialect;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.ExampleSize;
@@ -30,13 +33,7 @@ class PlannedOrdersTest {
   void randomProgramsReachEveryPlan() {
     Set<String> stores = new TreeSet<>();
     for (int seed = 0; seed < 20; seed++) {
-      Example example = draw(seed);
-      InterpretedQuery query = eager();
-      example
-          .inputs()
-          .forEach(
-              (name, rows) -> query.load(name, example.program().relation(name).types(), rows));
-      query.run(example.program(), 0);
+      InterpretedQuery query = run(draw(seed), eager());
       query.stages.forEach(stage -> stage.stores().forEach(store -> stores.add(store.name())));
     }
     for (String expected :
@@ -89,7 +86,7 @@ class PlannedOrdersTest {
   }
 
   @Test
-  void aSmallLimitIsCutOffByTheSampleUnlessManyRowsTie() {
+  void aSmallLimitReadsItsRowsOnceHoweverManyTie() {
     for (String order : List.of("m desc", "h", "k, h desc")) {
       Example example =
           Example.of(
@@ -101,17 +98,43 @@ class PlannedOrdersTest {
                   .replace("ORDER", order),
               Map.of(),
               ExampleSize.COMPONENTS);
-      InterpretedQuery query = eager();
+      InterpretedQuery query = usual();
       PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
-      assertEquals(
-          order.startsWith("k"),
+      List<StagePlan> reading =
           query.stages.stream()
-              .anyMatch(stage ->
-                  stage.title().contains("histogram")
-                      && stage.inputs().stream()
-                          .anyMatch(table -> table.statistics().rows() == 16_000)),
-          order + ": " + query.stages.stream().map(stage -> stage.title()).toList());
+              .filter(stage ->
+                  stage.inputs().stream().anyMatch(table -> table.statistics().rows() == 16_000))
+              .toList();
+      assertEquals(List.of(true), reading.stream().map(PlannedOrdersTest::hasTopK).toList(), order);
     }
+  }
+
+  @Test
+  void randomProgramsReachTopK() {
+    int reached = 0;
+    for (int seed = 0; seed < 20; seed++) {
+      InterpretedQuery query = run(draw(seed), usual());
+      reached += query.stages.stream().anyMatch(PlannedOrdersTest::hasTopK) ? 1 : 0;
+    }
+    assertTrue(reached >= 5, reached + " of 20");
+  }
+
+  private static InterpretedQuery run(Example example, InterpretedQuery query) {
+    example
+        .inputs()
+        .forEach((name, rows) -> query.load(name, example.program().relation(name).types(), rows));
+    query.run(example.program(), 0);
+    return query;
+  }
+
+  private static boolean hasTopK(StagePlan stage) {
+    return stage.stores().stream()
+        .flatMap(store -> store.seal().flatMap(Seal::window).stream())
+        .anyMatch(window -> window instanceof Window.RunningTotal total && total.isTopK());
+  }
+
+  private static InterpretedQuery usual() {
+    return new InterpretedQuery(3, PlannerThresholds.DEFAULT, new Random(1));
   }
 
   private static InterpretedQuery eager() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
@@ -28,11 +29,15 @@ import org.accrete.core.table.Statistics;
 final class OrderedGroups {
   private static final int FEWEST_RANGES = 1024;
 
+  /** With a greater limit, a sender would have room for too few groups. */
+  private static final int MOST_TOP_ROWS = 128;
+
   private final Helpers helpers;
   private final List<Clause> filters;
   private final int groupColumns;
   private final List<SortKey> order;
   private final Optional<Splitters> splitters;
+  private final boolean isTopK;
   private final Reduction.Function weighing;
 
   /** The variables of the clauses that read only helpers. */
@@ -44,7 +49,9 @@ final class OrderedGroups {
       Helpers helpers,
       List<Clause> filters,
       Definition.RunningTotal total,
-      Optional<Splitters> splitters) {
+      Optional<Splitters> splitters,
+      boolean isTopK) {
+    this.isTopK = isTopK;
     this.helpers = helpers;
     this.filters = filters;
     this.splitters = splitters;
@@ -57,10 +64,7 @@ final class OrderedGroups {
 
   /** Empty while it must wait for a stage. All that the clauses read must be finished. */
   static Optional<OrderedGroups> of(
-      List<Clause> clauses,
-      Definition.RunningTotal total,
-      boolean startsFromZero,
-      Helpers helpers) {
+      List<Clause> clauses, Definition.RunningTotal total, Helpers helpers) {
     // The rows are read up to three times, so a join is done once beforehand.
     List<Clause> filters =
         clauses.stream().allMatch(Clause::isFilter)
@@ -70,14 +74,6 @@ final class OrderedGroups {
     if (filters.isEmpty() || !splitters.sample(filters, helpers)) {
       return Optional.empty();
     }
-    List<Clause> cut = cutOff(filters, splitters, total.limit());
-    if (startsFromZero && !cut.isEmpty()) {
-      long read = helpers.worklist().largest(cut.getFirst().relationsRead());
-      return read / Splitters.SAMPLED_PER_KEPT
-              <= helpers.worklist().context().thresholds().largeRows()
-          ? Optional.of(new OrderedGroups(helpers, cut, total, Optional.empty()))
-          : stored(cut, helpers).flatMap(fewer -> of(fewer, total, true, helpers));
-    }
     int partitions = helpers.worklist().context().partitions();
     double mostWhole =
         total.limit() == Ordering.UNLIMITED ? 0.5 / partitions : 4.0 / ranges(helpers);
@@ -86,7 +82,21 @@ final class OrderedGroups {
             helpers,
             filters,
             total,
-            Optional.of(splitters).filter(each -> each.largestGroup() > mostWhole)));
+            Optional.of(splitters).filter(each -> each.largestGroup() > mostWhole),
+            false));
+  }
+
+  /**
+   * For rows of weight 1, whose totals start from 0. If each partition may send a group's first
+   * rows to one, they are found in a single pass.
+   */
+  static Optional<OrderedGroups> ofFirst(
+      List<Clause> clauses, Definition.RunningTotal total, Helpers helpers) {
+    PlanningContext context = helpers.worklist().context();
+    long most = Math.min(MOST_TOP_ROWS, context.thresholds().largeRows() / context.partitions());
+    return total.limit() > 0 && total.limit() <= most && !total.order().isEmpty()
+        ? Optional.of(new OrderedGroups(helpers, clauses, total, Optional.empty(), true))
+        : of(clauses, total, helpers);
   }
 
   private static Optional<List<Clause>> stored(List<Clause> clauses, Helpers helpers) {
@@ -95,19 +105,6 @@ final class OrderedGroups {
         .worklist()
         .need(rows)
         .map(_ -> List.of(Clause.copying("", rows, clauses.getFirst().head().types())));
-  }
-
-  /** Empty unless the sample gives a cutoff. That must hide no row's error. */
-  private static List<Clause> cutOff(List<Clause> filters, Splitters splitters, long limit) {
-    return filters.stream().anyMatch(Clause::canFail)
-        ? List.of()
-        : filters.stream()
-            .flatMap(each ->
-                splitters
-                    .cutoff(each.head().variables(), limit)
-                    .map(test -> each.with(each.head(), Lists.plus(each.body(), test)))
-                    .stream())
-            .toList();
   }
 
   private static int ranges(Helpers helpers) {
@@ -179,7 +176,7 @@ final class OrderedGroups {
         order.stream().map(key -> new SortKey(key.column() + further, key.descending())).toList();
     return new Totals(
         helpers.windowed(
-            "order", rows, new Window.RunningTotal(groupColumns + further, moved, limit)),
+            "order", rows, new Window.RunningTotal(groupColumns + further, moved, limit, isTopK)),
         group,
         further);
   }
@@ -206,7 +203,7 @@ final class OrderedGroups {
                     Lists.concat(group, List.of(first, range, weight, weight)),
                     weights.toArray(Goal[]::new))),
             new Window.RunningTotal(
-                groupColumns + 1, SortKey.ascending(List.of(groupColumns + 1)), limit));
+                groupColumns + 1, SortKey.ascending(List.of(groupColumns + 1)), limit, false));
     return helpers.set(
         "starts",
         List.of(

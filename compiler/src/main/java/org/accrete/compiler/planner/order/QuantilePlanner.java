@@ -58,7 +58,7 @@ public final class QuantilePlanner {
             (_, weight) -> new Goal.Define(weight, Expressions.number(1)));
     Definition.RunningTotal total =
         new Definition.RunningTotal(columns, SortKey.ascending(List.of(columns)), 2);
-    OrderedGroups.of(weighted, total, false, new Helpers(worklist, relation.name()))
+    OrderedGroups.of(weighted, total, new Helpers(worklist, relation.name()))
         .ifPresent(groups ->
             worklist.define(results.with(List.of(interpolating(relation, quantile, groups)))));
   }

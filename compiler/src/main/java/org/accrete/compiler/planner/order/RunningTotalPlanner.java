@@ -21,7 +21,7 @@ public final class RunningTotalPlanner {
       worklist.define(relation.by(new Definition.Fixpoint()));
       return;
     }
-    OrderedGroups.of(relation.clauses(), total, true, new Helpers(worklist, relation.name()))
+    OrderedGroups.ofFirst(relation.clauses(), total, new Helpers(worklist, relation.name()))
         .ifPresent(groups -> {
           List<Register> rest =
               groups.variables.fresh(

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
-import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.RelationStats;
@@ -33,9 +32,6 @@ final class Splitters {
 
   /** The planner sees only a sixteenth of a small table. */
   private static final int DRAWN_ROWS = 16 * Statistics.SAMPLE_ROWS;
-
-  /** A cutoff lets at most one in so many rows through. */
-  static final int SAMPLED_PER_KEPT = 128;
 
   private final int groupColumns;
   private final List<SortKey> order;
@@ -99,22 +95,6 @@ final class Splitters {
         .mapToDouble(count -> (double) count / sample.size())
         .max()
         .orElse(0);
-  }
-
-  /**
-   * A test that the first so many rows of all pass, and few others do. The sample is of real rows,
-   * so none that comes after so many sampled ones can be wanted.
-   */
-  Optional<Goal> cutoff(List<Register> row, long limit) {
-    if (groupColumns > 0 || limit >= sample.size() / SAMPLED_PER_KEPT) {
-      return Optional.empty();
-    }
-    long last = sample.get((int) Math.max(0, limit - 1))[0];
-    return sample.get(sample.size() / SAMPLED_PER_KEPT)[0] == last
-        ? Optional.empty()
-        : Optional.of(
-            new Goal.Test(
-                Expressions.numeric(ScalarOperator.LESS_OR_EQUAL, prefixes(row).getFirst(), last)));
   }
 
   /** The label of a row's range, among at most so many. Labels are asked for by range and count. */

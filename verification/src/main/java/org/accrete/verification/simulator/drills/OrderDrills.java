@@ -26,6 +26,14 @@ final class OrderDrills {
           "?- halo(h, s, m, _), h < 40, rank = count : { halo(_, s, other, _), other >= m } order"
               + " by rank.");
 
+  /** Each sender keeps only the best rows for these. */
+  private static final List<String> SMALL_LIMITS =
+      List.of(
+          "?- halo(h, _, m, _) order by m desc limit 10. ?- halo(_, _, m, _) order by m limit 5.",
+          "?- halo(h, s, m, _) order by m limit 3 per s. ?- halo(h, _, _, name) order by name desc"
+              + " limit 7.",
+          "?- halo(h, s, _, name), halo(s, _, m, _) order by m desc limit 2 per name.");
+
   static final List<Drill> ALL =
       List.of(
           new Drill(
@@ -35,7 +43,11 @@ final class OrderDrills {
           new Drill(
               "CRASHES_WHILE_ORDERING",
               DrillSettings.slow(5).withLargeRows(100).withVectorsOf(4),
-              OrderDrills::crashes));
+              cluster -> crashes(cluster, QUESTIONS)),
+          new Drill(
+              "CRASHES_DURING_TOP_K",
+              DrillSettings.slow(5).withVectorsOf(4),
+              cluster -> crashes(cluster, SMALL_LIMITS)));
 
   private OrderDrills() {}
 
@@ -46,10 +58,10 @@ final class OrderDrills {
     }
   }
 
-  static void crashes(DrillCluster cluster) {
+  static void crashes(DrillCluster cluster, List<String> questions) {
     SeededRandom random = cluster.random();
     Map<String, List<List<Value>>> input = Map.of("halo", haloes(random));
-    for (String question : QUESTIONS) {
+    for (String question : questions) {
       String text =
           ".decl halo(id: number, snapshot: number, mass: float, name: symbol) .input halo "
               + question;
