@@ -710,6 +710,7 @@ components:
             type: object
             properties:
               id: *string
+              name: {type: string, description: What logs and warnings call it. It differs from the id after a move}
               host: *string
               rack: {type: [string, "null"]}
               pid: *integer

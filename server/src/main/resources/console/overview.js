@@ -91,7 +91,7 @@ function tile(node) {
   return h(
     "div",
     { class: `node ${node.state}` },
-    h("div.row", h("strong.grow", node.id), node.sick ? badge("down", "sick") : badge(node.state)),
+    h("div.row", h("strong.grow", node.name === node.id ? node.id : `${node.id} (${node.name})`), node.sick ? badge("down", "sick") : badge(node.state)),
     h("div.quiet", `${node.host} · ${role}${node.draining ? " · draining" : ""}`),
     h("div.quiet", `${several(node.threads, "thread")} · ${several(node.partitions, "partition")}`),
     node.sick && h("div", node.sick_reason),

@@ -12,7 +12,7 @@ const MOST_LABELLED = 24;
 /** Returns [kind, label, content, note] for each node. */
 export function loadMap({ nodes, samples }, query, cluster, percent) {
   const running = !hasEnded(query);
-  const members = new Map(cluster.nodes.map((node) => [node.id, node]));
+  const members = new Map(cluster.nodes.map((node) => [node.name, node]));
   const pending = new Map(query.progress?.nodes.map((load) => [load.node, load.pending]));
   const recent = samples.slice(-RECENT_SAMPLES);
   const loads = nodes.map((id, i) => ({

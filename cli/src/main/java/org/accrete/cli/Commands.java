@@ -8,6 +8,7 @@ import org.accrete.cli.command.cluster.ClusterCommand;
 import org.accrete.cli.command.cluster.ConsoleCommand;
 import org.accrete.cli.command.cluster.InitCommand;
 import org.accrete.cli.command.cluster.LimitsCommand;
+import org.accrete.cli.command.cluster.MoveCommand;
 import org.accrete.cli.command.cluster.NodeCommand;
 import org.accrete.cli.command.cluster.RecoverCommand;
 import org.accrete.cli.command.cluster.RevokeCommand;
@@ -77,6 +78,7 @@ final class Commands {
           SnapshotCommand.class,
           InitCommand.class,
           NodeCommand.class,
+          MoveCommand.class,
           RecoverCommand.class,
           TokenCommand.class,
           RevokeCommand.class,

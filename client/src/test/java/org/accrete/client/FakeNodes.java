@@ -56,7 +56,7 @@ final class FakeNodes implements ClientTransport {
 
   static ClusterStatus.Member member(String id, ClusterStatus.State state) {
     return new ClusterStatus.Member(
-        id, "", null, 0, "", state, true, true, false, 1, 1, List.of(), 1, null, null);
+        id, id, "", null, 0, "", state, true, true, false, 1, 1, List.of(), 1, null, null);
   }
 
   /** The same, in a cluster that has these members. */

@@ -64,6 +64,7 @@ class LoaderTest {
     ClusterStatus.Member worker =
         new ClusterStatus.Member(
             "one",
+            "one",
             "",
             null,
             0,

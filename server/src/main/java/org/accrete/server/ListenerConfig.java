@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.accrete.control.port.ClusterLineage;
-import org.accrete.core.env.NodeId;
 import org.accrete.server.process.DataFolder;
 import org.accrete.server.security.Credentials;
 import org.accrete.server.security.NodeTls;
@@ -56,8 +55,8 @@ record ListenerConfig(
     }
   }
 
-  String url(NodeId node) {
-    return (tls.filter(NodeTls::required).isPresent() ? "https://" : "http://") + node + "/";
+  String url(String address) {
+    return (tls.filter(NodeTls::required).isPresent() ? "https://" : "http://") + address + "/";
   }
 
   /**
@@ -80,6 +79,13 @@ record ListenerConfig(
         || Set.copyOf(coordinators).size() < coordinators.size()) {
       throw new StartFailure(
           "--coordinators needs 1 to 5 different addresses, not " + coordinators);
+    }
+    String recorded = settings.addresses().addressOf(settings.self());
+    if (!recorded.equals(settings.advertise())) {
+      throw new StartFailure(
+          ("node %s has moved to %s. Start it there, or move it back with `accrete move`."
+                  + " A new node needs another port")
+              .formatted(settings.self(), recorded));
     }
     InetSocketAddress advertised = resolved(settings.advertise());
     if (advertised.getAddress().isAnyLocalAddress()) {

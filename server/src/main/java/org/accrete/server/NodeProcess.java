@@ -21,7 +21,10 @@ import org.accrete.core.env.NodeId;
 import org.accrete.server.consensus.RaftConsensus;
 import org.accrete.server.consensus.SoloConsensus;
 import org.accrete.server.http.HttpServer;
+import org.accrete.server.identity.AddressBook;
 import org.accrete.server.identity.ClusterCreation;
+import org.accrete.server.identity.MoveFence;
+import org.accrete.server.identity.MoveMarker;
 import org.accrete.server.process.BuildId;
 import org.accrete.server.process.CoordinatorRecord;
 import org.accrete.server.process.DataFolder;
@@ -30,6 +33,7 @@ import org.accrete.server.process.Logs;
 import org.accrete.server.routes.HttpApi;
 import org.accrete.server.routes.LocalNode;
 import org.accrete.server.security.AllowedFolders;
+import org.accrete.server.security.Credentials;
 import org.accrete.server.security.TokenSigner;
 import org.accrete.server.transport.TcpTransport;
 
@@ -96,13 +100,20 @@ public final class NodeProcess implements AutoCloseable {
 
   private void serve(ListenerConfig port) throws IOException, StartFailure {
     AllowedFolders allowed = allowedFolders();
+    AddressBook addresses = settings.addresses();
+    Credentials credentials = new Credentials(settings.credentials());
+    MoveFence fence = own(new MoveFence(credentials, addresses, FatalExit::afterMove));
+    fence.start();
     DataFolder folder = own(ClusterCreation.open(settings.data(), port.lineage()));
-    NodeId self = new NodeId(settings.advertise());
-    CoordinatorRecord identity = own(new CoordinatorRecord(folder, settings.credentials(), self));
+    MoveMarker.enter(folder, credentials, addresses, settings.advertise());
+    NodeId self = settings.self();
+    CoordinatorRecord identity =
+        own(new CoordinatorRecord(folder, settings.credentials(), self, fence::check));
     TcpTransport transport =
         new TcpTransport(
             self,
-            port.tokens().sign("peer"),
+            addresses::addressOf,
+            port.tokens().sign("peer" + addresses.key()),
             BuildId.current(),
             port.tls(),
             settings.timeoutMultiplier());
@@ -123,7 +134,7 @@ public final class NodeProcess implements AutoCloseable {
     Supplier<Optional<String>> obstacle =
         () -> transport.obstacle().or(nodeRuntime.node()::obstacle).or(consensus::obstacle);
 
-    publish(nodeRuntime, port.tokens(), port.url(self), allowed, obstacle);
+    publish(nodeRuntime, port.tokens(), port.url(settings.advertise()), allowed, obstacle);
     boolean insecure = settings.encryption() == ServerSettings.Encryption.INSECURE_PLAINTEXT;
     HttpServer http = own(new HttpServer(api.join(), insecure));
     FrameDispatcher dispatcher =
@@ -136,7 +147,12 @@ public final class NodeProcess implements AutoCloseable {
     nodeRuntime.threads().startAgents();
     LOG.info(
         "node %s of host %s answers at %s, with %d threads and its data in %s"
-            .formatted(self, settings.hostId(), port.url(self), settings.threads(), folder.root()));
+            .formatted(
+                self,
+                settings.hostId(),
+                port.url(settings.advertise()),
+                settings.threads(),
+                folder.root()));
     if (insecure) {
       LOG.warning("TLS is off: anyone on the network can read the data and take the tokens");
     }
@@ -144,7 +160,7 @@ public final class NodeProcess implements AutoCloseable {
 
   private void runAlone() throws IOException {
     DataFolder folder = own(new DataFolder(settings.data(), ClusterLineage.UNKNOWN));
-    SoloConsensus consensus = own(new SoloConsensus(new NodeId(settings.advertise())));
+    SoloConsensus consensus = own(new SoloConsensus(settings.self()));
     CompletableFuture<Node> node = new CompletableFuture<>();
     Network network = (self, traffic, frame) -> node.join().receive(self, traffic, frame);
     NodeRuntime nodeRuntime =
@@ -165,7 +181,8 @@ public final class NodeProcess implements AutoCloseable {
       Supplier<Optional<String>> obstacle) {
     LocalNode localNode =
         new LocalNode(
-            new NodeId(settings.advertise()),
+            settings.self(),
+            settings.addresses(),
             url,
             settings.threads(),
             nodeRuntime.memory(),

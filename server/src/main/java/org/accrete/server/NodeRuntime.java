@@ -44,7 +44,7 @@ record NodeRuntime(
       FolderIdentity identity,
       Consensus consensus)
       throws IOException {
-    NodeId self = new NodeId(settings.advertise());
+    NodeId self = settings.self();
     ThreadScheduler threads = new ThreadScheduler(settings.threads(), FatalExit::because);
     FileDisk disk =
         new FileDisk(

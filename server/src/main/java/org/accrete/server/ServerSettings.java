@@ -8,12 +8,13 @@ import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.port.NodeTuning;
 import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
+import org.accrete.server.identity.AddressBook;
 
 /**
  * Everything that an operator chooses about one node.
  *
  * @param listen {@code HOST:PORT}
- * @param advertise the {@code HOST:PORT} by which others reach this node, and so its name
+ * @param advertise the {@code HOST:PORT} by which others reach this node
  * @param coordinators where to look for the cluster: at most five of its members
  * @param hostId nodes with the same one may be lost together
  * @param rack hosts with the same one may be lost together; empty for none
@@ -23,6 +24,7 @@ import org.accrete.core.env.NodeId;
  * @param partitions fixed when the cluster forms; 0 to have it follow the nodes and their threads
  * @param copies on how many hosts loaded and saved data is to be
  * @param credentials the folder that {@code accrete init} made
+ * @param addresses the latest book in that folder
  * @param allowedFolders where loads may read files on this node
  * @param backupFolder where this node may write and read backups
  * @param failureTimeout its floor, if the operator has set one
@@ -41,11 +43,16 @@ public record ServerSettings(
     int partitions,
     int copies,
     Path credentials,
+    AddressBook addresses,
     Encryption encryption,
     List<Path> allowedFolders,
     Optional<Path> backupFolder,
     Optional<Duration> failureTimeout) {
   public static final int DEFAULT_COPIES = 3;
+
+  NodeId self() {
+    return addresses.nodeAt(advertise);
+  }
 
   NodeTuning tuning() {
     long usualNanos =
@@ -77,6 +84,7 @@ public record ServerSettings(
         threads,
         DEFAULT_COPIES,
         data,
+        AddressBook.UNMOVED,
         Encryption.OFF_LOOPBACK,
         List.of(),
         Optional.empty(),
@@ -85,7 +93,7 @@ public record ServerSettings(
 
   /** In the same order on every node, however the operator listed them. */
   List<NodeId> coordinatorIds() {
-    return coordinators.stream().map(NodeId::new).sorted().toList();
+    return coordinators.stream().map(addresses::nodeAt).sorted().toList();
   }
 
   /** When connections use TLS. */

@@ -31,6 +31,7 @@ import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Json;
 import org.accrete.core.env.NodeId;
+import org.accrete.server.identity.AddressBook;
 import org.accrete.server.identity.ClusterCreation;
 import org.accrete.server.identity.Survivor;
 import org.accrete.server.process.Logs;
@@ -117,6 +118,7 @@ final class InProcessCluster implements AutoCloseable {
         6,
         ServerSettings.DEFAULT_COPIES,
         root.resolve("credentials"),
+        AddressBook.UNMOVED,
         encryption,
         Stream.of(root.resolve("allowed")).filter(Files::exists).toList(),
         Optional.empty(),

@@ -6,12 +6,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.Terminal;
 import org.accrete.client.api.ClusterStatus;
+import org.accrete.server.identity.Moves;
 import org.accrete.server.identity.Survivor;
 import org.accrete.server.security.Credentials;
 import org.accrete.server.security.OwnerOnly;
@@ -93,6 +97,25 @@ public final class LocalCluster {
               config.nodes().stream().map(LocalClusterConfig.Node::port).toList());
       folder.save(config);
       return new LocalIdentity(folder, config).recover(survivor);
+    }
+  }
+
+  /** Gives every node of the stopped cluster another port. */
+  public void move() throws IOException {
+    try (FileChannel _ = folder.lock()) {
+      LocalClusterConfig config = folder.config();
+      Iterator<Integer> ports =
+          PortRegistry.reserve(config.nodes().size(), folder.path()).iterator();
+      List<LocalClusterConfig.Node> moved = new ArrayList<>();
+      Map<String, String> changes = new HashMap<>();
+      for (LocalClusterConfig.Node node : config.nodes()) {
+        moved.add(
+            new LocalClusterConfig.Node(
+                node.name(), ports.next(), node.host(), node.coordinator()));
+        changes.put(node.address(), moved.getLast().address());
+      }
+      var _ = new Moves(new Credentials(folder.credentials())).add(changes);
+      folder.save(new LocalClusterConfig(config.settings(), moved));
     }
   }
 

@@ -26,7 +26,7 @@ public final class TextReports {
         new TextTable().row("NODE", "HOST", "PID", "STATE", "ROLE", "THREADS", "PARTITIONS");
     for (ClusterStatus.Member node : cluster.nodes()) {
       nodes.row(
-          node.id(),
+          node.id() + (node.name().equals(node.id()) ? "" : " (" + node.name() + ")"),
           node.host() + (node.rack() == null ? "" : " in " + node.rack()),
           node.pid(),
           word(node.state())

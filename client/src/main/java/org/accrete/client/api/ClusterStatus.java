@@ -45,6 +45,7 @@ public record ClusterStatus(
    * One node.
    *
    * @param id the {@code HOST:PORT} at which it also answers this API
+   * @param name what logs and warnings call it, which is its id unless it has moved
    * @param partitions how many it owns
    * @param owned their numbers, by which its files and the reasons for a stall name them
    * @param held how many it keeps files of; a draining node may be stopped when this is 0, it is no
@@ -53,6 +54,7 @@ public record ClusterStatus(
    */
   public record Member(
       String id,
+      String name,
       String host,
       @Nullable String rack,
       long pid,

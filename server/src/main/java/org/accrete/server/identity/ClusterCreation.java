@@ -57,7 +57,7 @@ public final class ClusterCreation {
           credentials,
           lineage,
           1,
-          coordinators,
+          new Moves(credentials).latest().nodesAt(coordinators),
           FirstState.ofNewCluster(lineage.cluster()));
       return lineage.cluster();
     }
@@ -65,8 +65,9 @@ public final class ClusterCreation {
 
   /** Makes a cluster with a survivor's data, and returns its id. */
   public static long recover(
-      Survivor survivor, Path data, Credentials credentials, List<NodeId> coordinators)
+      Survivor survivor, Path data, Credentials credentials, List<NodeId> addresses)
       throws IOException {
+    List<NodeId> coordinators = new Moves(credentials).latest().nodesAt(addresses);
     ClusterLineage before = credentials.lineage();
     List<Long> replaced =
         Stream.concat(

@@ -40,6 +40,7 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
   private final FolderIdentity folder;
   private final RecordFile file;
   private final NodeId self;
+  private final Runnable fence;
   private final Optional<HistoryPosition> inForce;
   private final LastSeen atStart;
 
@@ -48,12 +49,18 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
   private volatile CompletableFuture<Void> overdue = CompletableFuture.completedFuture(null);
   private volatile long writeAtNanos = System.nanoTime();
 
-  /** Adds to what the node's folder says of itself. */
-  public CoordinatorRecord(DataFolder data, Path credentials, NodeId self) throws IOException {
+  /**
+   * Adds to what the node's folder says of itself.
+   *
+   * @param fence runs after each write, before anything is acknowledged
+   */
+  public CoordinatorRecord(DataFolder data, Path credentials, NodeId self, Runnable fence)
+      throws IOException {
     this(
         data,
         credentials,
         self,
+        fence,
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("record").daemon().factory()),
         LONGEST_WAIT);
@@ -63,10 +70,12 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
       DataFolder data,
       Path credentials,
       NodeId self,
+      Runnable fence,
       ScheduledExecutorService writer,
       Duration longestWait)
       throws IOException {
     this.self = self;
+    this.fence = fence;
     this.writer = writer;
     this.longestWait = longestWait;
     folder = data.identity();
@@ -149,6 +158,7 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
     } catch (IOException e) {
       warnOnce(e);
     }
+    fence.run();
     writeAtNanos = System.nanoTime() + BETWEEN_WRITES_NANOS;
   }
 

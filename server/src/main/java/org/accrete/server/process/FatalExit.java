@@ -7,6 +7,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends the process at once. A cluster recovers from a dead node, but not from one that answers
@@ -58,7 +59,12 @@ public final class FatalExit {
     halt("this release cannot read the coordinators' log; start the one that wrote it", failure);
   }
 
-  private static void halt(String reason, Throwable failure) {
+  /** Another process may have this node's name by now. */
+  public static void afterMove() {
+    halt("the cluster has moved; start this node again at the address that it has now", null);
+  }
+
+  private static void halt(String reason, @Nullable Throwable failure) {
     try {
       LOG.log(Level.SEVERE, "stopping: " + reason, failure);
     } catch (OutOfMemoryError _) {

@@ -22,7 +22,9 @@ final class ClusterResponses {
 
   static ClusterStatus cluster(org.accrete.control.api.ClusterReport status, LocalNode localNode) {
     List<ClusterStatus.Member> nodes =
-        status.nodes().stream().map(ClusterResponses::member).toList();
+        status.nodes().stream()
+            .map(node -> member(node, localNode.addresses().addressOf(node.id())))
+            .toList();
     return new ClusterStatus(
         localNode.url(),
         status.epoch(),
@@ -119,8 +121,9 @@ final class ClusterResponses {
         relation.provenance().lost());
   }
 
-  private static ClusterStatus.Member member(NodeStatus node) {
+  private static ClusterStatus.Member member(NodeStatus node, String address) {
     return new ClusterStatus.Member(
+        address,
         node.id().address(),
         node.host(),
         node.rack().isEmpty() ? null : node.rack(),

@@ -42,7 +42,7 @@ final class ClusterRoutes {
     routeTable.add(
         "GET",
         "/api/v1/nodes/{node}/drain",
-        request -> version(new Versioned.Drain(new NodeId(request.text("node")))));
+        request -> version(new Versioned.Drain(node(request))));
     routeTable.add(
         "GET", "/api/v1/datasets", request -> new DatasetInfo.Listing(datasets(request)));
     routeTable.add("GET", "/api/v1/datasets/{dataset}", this::dataset);
@@ -92,11 +92,12 @@ final class ClusterRoutes {
 
   private ClusterStatus drain(RouteRequest request, boolean draining) {
     request.mustBeOperator("drain a node");
-    await(
-        service
-            .from(request.origin())
-            .drain(request.caller(), new NodeId(request.text("node")), draining));
+    await(service.from(request.origin()).drain(request.caller(), node(request), draining));
     return status();
+  }
+
+  private NodeId node(RouteRequest request) {
+    return localNode.addresses().nodeAt(request.text("node"));
   }
 
   private HttpReply version(Versioned subject) {

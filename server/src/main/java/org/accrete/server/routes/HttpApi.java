@@ -100,7 +100,9 @@ public final class HttpApi implements RequestHandler {
       } else if (!head.target().startsWith("/api/") && !head.target().startsWith("/metrics")) {
         return new Answered(
             PublicPages.answer(
-                head, new BoundToken.Health(localNode.self().address(), authenticator.nonce())));
+                head,
+                new BoundToken.Health(
+                    localNode.addresses().addressOf(localNode.self()), authenticator.nonce())));
       }
       Caller caller = authenticator.verify(head).caller();
       if (isPost(head, "/api/v1/invitations")) {

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.accrete.control.api.Attendance;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
+import org.accrete.server.identity.AddressBook;
 import org.accrete.server.security.AllowedFolders;
 import org.accrete.storage.local.BudgetedMemory;
 
@@ -21,6 +22,7 @@ import org.accrete.storage.local.BudgetedMemory;
  */
 public record LocalNode(
     NodeId self,
+    AddressBook addresses,
     String url,
     int threads,
     BudgetedMemory memory,

@@ -58,7 +58,38 @@ public record Credentials(Path folder) {
     Files.move(draft.secretFile(), secretFile(), StandardCopyOption.ATOMIC_MOVE);
     sync(folder);
     Files.delete(draft.folder());
+    Files.deleteIfExists(originFile());
+    claimOriginal();
     sync(folder.resolve(".."));
+  }
+
+  /**
+   * Whether the secret is the very file that was drawn, and no copy of it. A rename keeps a file's
+   * inode, and a copy has another. Credentials that have no record of theirs are given one.
+   */
+  public boolean claimOriginal() throws IOException {
+    if (!Files.exists(originFile())) {
+      writeOnce(originFile(), secretInode() + "\n" + folder.toRealPath());
+    }
+    return areOriginal();
+  }
+
+  /** As {@link #claimOriginal}, but credentials with no record may be a copy. */
+  public boolean areOriginal() throws IOException {
+    return origin().stream().limit(1).anyMatch(secretInode()::equals);
+  }
+
+  /** The credentials that these are a copy of, if this machine can read them, or else these. */
+  public Credentials originalIfVisible() throws IOException {
+    for (String path : origin().stream().skip(1).toList()) {
+      Credentials original = new Credentials(Path.of(path));
+      if (!areOriginal()
+          && original.exist()
+          && Files.mismatch(secretFile(), original.secretFile()) < 0) {
+        return original;
+      }
+    }
+    return this;
   }
 
   /** The lines after the secret: the cluster's id, and then the ids of those that it replaces. */
@@ -121,6 +152,19 @@ public record Credentials(Path folder) {
     return folder.resolve("secret");
   }
 
+  /** The inode of the original's secret, and its folder. */
+  private List<String> origin() throws IOException {
+    return Files.exists(originFile()) ? Files.readAllLines(originFile()) : List.of();
+  }
+
+  private String secretInode() throws IOException {
+    return Files.getAttribute(secretFile(), "unix:ino").toString();
+  }
+
+  private Path originFile() {
+    return folder.resolve("origin");
+  }
+
   private Path operatorTokenFile() {
     return folder.resolve("operator.token");
   }
@@ -143,7 +187,7 @@ public record Credentials(Path folder) {
   }
 
   /** Makes a file's bytes, or a folder's names, survive a power cut. */
-  static void sync(Path path) throws IOException {
+  public static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     } catch (AccessDeniedException _) {

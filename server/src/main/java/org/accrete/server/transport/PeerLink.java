@@ -174,7 +174,7 @@ final class PeerLink {
 
   private void resolveAndDial() {
     try {
-      InetSocketAddress address = Sockets.resolve(peer);
+      InetSocketAddress address = shared.sockets().locate(peer);
       onLoop(() -> dial(address));
     } catch (IllegalArgumentException notAnAddress) {
       onLoop(this::ended);

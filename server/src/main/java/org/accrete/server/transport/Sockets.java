@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.process.ThreadPriority;
@@ -63,10 +64,12 @@ final class Sockets implements AutoCloseable {
   private final EventLoopGroup urgentLoop = loops(named("urgent"), 1);
   private final EventLoopGroup smallQueryLoop = loops(named("lookups"), 1);
   private final EventLoopGroup bulkLoops = loops(ThreadPriority.lowered(named("network")), LOOPS);
+  private final Function<NodeId, String> addresses;
   private final Optional<NodeTls> tls;
   private final int timeoutMultiplier;
 
-  Sockets(Optional<NodeTls> tls, int timeoutMultiplier) {
+  Sockets(Function<NodeId, String> addresses, Optional<NodeTls> tls, int timeoutMultiplier) {
+    this.addresses = addresses;
     this.timeoutMultiplier = timeoutMultiplier;
     this.tls = tls;
   }
@@ -93,12 +96,15 @@ final class Sockets implements AutoCloseable {
     };
   }
 
-  /** The address of a {@code HOST:PORT}. It may wait for a name server. */
-  static InetSocketAddress resolve(NodeId node) {
-    int colon = node.address().lastIndexOf(':');
+  /** Where a node listens. It may wait for a name server. */
+  InetSocketAddress locate(NodeId node) {
+    return resolve(addresses.apply(node));
+  }
+
+  static InetSocketAddress resolve(String address) {
+    int colon = address.lastIndexOf(':');
     return new InetSocketAddress(
-        node.address().substring(0, Math.max(0, colon)),
-        Integer.parseInt(node.address().substring(colon + 1)));
+        address.substring(0, Math.max(0, colon)), Integer.parseInt(address.substring(colon + 1)));
   }
 
   ChannelFuture dial(

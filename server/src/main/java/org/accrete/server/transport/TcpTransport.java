@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
@@ -53,6 +54,7 @@ public final class TcpTransport implements Network, AutoCloseable {
   /**
    * Opens nothing until {@link #listen}.
    *
+   * @param addresses gives the {@code HOST:PORT} at which a node listens
    * @param peerSecret what a peer must prove that it has, before any frame is read from it or sent
    *     to it
    * @param build and what it must run
@@ -60,12 +62,17 @@ public final class TcpTransport implements Network, AutoCloseable {
    * @param timeoutMultiplier how many times the usual silence a connection is allowed
    */
   public TcpTransport(
-      NodeId self, String peerSecret, String build, Optional<NodeTls> tls, int timeoutMultiplier) {
+      NodeId self,
+      Function<NodeId, String> addresses,
+      String peerSecret,
+      String build,
+      Optional<NodeTls> tls,
+      int timeoutMultiplier) {
     this(
         self,
         peerSecret,
         build,
-        new Sockets(tls, timeoutMultiplier),
+        new Sockets(addresses, tls, timeoutMultiplier),
         LONGEST_IDLE.multipliedBy(timeoutMultiplier));
   }
 

@@ -89,7 +89,7 @@ class CoordinatorRecordTest {
   void aSyncLeavesTheRecordAndThePathToItDurable() throws IOException {
     Path credentials = root.resolve("new/credentials");
     try (DataFolder data = open("volume/accrete/data");
-        CoordinatorRecord identity = new CoordinatorRecord(data, credentials, SELF)) {
+        CoordinatorRecord identity = new CoordinatorRecord(data, credentials, SELF, () -> {})) {
       List<String> synced =
           FileEvents.paths(
               "jdk.FileForce",
@@ -120,7 +120,7 @@ class CoordinatorRecordTest {
     writer.execute(outage::join);
     try (DataFolder data = open("successor")) {
       CoordinatorRecord identity =
-          new CoordinatorRecord(data, root, SELF, writer, Duration.ofMillis(10));
+          new CoordinatorRecord(data, root, SELF, () -> {}, writer, Duration.ofMillis(10));
       identity.record(new LastSeen(at(1), FOUNDERS));
       identity.sync().join();
       assertTrue(identity.sync().isDone(), "a second change waits for the same outage");
@@ -148,7 +148,7 @@ class CoordinatorRecordTest {
 
   private void follow(LastSeen seen) throws IOException {
     try (DataFolder data = open("successor");
-        CoordinatorRecord identity = new CoordinatorRecord(data, root, SELF)) {
+        CoordinatorRecord identity = new CoordinatorRecord(data, root, SELF, () -> {})) {
       identity.record(seen);
     }
   }
@@ -159,7 +159,7 @@ class CoordinatorRecordTest {
 
   private HistoryPosition positionAtStart(String folder, NodeId self) throws IOException {
     try (DataFolder data = open(folder);
-        CoordinatorRecord identity = new CoordinatorRecord(data, root, self)) {
+        CoordinatorRecord identity = new CoordinatorRecord(data, root, self, () -> {})) {
       return identity.lastSeen().position();
     }
   }

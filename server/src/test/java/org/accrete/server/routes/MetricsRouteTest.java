@@ -16,6 +16,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.server.http.RequestHeap;
+import org.accrete.server.identity.AddressBook;
 import org.accrete.server.security.AllowedFolders;
 import org.accrete.storage.local.BudgetedMemory;
 import org.accrete.storage.local.FileDisk;
@@ -29,6 +30,7 @@ class MetricsRouteTest {
     LocalNode node =
         new LocalNode(
             new NodeId("node:1"),
+            AddressBook.UNMOVED,
             "",
             1,
             new BudgetedMemory(16 << 20, new FileDisk(folder)),

@@ -21,6 +21,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.server.http.RequestHeap;
+import org.accrete.server.identity.AddressBook;
 import org.accrete.server.security.AllowedFolders;
 import org.accrete.storage.local.BudgetedMemory;
 import org.accrete.storage.local.FileDisk;
@@ -43,6 +44,7 @@ class ResultCacheTest {
     LocalNode node =
         new LocalNode(
             new NodeId("node:1"),
+            AddressBook.UNMOVED,
             "",
             1,
             new BudgetedMemory(16 << 20, new FileDisk(folder)),

@@ -35,7 +35,7 @@ class ConnectionBurstTest {
   /** The event loops are held, as if they had no processor, until every client has connected. */
   private static int takenBeforeTheLast() throws Exception {
     NodeId id = new NodeId("127.0.0.1:" + TestPorts.next());
-    InetSocketAddress address = Sockets.resolve(id);
+    InetSocketAddress address = Sockets.resolve(id.address());
     CompletableFuture<Boolean> processor = new CompletableFuture<>();
     BlockingQueue<Integer> takenPorts = new LinkedBlockingQueue<>();
     List<Socket> clients = new ArrayList<>();
@@ -43,7 +43,11 @@ class ConnectionBurstTest {
             new RecordingEndpoint(TestPorts.next(), "shared", Optional.empty());
         TcpTransport transport =
             new TcpTransport(
-                id, "shared", "usual", new Sockets(Optional.empty(), 1), Duration.ofMinutes(1))) {
+                id,
+                "shared",
+                "usual",
+                new Sockets(NodeId::address, Optional.empty(), 1),
+                Duration.ofMinutes(1))) {
       transport.listen(
           address,
           (_, _, _) -> {},

@@ -26,7 +26,7 @@ class FrameReaderTest {
     taken.release();
 
     List<byte[]> received = new ArrayList<>();
-    try (Sockets sockets = new Sockets(Optional.empty(), 1)) {
+    try (Sockets sockets = new Sockets(NodeId::address, Optional.empty(), 1)) {
       for (int bit = 0; bit < sent.length * Byte.SIZE; bit++) {
         byte[] damaged = sent.clone();
         damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);

@@ -36,10 +36,12 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
       throws IOException {
     this.port = port;
     id = new NodeId("127.0.0.1:" + port);
-    transport = new TcpTransport(id, secret, build, new Sockets(tls, 1), Duration.ofMillis(100));
+    transport =
+        new TcpTransport(
+            id, secret, build, new Sockets(NodeId::address, tls, 1), Duration.ofMillis(100));
     try {
       transport.listen(
-          Sockets.resolve(id),
+          Sockets.resolve(id.address()),
           (from, traffic, frame) -> {
             receivingThreads.add(Thread.currentThread().getName());
             received.add(new Received(from, traffic, frame));

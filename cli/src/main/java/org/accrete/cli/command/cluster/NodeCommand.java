@@ -16,6 +16,9 @@ import org.accrete.server.MemoryPlan;
 import org.accrete.server.NodeProcess;
 import org.accrete.server.ServerSettings;
 import org.accrete.server.StartFailure;
+import org.accrete.server.identity.AddressBook;
+import org.accrete.server.identity.Moves;
+import org.accrete.server.security.Credentials;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -118,6 +121,10 @@ public final class NodeCommand extends Subcommand {
   @Option(names = "--exit-with", hidden = true)
   private @Nullable Long parent;
 
+  /** For a job's nodes: the move that gave them their addresses. */
+  @Option(names = "--move", hidden = true)
+  private @Nullable Integer move;
+
   @Override
   public Integer call() throws IOException, StartFailure, InterruptedException {
     LocalClusterConfig.Settings sized = size.applyTo(LocalClusterConfig.Settings.defaultsFor(1));
@@ -151,6 +158,7 @@ public final class NodeCommand extends Subcommand {
             : plaintext
                 ? ServerSettings.Encryption.INSECURE_PLAINTEXT
                 : ServerSettings.Encryption.OFF_LOOPBACK;
+    Path folder = credentials != null ? credentials : UserHome.credentialsFor(coordinators);
     return new ServerSettings(
         data.toAbsolutePath(),
         listen,
@@ -164,11 +172,20 @@ public final class NodeCommand extends Subcommand {
         Math.max(expectedNodes, coordinators.size()),
         sized.partitions(),
         sized.copies() > 0 ? sized.copies() : ServerSettings.DEFAULT_COPIES,
-        credentials != null ? credentials : UserHome.credentialsFor(coordinators),
+        folder,
+        addressesIn(folder),
         encryption,
         folders.allowed(),
         folders.backups(),
         Optional.of(Duration.ofMillis(sized.failureTimeoutMillis())).filter(Duration::isPositive));
+  }
+
+  private AddressBook addressesIn(Path folder) throws IOException {
+    AddressBook book = new Moves(new Credentials(folder)).latest();
+    if (move != null && move != book.number()) {
+      throw CommandFailure.badInput("the cluster has moved since this node's job began.");
+    }
+    return book;
   }
 
   private String advertised() throws IOException {

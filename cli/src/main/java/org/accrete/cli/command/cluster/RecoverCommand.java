@@ -15,6 +15,7 @@ import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.FirstState;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.identity.ClusterCreation;
+import org.accrete.server.identity.Moves;
 import org.accrete.server.identity.Survivor;
 import org.accrete.server.security.Credentials;
 import org.jspecify.annotations.Nullable;
@@ -114,7 +115,9 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
                 CommandFailure.badInput(
                     folder + " has no log that can be read. Run this on another coordinator."));
     List<NodeId> chosen =
-        coordinators.isEmpty() ? survivor.log().coordinators() : InitCommand.ids(coordinators);
+        coordinators.isEmpty()
+            ? survivor.log().coordinators()
+            : new Moves(renewed).latest().nodesAt(InitCommand.ids(coordinators));
     List<String> cautions = cautions(survivor, renewed.lineage(), chosen);
     if (dryRun) {
       return report(survivor, cautions, null, "");
