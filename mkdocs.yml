@@ -32,6 +32,8 @@ nav:
       - docs/guide/comparison.md
   - Operations:
       - docs/operations/cluster.md
+      - docs/operations/slurm.md
+      - docs/operations/moving.md
       - docs/operations/security.md
       - docs/operations/sharing.md
       - docs/operations/monitoring.md

@@ -62,6 +62,8 @@ started from. They are not in this repository, and figures from them are marked 
 | [replacing coordinators](decisions/replacing-coordinators.md) | A worker takes a lost coordinator's place, and nodes find it |
 | [cluster identity](decisions/cluster-identity.md) | Empty, old and foreign folders; a schema for the log |
 | [init and recover](decisions/init-and-recover.md) | Only an operator makes a cluster, and each has a secret of its own |
+| [moves](decisions/moves.md) | The same folders at new addresses, and never two clusters of one identity |
+| [Slurm jobs](decisions/slurm-jobs.md) | An agent on each machine, so that the job needs none of them |
 | [growing coordinators](decisions/growing-coordinators.md) | Three on three hosts and five on five, spread over racks; why they must also shrink |
 | [failure detection](decisions/failure-detection.md) | Noticing a lost node without blaming a healthy one |
 | [sick nodes](decisions/sick-nodes.md) | Finding slow and hung processors, disks and links by speed tests |
@@ -168,7 +170,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [`recover` could lose a cluster, or choose the wrong log](bugs/recover-loses-a-log.md) | fixed |
 | [a cluster that had grown still died with its first machine](bugs/grown-cluster-has-one-coordinator.md) | fixed |
 | [a moment's delay let slow followers depose a healthy leader](bugs/late-status-deposes-leader.md) | fixed |
-| [coordinators that all had new addresses waited, with no way forward](bugs/new-addresses.md) | they still wait, and the guide has a procedure |
+| [coordinators that all had new addresses waited, with no way forward](bugs/new-addresses.md) | `accrete move` gives them the new addresses |
 | [a change of coordinators was reported before it was committed](bugs/change-reported-before-its-commit.md) | fixed |
 | [with one of three coordinators away, a restart of another stalls the cluster](bugs/restart-needs-every-coordinator.md) | a limit on three or four hosts |
 | [if every disk that holds a decision is rolled back, it is forgotten](bugs/every-copy-of-an-entry-rolled-back.md) | the cluster now refuses to go on; nothing can bring the decision back |

@@ -6,4 +6,6 @@
 
 **Fix.** The wait is right, so it stays. The nodes now say that the addresses may have changed, and the guide has [a procedure](../../docs/operations/repair.md#new-addresses): keep the old names, or move the coordinators one at a time. Five processes were moved in that way, both workers at once, and kept their data.
 
+Since then [`accrete move`](../decisions/moves.md) moves them all at once.
+
 **Test.** `ReconfigurationTest.coordinatorsAtNewAddressesSayWhatToDo`.

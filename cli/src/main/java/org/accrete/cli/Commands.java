@@ -7,6 +7,7 @@ import org.accrete.cli.command.RootCommand;
 import org.accrete.cli.command.cluster.ClusterCommand;
 import org.accrete.cli.command.cluster.ConsoleCommand;
 import org.accrete.cli.command.cluster.InitCommand;
+import org.accrete.cli.command.cluster.JobCommand;
 import org.accrete.cli.command.cluster.LimitsCommand;
 import org.accrete.cli.command.cluster.MoveCommand;
 import org.accrete.cli.command.cluster.NodeCommand;
@@ -78,6 +79,7 @@ final class Commands {
           SnapshotCommand.class,
           InitCommand.class,
           NodeCommand.class,
+          JobCommand.class,
           MoveCommand.class,
           RecoverCommand.class,
           TokenCommand.class,
@@ -100,6 +102,10 @@ final class Commands {
     CommandLine generate = line.getSubcommands().get("generate");
     if (generate != null) {
       GenerateCommand.addKinds(generate.getCommandSpec());
+    }
+    CommandLine job = line.getSubcommands().get("job");
+    if (job != null) {
+      job.setStopAtPositional(true); // What follows the script's name is the script's.
     }
     return line.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)

@@ -35,6 +35,22 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
       int hostsPerRack,
       int copies) {
 
+    /** These settings, with a lone node's defaults where the threads or the memory are 0. */
+    public Settings sizedForThisMachine() {
+      return new Settings(
+          threads > 0 ? threads : MachineResources.threadsEach(1),
+          memoryBytes > 0 ? memoryBytes : MachineResources.bytesEach(1),
+          diskBytes,
+          nodesPerHost,
+          partitions,
+          tls,
+          allowedFolders,
+          backupFolder,
+          failureTimeoutMillis,
+          hostsPerRack,
+          copies);
+    }
+
     /** This machine's cores and half its memory, shared among so many nodes. */
     public static Settings defaultsFor(int nodes) {
       return new Settings(

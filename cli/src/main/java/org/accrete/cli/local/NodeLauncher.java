@@ -8,30 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.accrete.server.MemoryPlan;
 
 /** Starts one node of a local cluster as a process of its own, and finds that process again. */
 record NodeLauncher(ClusterFolder folder, LocalClusterConfig.Node node) {
-  private static final String MAIN_CLASS = "org.accrete.cli.Accrete";
 
   /** A temporary node ends when this process does, however that happens. */
   Process launch(LocalClusterConfig config, boolean temporary) throws IOException {
-    LocalClusterConfig.Settings settings = config.settings();
     List<String> command = new ArrayList<>(ownSession());
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add(mark());
-    command.addAll(MemoryPlan.of(settings.memoryBytes()).jvmFlags(settings.threads()));
-    String cache = System.getProperty("accrete.cache");
-    command.addAll(
-        cache == null
-            ? List.of()
-            : List.of(
-                "-XX:AOTCache=" + cache,
-                "-XX:+UnlockDiagnosticVMOptions",
-                "-XX:-AOTReplayTraining"));
-    String extra = System.getenv().getOrDefault("ACCRETE_NODE_JAVA_OPTIONS", "").strip();
-    command.addAll(extra.isEmpty() ? List.of() : List.of(extra.split("\\s+")));
-    command.addAll(List.of("-cp", classPath(), MAIN_CLASS, "node"));
+    command.addAll(JvmCommand.ofNode(config.settings(), List.of(mark())));
     command.addAll(arguments(config));
     if (temporary) {
       command.add("--exit-with=" + ProcessHandle.current().pid());
@@ -62,7 +46,6 @@ record NodeLauncher(ClusterFolder folder, LocalClusterConfig.Node node) {
   }
 
   private List<String> arguments(LocalClusterConfig config) {
-    LocalClusterConfig.Settings settings = config.settings();
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -70,41 +53,14 @@ record NodeLauncher(ClusterFolder folder, LocalClusterConfig.Node node) {
                 "--listen=" + node.address(),
                 "--coordinators=" + String.join(",", config.coordinators()),
                 "--host-id=" + node.host(),
-                "--threads=" + settings.threads(),
-                "--memory=" + settings.memoryBytes(),
                 "--expect-nodes=" + config.nodes().size(),
-                "--partitions=" + settings.partitions(),
                 "--credentials=" + folder.credentials()));
     config.rack(node).ifPresent(rack -> arguments.add("--rack=" + rack));
-    if (settings.copies() > 0) {
-      arguments.add("--copies=" + settings.copies());
-    }
-    if (settings.diskBytes() > 0) {
-      arguments.add("--disk=" + settings.diskBytes());
-    }
-    if (settings.failureTimeoutMillis() > 0) {
-      arguments.add("--failure-timeout=" + settings.failureTimeoutMillis() + "ms");
-    }
-    settings.allowedFolders().forEach(allowed -> arguments.add("--allow=" + allowed));
-    if (settings.backupFolder() != null) {
-      arguments.add("--backups=" + settings.backupFolder());
-    }
-    if (settings.tls()) {
-      arguments.add("--tls");
-    }
     return arguments;
   }
 
   private String mark() {
     return "-Daccrete.node=" + node.address();
-  }
-
-  private static String classPath() {
-    return String.join(
-        File.pathSeparator,
-        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-            .map(entry -> Path.of(entry).toAbsolutePath().toString())
-            .toList());
   }
 
   /** Keeps Ctrl-C and a closed terminal from reaching the node, where the system allows it. */

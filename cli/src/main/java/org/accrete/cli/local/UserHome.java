@@ -27,6 +27,11 @@ public final class UserHome {
     return OwnerOnly.folder(folder()).resolve("history");
   }
 
+  /** Holds the credentials and logs of clusters that last for one Slurm job. */
+  public static Path jobs() {
+    return folder().resolve("jobs");
+  }
+
   public static Path signInPage() {
     return folder().resolve("sign-in.html");
   }

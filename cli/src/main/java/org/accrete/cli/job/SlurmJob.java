@@ -1,0 +1,124 @@
+package org.accrete.cli.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.accrete.cli.terminal.CommandFailure;
+
+/** The Slurm job that this process is in. */
+record SlurmJob(String id) {
+  private static final Pattern TIME = Pattern.compile("(?:(?:(\\d+)-)?(\\d+):)?(\\d+):(\\d+)");
+
+  static SlurmJob current() {
+    if (variable("SLURM_JOB_ID").isEmpty()) {
+      throw CommandFailure.badInput(
+          "this is not a Slurm job. Submit one: sbatch --nodes 4 deploy/accrete.sbatch --dir DIR"
+              + " SCRIPT");
+    }
+    return new SlurmJob(variable("SLURM_JOB_ID"));
+  }
+
+  /** The switches above this machine, where the site has told Slurm its topology. */
+  static String rack() {
+    String path = variable("SLURM_TOPOLOGY_ADDR");
+    String suffix = "." + thisMachine();
+    return path.endsWith(suffix) ? path.substring(0, path.length() - suffix.length()) : "";
+  }
+
+  /** Empty under {@code salloc}, whose command runs outside the job's machines. */
+  static String thisMachine() {
+    return variable("SLURMD_NODENAME");
+  }
+
+  /** Differs each time that the job is requeued. */
+  String attempt() {
+    String restarts = variable("SLURM_RESTART_COUNT");
+    return restarts.isEmpty() ? id : id + "." + restarts;
+  }
+
+  /** This machine comes first. */
+  List<JobPlan.Machine> machines() throws IOException, InterruptedException {
+    String nodes = "--nodes=" + variable("SLURM_JOB_NODELIST");
+    return ask("sinfo", "--all", "--noheader", "--Node", nodes, "--format=%N %o")
+        .lines()
+        .map(line -> line.strip().split(" +", 2))
+        .map(words -> new JobPlan.Machine(words[0], words[words.length - 1]))
+        .distinct()
+        .sorted(Comparator.comparing(machine -> !machine.name().equals(thisMachine())))
+        .toList();
+  }
+
+  /** Nothing, if the job has no limit. */
+  Optional<Duration> timeLeft() throws IOException, InterruptedException {
+    return parseTimeLeft(ask("squeue", "--noheader", "--jobs=" + id, "--format=%L"));
+  }
+
+  static Optional<Duration> parseTimeLeft(String text) {
+    Matcher time = TIME.matcher(text);
+    if (!time.matches()) {
+      return text.equals("INVALID") ? Optional.of(Duration.ZERO) : Optional.empty(); // Overdue.
+    }
+    return Optional.of(
+        Duration.ofDays(number(time, 1))
+            .plusHours(number(time, 2))
+            .plusMinutes(number(time, 3))
+            .plusSeconds(number(time, 4)));
+  }
+
+  /** Runs a command once on each machine. Neither a lost machine nor an exit ends the others. */
+  void runOnEach(int machines, List<String> command) throws IOException, InterruptedException {
+    List<String> srun =
+        new ArrayList<>(
+            List.of(
+                "srun",
+                "--nodes=" + machines,
+                "--ntasks=" + machines,
+                "--ntasks-per-node=1",
+                "--no-kill",
+                "--kill-on-bad-exit=0",
+                "--wait=0",
+                "--overlap",
+                "--cpu-bind=none",
+                "--mpi=none",
+                "--input=none",
+                "--export=ALL"));
+    srun.addAll(command);
+    new ProcessBuilder(srun).inheritIO().start().waitFor();
+  }
+
+  void requeue() throws IOException, InterruptedException {
+    var _ = ask("scontrol", "requeue", id);
+  }
+
+  void cancel() throws IOException, InterruptedException {
+    var _ = ask("scancel", id);
+  }
+
+  private static long number(Matcher time, int group) {
+    return time.group(group) == null ? 0 : Long.parseLong(time.group(group));
+  }
+
+  private static String ask(String... command) throws IOException, InterruptedException {
+    ProcessBuilder builder = new ProcessBuilder(command);
+    // A user's defaults for these commands may hide the job or its machines.
+    builder.environment().keySet().removeIf(name -> name.matches("(SINFO|SQUEUE|SCANCEL)_.*"));
+    Process process = builder.start();
+    String printed = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+    String errors = new String(process.getErrorStream().readAllBytes(), UTF_8).strip();
+    if (process.waitFor() != 0) {
+      throw new IOException("`" + String.join(" ", command) + "` failed: " + errors);
+    }
+    return printed;
+  }
+
+  private static String variable(String name) {
+    return System.getenv().getOrDefault(name, "");
+  }
+}

@@ -1,0 +1,4 @@
+/**
+ * A cluster and a script inside a Slurm job. Start from {@link org.accrete.cli.job.JobLauncher}.
+ */
+package org.accrete.cli.job;
