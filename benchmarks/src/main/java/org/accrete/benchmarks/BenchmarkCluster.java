@@ -25,7 +25,7 @@ public final class BenchmarkCluster {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
   private static final Duration TIME_TO_HEAL = Duration.ofMinutes(10);
 
-  private final Client client;
+  private volatile Client client;
   private final Optional<LocalCluster> processes;
   private final Terminal terminal;
   private final Optional<NodeControl> control;
@@ -106,6 +106,14 @@ public final class BenchmarkCluster {
 
   public void restore(Member victim) throws IOException, InterruptedException {
     lostForGood += control.orElseThrow().restore(victim) ? 0 : 1;
+  }
+
+  /** Starts the stopped nodes of this machine at other addresses, which the client then uses. */
+  public void startElsewhere() throws IOException {
+    LocalCluster local = processes.orElseThrow();
+    local.move();
+    local.start(terminal);
+    client = local.folder().connect(Client.DEFAULT_TIMEOUT);
   }
 
   /**

@@ -23,7 +23,12 @@ record CheckedQuery(String program, String dataset, List<String> facts, OutputDi
 
   /** Throws unless the answer is exact. Leaves no result behind. */
   QueryStatus run(Client client) {
-    QueryStatus status = await(client, null);
+    return finish(client, submit(client, null));
+  }
+
+  /** As {@link #run}, for a query that has been submitted. */
+  QueryStatus finish(Client client, String id) {
+    QueryStatus status = awaitCompletion(client, id);
     List<OutputDigest> answers =
         status.outputs().values().stream().map(CheckedQuery::answer).toList();
     if (!answers.equals(List.of(expected))) {
@@ -36,6 +41,11 @@ record CheckedQuery(String program, String dataset, List<String> facts, OutputDi
 
   /** Throws unless the query completes. */
   QueryStatus await(Client client, @Nullable String saveAs) {
+    return awaitCompletion(client, submit(client, saveAs));
+  }
+
+  /** Returns the query's id. */
+  String submit(Client client, @Nullable String saveAs) {
     QuerySubmission submission =
         new QuerySubmission(
             UUID.randomUUID().toString(),
@@ -46,7 +56,11 @@ record CheckedQuery(String program, String dataset, List<String> facts, OutputDi
             saveAs,
             TIME_LIMIT_SECONDS,
             null);
-    QueryStatus status = client.await(client.submit(submission).id(), _ -> {});
+    return client.submit(submission).id();
+  }
+
+  private QueryStatus awaitCompletion(Client client, String id) {
+    QueryStatus status = client.await(id, _ -> {});
     if (status.state() != QueryState.COMPLETE) {
       throw new CommandFailure(CommandFailure.FAILED, status.reason() + ":\n" + program);
     }

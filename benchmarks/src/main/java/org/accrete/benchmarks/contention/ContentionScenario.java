@@ -12,7 +12,8 @@ public enum ContentionScenario {
   CROWD,
   WIDE_ROWS,
   REFRESH,
-  SICK;
+  SICK,
+  NO_FAULT;
 
   public void run(ScenarioContext context) throws IOException, InterruptedException {
     switch (this) {
@@ -23,6 +24,7 @@ public enum ContentionScenario {
       case CROWD -> new ConcurrentAnalystsScenario(context).run();
       case REFRESH -> new RefreshScenario(context).run();
       case SICK -> new SickNodeScenario(context).run();
+      case NO_FAULT -> new FaultFreeScenario(context).run();
       case WIDE_ROWS -> new WideRowsScenario(context).run();
     }
   }

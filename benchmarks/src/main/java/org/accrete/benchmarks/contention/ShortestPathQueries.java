@@ -13,6 +13,20 @@ final class ShortestPathQueries {
 
   private static final int EDGES_PER_VERTEX = 16;
 
+  /** Several searches at once, so that the query lasts long enough for a fault to matter. */
+  private static final String SEARCHES =
+      """
+      .decl edge(from: number, to: number, weight: number)
+      .decl source(vertex: number)
+      .input edge, source
+      .decl search(vertex: number, factor: number, min length: number)
+      search(s, f, 0) :- source(s), f = range(1, 17).
+      search(y, f, d + f * w) :- search(x, f, d), edge(x, y, w).
+      .decl distance(vertex: number, min length: number)
+      .output distance
+      distance(v, d) :- search(v, _, d).
+      """;
+
   private ShortestPathQueries() {}
 
   /** A random graph in which all vertices are alike. */
@@ -52,6 +66,13 @@ final class ShortestPathQueries {
         .formatted(
             String.join(": number, ", edges.schema().columns()),
             ", _".repeat(edges.schema().arity() - 3));
+  }
+
+  /** As {@link #load}, for a query with the same answer and sixteen times the work. */
+  static CheckedQuery loadSearches(ScenarioContext context, RowSource edges)
+      throws InterruptedException {
+    CheckedQuery paths = load(context, edges);
+    return new CheckedQuery(SEARCHES, paths.dataset(), paths.expected());
   }
 
   static CheckedQuery load(ScenarioContext context, RowSource edges) throws InterruptedException {

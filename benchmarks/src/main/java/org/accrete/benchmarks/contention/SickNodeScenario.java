@@ -17,26 +17,14 @@ import org.accrete.client.api.QueryStatus;
 
 /**
  * A node falls sick a third of the way through a first run, and stays so. Then a rack is destroyed,
- * if there are racks. Each run is timed against a fault-free run just before it.
+ * if there are racks, and last the whole cluster moves. Each run is timed against a fault-free run
+ * just before it.
  */
 final class SickNodeScenario {
   private static final double SICK_FACTOR = 1.4;
   private static final double RACK_FACTOR = 1.5;
   private static final double ALLOWED_SECONDS = 10;
-
-  /** Several searches at once, so that the query lasts long enough for a fault to matter. */
-  private static final String PROGRAM =
-      """
-      .decl edge(from: number, to: number, weight: number)
-      .decl source(vertex: number)
-      .input edge, source
-      .decl search(vertex: number, factor: number, min length: number)
-      search(s, f, 0) :- source(s), f = range(1, 17).
-      search(y, f, d + f * w) :- search(x, f, d), edge(x, y, w).
-      .decl distance(vertex: number, min length: number)
-      .output distance
-      distance(v, d) :- search(v, _, d).
-      """;
+  private static final double ALLOWED_SECONDS_FOR_A_MOVE = 60;
 
   private interface Strike {
     MachineFault.Cure begin() throws IOException, InterruptedException;
@@ -56,9 +44,7 @@ final class SickNodeScenario {
             .filter(_ -> MachineFault.isSetUp())
             .orElseThrow(() ->
                 CommandFailure.badInput("this scenario needs a cluster that bin/benchmark starts"));
-    CheckedQuery paths =
-        ShortestPathQueries.load(context, ShortestPathQueries.edges(context.rows()));
-    query = new CheckedQuery(PROGRAM, paths.dataset(), paths.expected());
+    query = ShortestPathQueries.loadSearches(context, ShortestPathQueries.edges(context.rows()));
   }
 
   void run() throws IOException, InterruptedException {
@@ -76,6 +62,9 @@ final class SickNodeScenario {
       Member victim = victim(round);
       if (victim.rack() != null && context.includes("rack")) {
         compare("rack of " + role(victim), RACK_FACTOR, () -> destroyRackOf(victim));
+      }
+      if (context.includes("move")) {
+        compareMove();
       }
     }
     context.client().drop(query.dataset());
@@ -105,6 +94,38 @@ final class SickNodeScenario {
     } finally {
       cure.apply();
     }
+  }
+
+  /**
+   * Stops every node two thirds of the way through, when there is much to lose. Only the stopping
+   * counts as the outage, so the time includes that which the nodes take to start.
+   */
+  private void compareMove() throws IOException, InterruptedException {
+    context.testbed().awaitHealth();
+    QueryStatus faultFree = firstRun();
+    context.client().dropViews(query.dataset(), "all");
+    long submittedNanos = System.nanoTime();
+    String id = query.submit(context.client(), null);
+    Thread.sleep((long) (1000 * faultFree.seconds() * 2 / 3));
+    long nanosBefore = System.nanoTime() - submittedNanos;
+    processes.stop();
+    long startedNanos = System.nanoTime();
+    context.testbed().startElsewhere();
+    double secondsToStart = (System.nanoTime() - startedNanos) / 1e9;
+    QueryStatus moved = query.finish(context.client(), id);
+    double seconds = (nanosBefore + System.nanoTime() - startedNanos) / 1e9;
+    double limit = faultFree.seconds() + ALLOWED_SECONDS_FOR_A_MOVE;
+    context.note(
+        "move",
+        "%.1f s against %.1f, %s the limit of %.1f, exact; stopped at %.1f s, and up after %.1f"
+            + " more%s",
+        seconds,
+        faultFree.seconds(),
+        seconds <= limit ? "within" : "OVER",
+        limit,
+        nanosBefore / 1e9,
+        secondsToStart,
+        moved.recoveries().isEmpty() ? "; it had ENDED before the stop" : "");
   }
 
   private QueryStatus firstRun() {
