@@ -23,23 +23,15 @@ import org.accrete.core.plan.Store;
 public final class FirstValueStore extends KeyedStore {
   private static final int RECENT_CONTACTS_PER_VECTOR_ROW = 4;
 
-  /**
-   * About how many passes a flood makes over a large index. More would leave fewer cells, but each
-   * pass would find fewer offers for a page, and send smaller messages.
-   */
-  private static final int PASSES = 256;
-
   /** A pass has from this fraction of the wanted backlog to this multiple of it. */
   private static final int PASS_SPREAD = 4;
-
-  /** How many offers and pending facts the flood aims to have here. */
-  final int wantedBacklog;
 
   final Optional<IndexKeys> index;
   private final RowList.Sink contacts;
   private final HashOrderedBuffer offers;
   private final PendingOffers pending;
   private boolean expectsCentres;
+  private int wantedBacklog;
 
   /** A direct-mapped cache of contacts, two longs each. Large cells meet over and over. */
   private long[] recent = {};
@@ -49,8 +41,6 @@ public final class FirstValueStore extends KeyedStore {
     super(types, types.size() - 1, null, true, index, scratch);
     this.index = index;
     this.contacts = contacts;
-    int keys = index.map(IndexKeys::count).orElse(0);
-    wantedBacklog = Math.max(keys / PASSES, (int) Math.ceil(Math.sqrt(keys)));
     offers = new HashOrderedBuffer(types, facts.keyWidth(), scratch);
     pending = new PendingOffers(this, offers, firingQueue);
   }
@@ -85,6 +75,11 @@ public final class FirstValueStore extends KeyedStore {
       settleSomeOffers();
     }
     super.beginCheckpoint();
+  }
+
+  /** How many offers and pending facts the flood aims to have here. */
+  void setWantedBacklog(int backlog) {
+    wantedBacklog = backlog;
   }
 
   /** While centres are left to begin, more offers are sure to come, and a few may wait for them. */
@@ -139,6 +134,11 @@ public final class FirstValueStore extends KeyedStore {
     recent[at] = lesser;
     recent[at + 1] = greater;
     return isNew;
+  }
+
+  /** How many of the index's keys have a cell. */
+  int keysWithCells() {
+    return facts.slots().size();
   }
 
   /** Whether the index's key of this number is known to have a cell. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The fewer centres there are, the smaller is the graph that is left, but the more hops the
  * flood takes. So centres are admitted only at a wave which says that the whole cluster is short of
- * pending facts. A slow or paused worker piles facts up, and so holds back everyone's centres.
+ * its {@link FloodWidth}. A slow or paused worker piles facts up, and so holds back everyone's centres.
  */
 public final class PendingCentres implements PendingFacts {
   /** The share of the wanted backlog that a wave admits when a shortage begins. */
@@ -37,7 +37,7 @@ public final class PendingCentres implements PendingFacts {
   private final int partition;
   private final int partitions;
   private final int keys;
-  private final double firstAdmission;
+  private final FloodWidth width;
 
   private int cursor;
 
@@ -51,9 +51,10 @@ public final class PendingCentres implements PendingFacts {
   private int[] chosen = {};
 
   private int passed;
+  private int made;
   private int taken;
   private int admitted;
-  private double nextAdmission;
+  private double nextShare = FIRST_ADMISSION;
 
   /** The {@code attempt} is the number of the last rewind. */
   public PendingCentres(FirstValueStore cells, int partition, int partitions, IntSupplier attempt) {
@@ -63,8 +64,8 @@ public final class PendingCentres implements PendingFacts {
     this.partition = Objects.checkIndex(partition, partitions);
     this.partitions = partitions;
     keys = cells.index.map(IndexKeys::count).orElse(0);
-    firstAdmission = Math.ceil(Math.max(FIRST_ADMISSION * cells.wantedBacklog, Math.sqrt(keys)));
-    nextAdmission = firstAdmission;
+    width = new FloodWidth(keys, partitions);
+    cells.setWantedBacklog(width.at(keys, 0));
   }
 
   /**
@@ -72,12 +73,14 @@ public final class PendingCentres implements PendingFacts {
    * partition is then short of its share, which is negative if it has more.
    */
   public long admit(boolean isShortOfWork) {
-    long shortfall = cells.wantedBacklog - cells.pending().count() - (isDue() ? admitted : 0);
+    int wanted = width.at(keys - Math.max(cursor, cells.keysWithCells()), made);
+    cells.setWantedBacklog(wanted);
+    long shortfall = wanted - cells.pending().count() - (isDue() ? admitted : 0);
     if (!isShortOfWork) {
-      nextAdmission = firstAdmission;
+      nextShare = FIRST_ADMISSION;
     } else if (admitted <= 0) {
-      admitted = (int) nextAdmission;
-      nextAdmission *= GROWTH;
+      admitted = (int) Math.ceil(Math.max(nextShare * wanted, Math.sqrt(keys)));
+      nextShare *= GROWTH;
     }
     return shortfall;
   }
@@ -155,6 +158,7 @@ public final class PendingCentres implements PendingFacts {
   public void fired(int generation) {
     admitted -= taken;
     nextCell += taken;
+    made += taken;
     chosen = Arrays.copyOfRange(chosen, taken, chosen.length);
     cells.setExpectsCentres(count() > 0);
     taken = 0;
@@ -163,6 +167,7 @@ public final class PendingCentres implements PendingFacts {
   @Override
   public long rewind(int point, int ahead) {
     cursor = 0;
+    made = 0;
     nextCell = (long) attempt.getAsInt() * keys;
     chosen = new int[0];
     admitted = 0;

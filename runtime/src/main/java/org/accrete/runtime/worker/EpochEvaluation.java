@@ -450,7 +450,8 @@ final class EpochEvaluation implements AutoCloseable {
     FrontierStats sinceLastWave =
         deltaScheduler.setHorizon(inTurns ? Long.MAX_VALUE : wave.horizon());
     long shortfall = deltaScheduler.admitCentres(inTurns || wave.admitsCentres());
-    return inTurns ? FrontierStats.NONE : sinceLastWave.withShortfall(shortfall);
+    long inTransit = outbox.rowsSentLessReceived();
+    return inTurns ? FrontierStats.NONE : sinceLastWave.withShortfall(shortfall - inTransit);
   }
 
   /** The facts that wait to be fired, and the rows that wait to be merged. */

@@ -30,6 +30,9 @@ final class AfforestSampling {
   /** ...or if a typical link ends at a vertex that has this many. */
   private static final double HUB_DEGREE = 256;
 
+  /** With fewer links to a vertex, as in a forest of stars, the sample would be the whole graph. */
+  private static final int SPARSE = 3;
+
   /** A sample cannot tell a degree below one in this many links from chance. */
   private static final double CHANCE_MEETINGS = 1e6;
 
@@ -69,7 +72,7 @@ final class AfforestSampling {
     List<Integer> from = List.of(0);
     double byChance = links.rows() / CHANCE_MEETINGS;
     boolean skewed = links.typicalGroupSize(from) > Math.max(HUB_DEGREE, byChance);
-    return skewed || links.rows() >= DENSE * links.distinct(from)
+    return links.rows() >= (skewed ? SPARSE : DENSE) * links.distinct(from)
         ? links.mostFrequent(0).map(pivot -> new AfforestSampling(worklist, problem, links, pivot))
         : Optional.empty();
   }
