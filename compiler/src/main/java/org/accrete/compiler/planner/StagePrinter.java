@@ -102,11 +102,11 @@ final class StagePrinter {
           (keysOnly ? "scan the keys of " : "scan ") + scanned + bound;
       case Source.Fired(int store, _) -> "fire " + storeName(store) + bound;
       case Source.Centres _ -> "choose centres among the keys of " + scanned + ", giving " + bound;
-      case Source.Cells cells ->
+      case Source.Cells _, Source.Contacts _ ->
           "scan "
               + scanned
               + bound
-              + cells
+              + source
                   .relabelling()
                   .map(each ->
                       each.labels().isPresent()

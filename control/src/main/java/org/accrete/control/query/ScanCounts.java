@@ -81,7 +81,7 @@ final class ScanCounts {
                   .filter(input -> input.id() == scan.table())
                   .anyMatch(input -> run.submission.storedTables().containsAll(input.segments()));
       case Source.Literal literal -> !literal.bindings().isEmpty();
-      case Source.Fired _, Source.Centres _, Source.Cells _ -> false;
+      case Source.Fired _, Source.Centres _, Source.Cells _, Source.Contacts _ -> false;
     };
   }
 

@@ -72,6 +72,32 @@ public sealed interface Source {
     }
   }
 
+  /**
+   * Every row of a table of pairs of cells, in the partition that holds it, followed by its position
+   * there. Every column is bound, in order.
+   *
+   * @param relabelling if present, it has no labels, and the components of both cells come last
+   */
+  record Contacts(long table, Optional<Relabelling> relabelling, List<Binding> bindings)
+      implements Source {
+    public static final int POSITION = 2;
+
+    /** The bindings of the table's own columns. */
+    public List<Binding> ends() {
+      return bindings.subList(0, POSITION);
+    }
+
+    @Override
+    public Source underlying() {
+      return new Scan(table, false, ends());
+    }
+  }
+
+  /** What it needs of tables that every node reads. */
+  default Optional<Relabelling> relabelling() {
+    return Optional.empty();
+  }
+
   /** The source whose rows it chooses from. */
   default Source underlying() {
     return this;

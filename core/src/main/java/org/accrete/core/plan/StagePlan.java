@@ -87,10 +87,7 @@ public record StagePlan(
 
   public List<Relabelling> relabellings() {
     return pipelines.stream()
-        .flatMap(each ->
-            each.source() instanceof Source.Cells cells
-                ? cells.relabelling().stream()
-                : Stream.empty())
+        .flatMap(each -> each.source().relabelling().stream())
         .distinct()
         .toList();
   }

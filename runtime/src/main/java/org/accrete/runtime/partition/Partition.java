@@ -24,6 +24,7 @@ import org.accrete.core.table.RunList;
 import org.accrete.core.table.TableFile;
 import org.accrete.runtime.components.BroadcastTables;
 import org.accrete.runtime.components.CellScan;
+import org.accrete.runtime.components.ContactScan;
 import org.accrete.runtime.operator.Accumulation;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.operator.PartitionContext;
@@ -174,6 +175,8 @@ public final class Partition implements PartitionContext, AutoCloseable {
       case Source.Cells cells when cells.hasLabels() ->
           throw new IllegalArgumentException("labelled cells can only be streamed");
       case Source.Cells cells -> scan(cells);
+      case Source.Contacts contacts ->
+          new ContactScan(contacts, this::parts, broadcast.orElseThrow());
       case Source.Centres _ -> throw new IllegalArgumentException("centres have no fixed rows");
       case Source.Fired exchange -> backlogs.byChannel().get(exchange.store());
     };

@@ -32,6 +32,11 @@ public enum GraphShape {
 
   /** The components of such a forest. The first has half of the vertices. */
   public Example components(SeededRandom random, int vertices) {
+    return components(random, vertices, 1);
+  }
+
+  /** The same, but each vertex has so many parents, of which some may be the same. */
+  public Example components(SeededRandom random, int vertices, int parents) {
     List<Integer> ids = random.shuffled(IntStream.range(0, vertices).boxed().toList());
     List<List<Value>> edges = new ArrayList<>();
     Set<List<Value>> labels = new HashSet<>();
@@ -39,8 +44,10 @@ public enum GraphShape {
       end = start == 0 ? vertices / 2 : Math.min(vertices, start + random.between(2, 60));
       List<Integer> tree = ids.subList(start, end);
       for (int at = 1; at < tree.size(); at++) {
-        List<Value> down = List.of(Value.of(tree.get(parent(random, at))), Value.of(tree.get(at)));
-        edges.add(pointsDown(random) ? down : down.reversed());
+        for (int link = 0; link < parents; link++) {
+          List<Value> down = List.of(Value.of(tree.get(parent(random, at))), Value.of(tree.get(at)));
+          edges.add(pointsDown(random) ? down : down.reversed());
+        }
       }
       Value least = Value.of(tree.stream().mapToInt(id -> id).min().orElseThrow());
       tree.forEach(id -> labels.add(List.of(Value.of(id), least)));

@@ -5,15 +5,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.plan.Relabelling;
 import org.accrete.core.plan.Source;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link Source.Cells} means. A table that lies beside an index keeps its keys here. */
+/** What {@link Source.Cells} and {@link Source.Contacts} mean. A table that lies beside an index keeps its keys here. */
 final class InterpretedCells {
   private InterpretedCells() {}
 
@@ -29,16 +31,32 @@ final class InterpretedCells {
     return source.relabelling().map(each -> relabel(rows, each, inputs)).orElse(rows);
   }
 
-  private static List<List<Value>> relabel(
-      List<List<Value>> rows, Relabelling relabelling, Function<Long, InterpretedTable> inputs) {
+  static List<List<Value>> read(
+      Source.Contacts source, int partition, Function<Long, InterpretedTable> inputs) {
+    Optional<UnaryOperator<Value>> components =
+        source.relabelling().map(each -> components(each, inputs));
+    List<List<Value>> rows = new ArrayList<>();
+    for (List<Value> pair : inputs.apply(source.table()).scan(partition, false)) {
+      List<Value> row = new ArrayList<>(pair);
+      row.add(Value.of(rows.size()));
+      components.ifPresent(each -> pair.stream().map(each).forEach(row::add));
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  private static UnaryOperator<Value> components(
+      Relabelling relabelling, Function<Long, InterpretedTable> inputs) {
     Map<Value, Value> components =
         number(relabelling.contacts().map(inputs).map(InterpretedTable::rows).orElse(List.of()));
-    List<List<Value>> numbered =
-        replaceLast(
-            rows,
-            cell ->
-                components.getOrDefault(
-                    cell, Value.of(Relabelling.alone(((Value.Whole) cell).value().longValue()))));
+    return cell ->
+        components.getOrDefault(
+            cell, Value.of(Relabelling.alone(((Value.Whole) cell).value().longValue())));
+  }
+
+  private static List<List<Value>> relabel(
+      List<List<Value>> rows, Relabelling relabelling, Function<Long, InterpretedTable> inputs) {
+    List<List<Value>> numbered = replaceLast(rows, components(relabelling, inputs)::apply);
     return relabelling
         .labels()
         .map(inputs)

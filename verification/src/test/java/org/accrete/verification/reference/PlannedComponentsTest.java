@@ -304,7 +304,7 @@ class PlannedComponentsTest {
   }
 
   @Test
-  void cellsWithManyContactsAreFloodedBeforeTheyAreBroadcast() {
+  void mostContactsOfCellsThatHaveManyAreNotBroadcast() {
     int vertices = 20_000;
     Random random = new Random(1);
     List<List<Value>> edges =
@@ -327,7 +327,7 @@ class PlannedComponentsTest {
         query.rows(assertInstanceOf(NextAction.Done.class, query.run(program, 2))).get("cc"));
     String titles = query.stages.stream().map(StagePlan::title).toList().toString();
     assertTrue(
-        titles.contains("cc.reduced_by_number.cells") && titles.contains("cc.best_seeds"), titles);
+        titles.contains("cc.contacts_left") && titles.contains("cc.best_seeds"), titles);
   }
 
   @Test

@@ -116,6 +116,7 @@ final class StageInterpreter {
       case Source.Literal literal when partition == ofLiterals ->
           RowBlocks.rows(RowBlock.decode(literal.block(), symbols));
       case Source.Cells cells -> InterpretedCells.read(cells, partition, this::table);
+      case Source.Contacts contacts -> InterpretedCells.read(contacts, partition, this::table);
       case Source.Literal _, Source.Fired _, Source.Centres _ -> List.of();
     };
   }

@@ -39,42 +39,37 @@ record BroadcastCells(Flood flood) {
   /** Whether it fits in each node's memory, and costs less than {@link GroupedCells}. */
   boolean pays() {
     PlanningContext context = flood.worklist().context();
-
+    long contacts = flood.contacts().rows();
     double nodeBytes =
         (double) context.thresholds().partitionBytes() * context.partitions() / context.nodes();
     return flood.problem().labels().types().getLast() != Type.SYMBOL
         && BYTES_PER_CELL * cellCount() <= Math.min(MOST_BYTES, nodeBytes / MEMORY_DIVISOR)
-        && cellCount() * context.partitions()
+        && filtering().broadcastRows(contacts) * context.partitions()
             <= context.thresholds().requiredRatio(PARTITIONS_PER_GROUPED_VERTEX)
-                * (double) flood.cells().rows();
+                    * (double) flood.cells().rows()
+                + context.thresholds().requiredRatio(PARTITIONS_PER_FLOODED_CONTACT)
+                    * (double) contacts;
   }
 
-  /**
-   * Defines the labels. If the contacts are many more than the cells, only one link for each cell
-   * is broadcast, and this returns the problem of finding those.
-   */
-  Optional<ComponentsProblem> define(FloodStages.Placement placement) {
+  /** Defines the labels. */
+  void define(FloodStages.Placement placement) {
     Worklist worklist = flood.worklist();
-    Optional<ComponentsProblem> cells =
-        hasSpareContacts() ? Optional.of(graphOfCells()) : Optional.empty();
-    String contacts = cells.map(each -> each.labels().name()).orElse(flood.tables().contacts());
     Optional<String> unlinked = flood.defineUnlinked();
     Optional<String> seeds = flood.problem().seeds();
-    List<String> first =
-        Stream.of(Optional.of(contacts), unlinked, seeds).flatMap(Optional::stream).toList();
+    List<String> first = Stream.of(unlinked, seeds).flatMap(Optional::stream).toList();
     worklist.defineLater(
         flood.problem().labels().name(),
         () -> {
           boolean hasVertices = flood.needVertices();
-          if (worklist.needAll(first) && hasVertices) {
+          Optional<RelationStats> contacts = filtering().need(flood.contacts());
+          if (worklist.needAll(first) && hasVertices && contacts.isPresent()) {
             label(
-                worklist.known(contacts).orElseThrow(),
+                contacts.get(),
                 seeds.flatMap(worklist::known),
                 unlinked.flatMap(worklist::known),
                 placement);
           }
         });
-    return cells;
   }
 
   private void label(
@@ -120,23 +115,8 @@ record BroadcastCells(Flood flood) {
         .orElseGet(() -> IndexCatalogue.hashed(seeds, columns, key, flood.route().key()));
   }
 
-  private boolean hasSpareContacts() {
-    PlanningContext context = flood.worklist().context();
-    double contacts = (double) flood.contacts().rows();
-    return contacts > context.thresholds().propagatedEdges() * (double) context.partitions()
-        && (contacts - cellCount()) * context.partitions()
-            > contacts * context.thresholds().requiredRatio(PARTITIONS_PER_FLOODED_CONTACT);
-  }
-
-  private ComponentsProblem graphOfCells() {
-    Definition leastCells =
-        new Definition(
-            flood.problem().name("reduced_by_number"),
-            List.of(Type.NUMBER, Type.NUMBER),
-            Store.Merge.MIN,
-            new Definition.Free(),
-            List.of());
-    return new ComponentsProblem(leastCells, flood.defineLinksOfCells(), Optional.empty());
+  private ContactFiltering filtering() {
+    return new ContactFiltering(flood.worklist(), flood.problem(), Math.max(1, cellCount()));
   }
 
   private double cellCount() {

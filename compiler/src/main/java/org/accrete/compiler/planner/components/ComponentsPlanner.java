@@ -95,7 +95,7 @@ final class ComponentsPlanner {
   private void contract(Flood flood, Placement placement, Level next) {
     BroadcastCells broadcast = new BroadcastCells(flood);
     if (broadcast.pays() && !GroupedCells.hasBegun(flood)) {
-      broadcast.define(placement).ifPresent(cells -> solve(cells, Placement.ANYWHERE, next));
+      broadcast.define(placement);
     } else {
       solve(GroupedCells.contract(flood, placement), Placement.BY_VERTEX, next);
     }

@@ -65,13 +65,7 @@ record FloodStages(ComponentsProblem problem) {
                 Merge.FIRST,
                 new Route.Hashed(routedBy)),
             index.keys());
-    stage.add(
-        store(
-            temporary(tables.contacts(), List.of(0)),
-            List.of(CELL, CELL),
-            Merge.COLLECT,
-            new Route.Anywhere()),
-        index.rows() / LINKS_PER_CONTACT);
+    stage.add(ContactFiltering.store(tables.contacts()), index.rows() / LINKS_PER_CONTACT);
 
     List<Binding> fact = into(keyed(VERTEX, CELL));
     pipe(

@@ -44,6 +44,10 @@ final class FloodDrills {
               "FAULTS_AS_CELLS_ARE_BROADCAST",
               DrillSettings.slow(5).withLargeRows(100),
               FloodDrills::inTheLaterStages),
+          new Drill(
+              "FAULTS_AS_CONTACTS_ARE_FILTERED",
+              DrillSettings.slow(5).withLargeRows(100).withFilteredContacts(),
+              FloodDrills::asContactsAreFiltered),
           new Drill("FLOOD_ALONG_SEVERAL_RUNS", DrillSettings.of(5), FloodDrills::alongSeveralRuns),
           new Drill("FLOOD_AFTER_A_CRASH", DrillSettings.slow(5), FloodDrills::stillContracts));
 
@@ -103,11 +107,23 @@ final class FloodDrills {
 
   /** Each stage after the first flood meets a fault. */
   static void inTheLaterStages(DrillCluster cluster) {
+    var _ = inTheLaterStages(cluster, cluster.random().oneOf(GraphShape.values()), 1);
+  }
+
+  /** Cells that meet often have their contacts sampled and filtered first. */
+  static void asContactsAreFiltered(DrillCluster cluster) {
+    long filters =
+        inTheLaterStages(cluster, GraphShape.TREES_FROM_THE_ROOT, 2).stages().stream()
+            .filter(stage -> stage.title().contains("contacts_left"))
+            .count();
+    cluster.assertAtMost("filters of contacts that are missing", 1 - filters, 0);
+  }
+
+  private static QueryReport inTheLaterStages(DrillCluster cluster, GraphShape shape, int parents) {
     cluster
         .network()
         .delay(frame -> frame.traffic() == Network.Traffic.PARTS ? 10 * MILLISECOND : 0);
-    GraphShape shape = cluster.random().oneOf(GraphShape.values());
-    long query = cluster.submit(shape.components(cluster.random(), 3_000));
+    long query = cluster.submit(shape.components(cluster.random(), 3_000, parents));
     awaitState(cluster, () -> floods(cluster));
     for (int faults = 0; faults < 6 && !cluster.status(query).state().ended(); faults++) {
       List<Long> running = runningStages(cluster);
@@ -117,7 +133,7 @@ final class FloodDrills {
           cluster.random().oneOf(FaultType.KILL, FaultType.POWER_CUT, FaultType.PAUSE);
       cluster.inject(fault, cluster.random().pick(cluster.nodes()), 2 * SECOND);
     }
-    cluster.finish(query);
+    return cluster.finish(query);
   }
 
   /** A key that is in two runs has two ordinals, and only one of them has a cell. */
