@@ -73,8 +73,8 @@ public sealed interface Source {
   }
 
   /**
-   * Every row of a table of pairs of cells, in the partition that holds it, followed by its position
-   * there. Every column is bound, in order.
+   * Every row of a table of pairs of cells, in the partition that holds it, followed by its
+   * position there. Every column is bound, in order.
    *
    * @param relabelling if present, it has no labels, and the components of both cells come last
    */

@@ -3,8 +3,8 @@ package org.accrete.runtime.components;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import org.accrete.core.plan.Source;
 import org.accrete.core.memory.RowList;
+import org.accrete.core.plan.Source;
 import org.accrete.core.table.TableFile;
 import org.accrete.runtime.state.FactSource;
 

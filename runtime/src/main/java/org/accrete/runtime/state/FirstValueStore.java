@@ -49,7 +49,7 @@ public final class FirstValueStore extends KeyedStore {
   public void merge(long[][] columns, int count) {
     offers.add(columns, count);
     // Long passes would take a tenth as much memory as the slots, and crowd out their cache.
-    int most = (facts.slots().isOutOfMemory() ? 1 : PASS_SPREAD) * wantedBacklog;
+    int most = (isOutOfMemory() ? 1 : PASS_SPREAD) * wantedBacklog;
     while (offers.size() > most) {
       settleSomeOffers();
     }
@@ -134,6 +134,10 @@ public final class FirstValueStore extends KeyedStore {
     recent[at] = lesser;
     recent[at + 1] = greater;
     return isNew;
+  }
+
+  boolean isOutOfMemory() {
+    return facts.slots().isOutOfMemory();
   }
 
   /** How many of the index's keys have a cell. */

@@ -20,11 +20,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The fewer centres there are, the smaller is the graph that is left, but the more hops the
  * flood takes. So centres are admitted only at a wave which says that the whole cluster is short of
- * its {@link FloodWidth}. A slow or paused worker piles facts up, and so holds back everyone's centres.
+ * its {@link FloodWidth}. A slow or paused worker piles facts up, and so holds back everyone's
+ * centres.
  */
 public final class PendingCentres implements PendingFacts {
-  /** The share of the wanted backlog that a wave admits when a shortage begins. */
-  private static final double FIRST_ADMISSION = 0.25;
+  /**
+   * The least share of the width that a wave admits. Where there are many routes, a few cells grow
+   * to the full width by themselves, and more would only make contacts.
+   */
+  private static final double FIRST_ADMISSION = 1.0 / 256;
+
+  /** A wave is not worth waiting for to admit fewer. */
+  private static final int FEWEST_ADMITTED = 16;
+
+  /** The most that a shortage begins with, and the least if each pass must wait for the disk. */
+  private static final double LARGE_ADMISSION = 0.25;
 
   /** How much more each wave admits while the shortage lasts, so that tiny cells take few waves. */
   private static final double GROWTH = 1.25;
@@ -37,7 +47,6 @@ public final class PendingCentres implements PendingFacts {
   private final int partition;
   private final int partitions;
   private final int keys;
-  private final FloodWidth width;
 
   private int cursor;
 
@@ -64,8 +73,7 @@ public final class PendingCentres implements PendingFacts {
     this.partition = Objects.checkIndex(partition, partitions);
     this.partitions = partitions;
     keys = cells.index.map(IndexKeys::count).orElse(0);
-    width = new FloodWidth(keys, partitions);
-    cells.setWantedBacklog(width.at(keys, 0));
+    cells.setWantedBacklog(FloodWidth.of(keys, keys, 0));
   }
 
   /**
@@ -73,13 +81,14 @@ public final class PendingCentres implements PendingFacts {
    * partition is then short of its share, which is negative if it has more.
    */
   public long admit(boolean isShortOfWork) {
-    int wanted = width.at(keys - Math.max(cursor, cells.keysWithCells()), made);
+    int wanted = FloodWidth.of(keys, keys - Math.max(cursor, cells.keysWithCells()), made);
     cells.setWantedBacklog(wanted);
     long shortfall = wanted - cells.pending().count() - (isDue() ? admitted : 0);
     if (!isShortOfWork) {
-      nextShare = FIRST_ADMISSION;
+      nextShare = Math.clamp(nextShare / 2, FIRST_ADMISSION, LARGE_ADMISSION);
     } else if (admitted <= 0) {
-      admitted = (int) Math.ceil(Math.max(nextShare * wanted, Math.sqrt(keys)));
+      nextShare = Math.max(nextShare, cells.isOutOfMemory() ? LARGE_ADMISSION : 0);
+      admitted = (int) Math.max(nextShare * wanted, Math.min(wanted, FEWEST_ADMITTED));
       nextShare *= GROWTH;
     }
     return shortfall;

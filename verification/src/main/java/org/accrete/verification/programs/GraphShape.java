@@ -45,7 +45,8 @@ public enum GraphShape {
       List<Integer> tree = ids.subList(start, end);
       for (int at = 1; at < tree.size(); at++) {
         for (int link = 0; link < parents; link++) {
-          List<Value> down = List.of(Value.of(tree.get(parent(random, at))), Value.of(tree.get(at)));
+          List<Value> down =
+              List.of(Value.of(tree.get(parent(random, at))), Value.of(tree.get(at)));
           edges.add(pointsDown(random) ? down : down.reversed());
         }
       }

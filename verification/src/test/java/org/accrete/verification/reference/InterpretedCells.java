@@ -15,7 +15,10 @@ import org.accrete.core.plan.Relabelling;
 import org.accrete.core.plan.Source;
 import org.jspecify.annotations.Nullable;
 
-/** What {@link Source.Cells} and {@link Source.Contacts} mean. A table that lies beside an index keeps its keys here. */
+/**
+ * What {@link Source.Cells} and {@link Source.Contacts} mean. A table that lies beside an index
+ * keeps its keys here.
+ */
 final class InterpretedCells {
   private InterpretedCells() {}
 

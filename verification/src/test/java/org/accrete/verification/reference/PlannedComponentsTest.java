@@ -326,8 +326,7 @@ class PlannedComponentsTest {
             .collect(Collectors.toSet()),
         query.rows(assertInstanceOf(NextAction.Done.class, query.run(program, 2))).get("cc"));
     String titles = query.stages.stream().map(StagePlan::title).toList().toString();
-    assertTrue(
-        titles.contains("cc.contacts_left") && titles.contains("cc.best_seeds"), titles);
+    assertTrue(titles.contains("cc.contacts_left") && titles.contains("cc.best_seeds"), titles);
   }
 
   @Test

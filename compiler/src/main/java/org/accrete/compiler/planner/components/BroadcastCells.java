@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlanningContext;
-import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.IndexCatalogue;
@@ -12,7 +11,6 @@ import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Route;
-import org.accrete.core.plan.Store;
 
 /**
  * Labels the vertices of a {@link Flood} where they lie. Every node reads the graph of cells, and

@@ -3,11 +3,12 @@ package org.accrete.compiler.planner.components;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.compiler.planner.context.PlanningContext;
-import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.stage.StageBuilder;
+import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Relabelling;
@@ -18,7 +19,6 @@ import org.accrete.core.plan.Source;
 import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
-import org.accrete.core.columns.Type;
 
 /**
  * Drops most contacts of cells that have many, where they lie. Every node finds the components of a

@@ -21,8 +21,11 @@ import org.accrete.core.plan.Table;
  * @param links symmetric
  */
 record FloodIndex(IndexCatalogue indexes, RelationStats links) {
-  /** Costs are in rows that are exchanged. A centre is a vertex of all the later levels. */
-  private static final double COST_PER_CENTRE = 8;
+  /**
+   * Costs are in rows that are exchanged. A centre is a vertex of all the later levels, and for
+   * each vertex that must be one, nearly another is chosen before any cell reaches it.
+   */
+  private static final double COST_PER_CENTRE = 16;
 
   /** A vertex that is no key of the index needs a place in a hash table. */
   private static final double COST_PER_LEAF = 1.5;
