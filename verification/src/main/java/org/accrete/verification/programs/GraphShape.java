@@ -32,11 +32,11 @@ public enum GraphShape {
 
   /** The components of such a forest. The first has half of the vertices. */
   public Example components(SeededRandom random, int vertices) {
-    return components(random, vertices, 1);
+    return components(random, vertices, 0);
   }
 
-  /** The same, but each vertex has so many parents, of which some may be the same. */
-  public Example components(SeededRandom random, int vertices, int parents) {
+  /** The same, with so many further links to each vertex from any earlier ones of its tree. */
+  public Example components(SeededRandom random, int vertices, int shortcuts) {
     List<Integer> ids = random.shuffled(IntStream.range(0, vertices).boxed().toList());
     List<List<Value>> edges = new ArrayList<>();
     Set<List<Value>> labels = new HashSet<>();
@@ -44,10 +44,10 @@ public enum GraphShape {
       end = start == 0 ? vertices / 2 : Math.min(vertices, start + random.between(2, 60));
       List<Integer> tree = ids.subList(start, end);
       for (int at = 1; at < tree.size(); at++) {
-        for (int link = 0; link < parents; link++) {
-          List<Value> down =
-              List.of(Value.of(tree.get(parent(random, at))), Value.of(tree.get(at)));
-          edges.add(pointsDown(random) ? down : down.reversed());
+        List<Value> down = List.of(Value.of(tree.get(parent(random, at))), Value.of(tree.get(at)));
+        edges.add(pointsDown(random) ? down : down.reversed());
+        for (int link = 0; link < shortcuts; link++) {
+          edges.add(List.of(Value.of(tree.get(random.between(0, at - 1))), down.getLast()));
         }
       }
       Value least = Value.of(tree.stream().mapToInt(id -> id).min().orElseThrow());

@@ -46,7 +46,7 @@ final class FloodDrills {
               FloodDrills::inTheLaterStages),
           new Drill(
               "FAULTS_AS_CONTACTS_ARE_FILTERED",
-              DrillSettings.slow(5).withLargeRows(100).withFilteredContacts(),
+              DrillSettings.slow(5).withLargeRows(100),
               FloodDrills::asContactsAreFiltered),
           new Drill("FLOOD_ALONG_SEVERAL_RUNS", DrillSettings.of(5), FloodDrills::alongSeveralRuns),
           new Drill("FLOOD_AFTER_A_CRASH", DrillSettings.slow(5), FloodDrills::stillContracts));
@@ -107,23 +107,25 @@ final class FloodDrills {
 
   /** Each stage after the first flood meets a fault. */
   static void inTheLaterStages(DrillCluster cluster) {
-    var _ = inTheLaterStages(cluster, cluster.random().oneOf(GraphShape.values()), 1);
+    GraphShape shape = cluster.random().oneOf(GraphShape.values());
+    var _ = withFaultsAfterTheFlood(cluster, shape.components(cluster.random(), 3_000));
   }
 
-  /** Cells that meet often have their contacts sampled and filtered first. */
+  /** Cells that meet many others have their contacts sampled and filtered first. */
   static void asContactsAreFiltered(DrillCluster cluster) {
-    long filters =
-        inTheLaterStages(cluster, GraphShape.TREES_FROM_THE_ROOT, 2).stages().stream()
-            .filter(stage -> stage.title().contains("contacts_left"))
-            .count();
-    cluster.assertAtMost("filters of contacts that are missing", 1 - filters, 0);
+    Example tangles = GraphShape.PATHS.components(cluster.random(), 3_000, 6);
+    QueryReport report = withFaultsAfterTheFlood(cluster, tangles);
+report.stages().forEach(s -> System.out.println("DBG " + s.title() + s.rowsByRelation()));
+    if (report.stages().stream().noneMatch(stage -> stage.title().contains("contacts_left"))) {
+      throw new AssertionError("no stage filtered contacts");
+    }
   }
 
-  private static QueryReport inTheLaterStages(DrillCluster cluster, GraphShape shape, int parents) {
+  private static QueryReport withFaultsAfterTheFlood(DrillCluster cluster, Example graph) {
     cluster
         .network()
         .delay(frame -> frame.traffic() == Network.Traffic.PARTS ? 10 * MILLISECOND : 0);
-    long query = cluster.submit(shape.components(cluster.random(), 3_000, parents));
+    long query = cluster.submit(graph);
     awaitState(cluster, () -> floods(cluster));
     for (int faults = 0; faults < 6 && !cluster.status(query).state().ended(); faults++) {
       List<Long> running = runningStages(cluster);
