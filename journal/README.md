@@ -270,6 +270,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a snapshot could have shown two values for one key](bugs/snapshot-of-a-copied-count.md) | fixed |
 | **The compiler and the planner** | |
 | [a second query split the first one's components](bugs/components-over-a-rebuilt-view.md) | fixed |
+| [A broadcast table was dropped just after its lost parts had been rebuilt](bugs/rebuilt-broadcast-is-dropped.md) | fixed |
 | [each append started a running components query again](bugs/appends-restart-a-query.md) | fixed |
 | [a table that had left the cache was neither evicted nor waited for](bugs/held-tables-outside-the-cache.md) | fixed |
 | [a recursion that needed over 1,000 indexes built them for ever](bugs/thousand-indexes.md) | fixed |

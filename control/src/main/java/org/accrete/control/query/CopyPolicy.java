@@ -142,7 +142,7 @@ final class CopyPolicy {
       List<Long> left = stage.tables().stream().filter(state::hasTable).toList();
       boolean obsolete =
           stage.isSealed()
-              ? left.stream().allMatch(replicaTracker::isSafe)
+              ? left.stream().allMatch(this::needsNoPlan)
                   || !stage.inputs().stream().allMatch(state::hasTable)
               : state.all(RunningStage.class).stream().noneMatch(each -> each.id() == stage.id());
       if (obsolete) {
@@ -152,6 +152,14 @@ final class CopyPolicy {
         workingState.remove(stage);
       }
     }
+  }
+
+  /**
+   * A node that reads every part may still report one as lost after it was rebuilt and copied.
+   * Without its plan, the table would be dropped on that word.
+   */
+  private boolean needsNoPlan(long table) {
+    return replicaTracker.isSafe(table) && !replicaTracker.unavailable().contains(table);
   }
 
   /** Copying a row takes about as long as scanning or joining eight. */

@@ -115,7 +115,6 @@ final class FloodDrills {
   static void asContactsAreFiltered(DrillCluster cluster) {
     Example tangles = GraphShape.PATHS.components(cluster.random(), 3_000, 6);
     QueryReport report = withFaultsAfterTheFlood(cluster, tangles);
-report.stages().forEach(s -> System.out.println("DBG " + s.title() + s.rowsByRelation()));
     if (report.stages().stream().noneMatch(stage -> stage.title().contains("contacts_left"))) {
       throw new AssertionError("no stage filtered contacts");
     }
