@@ -59,7 +59,7 @@ final class InterpretedCells {
 
   private static List<List<Value>> relabel(
       List<List<Value>> rows, Relabelling relabelling, Function<Long, InterpretedTable> inputs) {
-    List<List<Value>> numbered = replaceLast(rows, components(relabelling, inputs)::apply);
+    List<List<Value>> numbered = replaceLast(rows, components(relabelling, inputs));
     return relabelling
         .labels()
         .map(inputs)

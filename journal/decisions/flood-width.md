@@ -1,0 +1,59 @@
+# How wide a flood is, and what becomes of its contacts
+
+## The problem
+
+[The flood](flood.md) kept a 256th of the keys pending from start to end. Three things followed.
+
+- Paths with random directions took 5.0 s against 2.9 s at `d8849938`. They left 0.42 contacts an edge, and took hundreds of hops for cells that died at once.
+- On the realistic graph and 112 partitions, as 8 machines have, 46% of the edges became contacts. Those were flooded in their turn, and the query took 13 stages.
+- Rows in transit did not count towards the width. We reasoned, and did not measure, that hops of 50 ms on 200 machines would widen the later levels until nearly every vertex was a centre.
+
+All figures here are from four nodes of one thread on five cores of a machine with a load of 30 to 70. Each is one run. Processor seconds varied by a third between runs, so the bytes and the counts say more.
+
+## The width
+
+With a width F and u keys left, a hop ends about F²/u cells on paths, and labels F keys. The fewest cells for a given number of hops come from F in proportion to the root of u. Cells times hops are then 4 times the keys, against about 7 for a constant width.
+
+| option | result |
+| --- | --- |
+| F falls as the root of u (**chosen**) | Beginning at a 128th, the forest's contacts, of 50 million edges, fell from 28 to 17 MB written. It now begins at a 100th. |
+| F is at least a twelfth of the centres so far (**chosen**) | With the above, random directions took 98 hops for 346. It was not run alone. |
+| A wider start on small graphs and large clusters, up to a 32nd | It saved hops (178 for 264), but the realistic graph then broadcast 31 MB for 13, and the forest 12 for 6. A constant is simpler, and was no slower. |
+| A slow start (**chosen**) | See below. |
+
+The first wave used to admit a quarter of the width. Where there are many routes, a few cells reach the full width by themselves.
+
+| first admission, on 40 million realistic edges and 56 partitions | MB broadcast for the best seeds | processor seconds of the query |
+| --- | --- | --- |
+| a quarter | 49 | 40.3 |
+| a hundredth | 36 | 35.3 |
+| a thousandth | 31 | 34.0 |
+
+It is now a 256th. A flood that has spilled still begins with a quarter, since each of its waves may cost a pass over the disk.
+
+## Contacts
+
+| option | verdict |
+| --- | --- |
+| Flood the contacts, as before | Ten stages and 30 processor seconds, for 18 million contacts among 0.9 million cells. |
+| Unite a sample on every node, and keep only the contacts that it does not imply (**chosen**, `ContactFiltering`) | Two stages and 8 processor seconds. The best seeds then take 6 for 3, since about five contacts a cell are left and not one. |
+| Each node keeps a spanning forest of its own contacts | Not built: it leaves a contact for each cell and node. |
+| Drop implied contacts during the flood | Not built: one partition's contacts close hardly any cycle, and sharing them would tie the partitions' checkpoints together. |
+
+The sample goes by position and not by hash, so that it is likely to hold every pair that meets often.
+
+## Random directions
+
+A quarter of the vertices have no edge into them, but 42% became centres, since the cursor cannot tell which those are. The planner now charges twice as much for a centre, and so floods such a graph both ways.
+
+| 20 million edges, processor seconds | first run | repeat |
+| --- | --- | --- |
+| `d8849938`: four threads for 21.6 and 15.1 s | about 86 | about 60 |
+| one way, 112 partitions | 60 | 61 |
+| both ways, 56 partitions | 62, of which the index 14 | 31 |
+
+The first row and the last include compiling the code, and the second does not. **The wrong guess** was that the width alone caused the regression. Widening took the query only from 34 to 31 processor seconds on 24 partitions.
+
+## Stars
+
+A forest of stars looked like a small world, because its hubs are large. `AfforestSampling` now also wants three links to a vertex. Inward stars of 20 million edges took 6.1 s for 11.1.
