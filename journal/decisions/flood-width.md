@@ -5,7 +5,7 @@
 [The flood](flood.md) kept a 256th of the keys pending from start to end. Three things followed.
 
 - Paths with random directions took 5.0 s against 2.9 s at `d8849938`. They left 0.42 contacts an edge, and took hundreds of hops for cells that died at once.
-- On the realistic graph and 112 partitions, as 8 machines have, 46% of the edges became contacts. Those were flooded in their turn, and the query took 13 stages.
+- On the realistic graph over a third of the edges become contacts. With 112 partitions, as 8 machines have, those were flooded in their turn. In a trial with a wide start that made 13 stages.
 - Rows in transit did not count towards the width. We reasoned, and did not measure, that hops of 50 ms on 200 machines would widen the later levels until nearly every vertex was a centre.
 
 All figures here are from four nodes of one thread on five cores of a machine with a load of 30 to 70. Each is one run. Processor seconds varied by a third between runs, so the bytes and the counts say more.
