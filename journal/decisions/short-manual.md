@@ -24,5 +24,5 @@ A threshold that nobody can set, or observe, went to [a list in this journal](..
 - After a change of version, `bin/accrete` would have copied the old `accrete-cli` jar into the runtime beside the new one, since it matched the same pattern. The build now deletes it first.
 - The examples of the documents at `d8849938` were run against this release. Of 15 pages, 12 pass unchanged. The API's page sends a whole token over plain HTTP, which is a listed break. Two pages run, but show
   an index in `explain` or `views` that is no longer built, so the changelog gained a row.
-- With numpy and pytest but no pandas, one Python test still failed, since it called `preview`. It now reads the rows with a query.
+- With numpy and pytest but no pandas, one Python test still failed, since it called `preview`. It now reads the rows without pandas.
 - Error messages name sections of the manual, and nothing checked them. `DocumentsTest` now does.

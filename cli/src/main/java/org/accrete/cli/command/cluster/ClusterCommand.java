@@ -51,7 +51,7 @@ public final class ClusterCommand {
 
   @Command(
       name = "status",
-      description = "Show the nodes, and whether everything has two copies.",
+      description = "Show the nodes, and whether every copy exists.",
       footer = "%nExample:%n  accrete cluster status --cluster /tmp/cluster --json")
   static final class Status extends OfCluster {
     @Override
