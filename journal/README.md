@@ -101,6 +101,8 @@ started from. They are not in this repository, and figures from them are marked 
 | [copies of the input](decisions/copies-of-input.md) | Noticing that one machine's file is stale, without reading everything twice |
 | [limits](decisions/limits.md) | Bounding what one analyst can ask for, and keeping tokens from a dead node's port |
 | [notebook and console](decisions/notebook-and-console.md) | Rows as blocks, and signing in with no token in the link |
+| [Python questions](decisions/python-questions.md) | Filters, fields and branches with no Datalog; batches and Arrow |
+| [whole-box programs](decisions/whole-box-programs.md) | Friends-of-friends by clumps, and a plan that made merger rates quadratic |
 
 | checking | |
 | --- | --- |
