@@ -22,7 +22,10 @@ _KEYWORDS = {
 }
 #: Whole commands end a message, and stay as a shell needs them.
 _COMMANDS = "\n  accrete query "
-_FLAG = re.compile(r"(?<![\w/-])(" + "|".join(map(re.escape, _KEYWORDS)) + r")(?![\w-])")
+#: So does a command in brackets or back quotes, which is matched first and passed over.
+_FLAG = re.compile(
+    r"[(`]accrete [^)`]*|(?<![\w/-])(" + "|".join(map(re.escape, _KEYWORDS)) + r")(?![\w-])"
+)
 
 
 class AccreteError(Exception):
@@ -30,7 +33,9 @@ class AccreteError(Exception):
 
     def __init__(self, message):
         words, start, commands = message.partition(_COMMANDS)
-        super().__init__(_FLAG.sub(lambda flag: _KEYWORDS[flag[1]], words) + start + commands)
+        super().__init__(
+            _FLAG.sub(lambda flag: _KEYWORDS.get(flag[1], flag[0]), words) + start + commands
+        )
 
 
 class InputError(AccreteError, ValueError):

@@ -95,3 +95,8 @@ def test_mistakes_and_empty_answers_are_warned_of(cluster):
         cluster.query(".decl a, b(x: number) .output b a(1). b(x) :- a(x), a(y), x > 1.")
     said = "".join(str(each.message) for each in caught)
     assert "`y` is used only once" in said and "`b` is empty" in said
+
+
+def test_a_command_inside_a_message_keeps_its_flags():
+    error = accrete.InputError("append (--append), or drop it (accrete drop box --relation n)")
+    assert str(error) == "append (append=True), or drop it (accrete drop box --relation n)"
