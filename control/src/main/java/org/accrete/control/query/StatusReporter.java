@@ -120,6 +120,10 @@ final class StatusReporter {
         .smallAnswers()
         .forEach((relation, answer) ->
             outputs.add(new QueryReport.Output(relation, answer.rows(), answer.digest())));
+    outcome
+        .savedAnswers()
+        .forEach((relation, answer) ->
+            outputs.add(new QueryReport.Output(relation, answer.rows(), answer.digest())));
     return outputs;
   }
 }

@@ -36,6 +36,14 @@ class RefreshTest extends SavingScenario {
   }
 
   @Test
+  void aCompleteStepReportsItsOutputs() {
+    long step = end(begin("a")).queries().getFirst().id();
+
+    var outputs = cluster.status(step).outputs();
+    assertEquals(List.of("reach"), outputs.stream().map(output -> output.relation()).toList());
+  }
+
+  @Test
   void aRepeatIsTheSameRefreshAndAnotherWaitsItsTurn() {
     long first = begin("a");
     assertEquals(first, begin("a"));
