@@ -27,6 +27,7 @@ nav:
       - docs/guide/sql-and-pandas.md
       - docs/guide/refresh.md
       - docs/guide/versions.md
+      - docs/guide/why.md
       - docs/guide/fast-rules.md
       - docs/guide/console.md
       - docs/guide/comparison.md

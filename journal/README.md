@@ -48,6 +48,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [one zero](decisions/negative-zero.md) | Negative zero becomes zero where values enter and where floats are computed |
 | [sums and merged rows](decisions/sums-and-merged-rows.md) | A sum takes every row, and a question says when it has merged rows |
 | [composition](decisions/composition.md) | Includes, parameters and stored relations are linked into one text; assumptions are relations |
+| [why](decisions/why.md) | Derivations by rewriting the source program, and the values and closures that need another search |
 | [planner](decisions/planner.md) | One stage at a time, join orders, and which indexes to keep |
 | [components](decisions/components.md) | Uniting links where they lie, in place of propagating labels |
 | [optimiser](decisions/optimiser.md) | Pure passes, errors that no plan can hide, cyclic joins, replanning, what each pass and policy gains, and the spellings that still cost |

@@ -26,6 +26,7 @@ from .programs import ProgramWarning
 from .query import Query
 from .results import Answer, Snapshot
 from .rows import Rows
+from .why import Explanation
 
 __all__ = [
     "AccreteError",
@@ -33,6 +34,7 @@ __all__ = [
     "Changed",
     "Cluster",
     "Dataset",
+    "Explanation",
     "Forbidden",
     "InputError",
     "NotFound",

@@ -11,6 +11,7 @@ from .errors import QueryCancelled, QueryFailed
 from .programs import ProgramWarning
 from .progress import Bar
 from .results import Answer, Snapshot
+from .why import Explanation, explain
 
 _POLL_SECONDS = 0.25
 _ENDED = ("complete", "failed", "cancelled")
@@ -58,6 +59,15 @@ class Query:
         if status["state"] != "complete" and not status["outputs"]:
             raise QueryFailed(f"query {self.id} is {status['state']}, and has no answer")
         return Answer(self._connection, status)
+
+    def why(self, fact: str, *, unfolded: bool = False) -> Explanation:
+        """How a fact such as `"ancestor(7, 42)"` was derived, or what stops each of its rules."""
+
+        def wait(rerun: str) -> None:
+            with Bar(None) as bar:
+                Query(self._connection, rerun)._follow(math.inf, bar)
+
+        return explain(self._connection, self.id, fact, unfolded, wait)
 
     def snapshot(self, *outputs):
         """Fetches the rows so far, of the named outputs or of all."""

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 
 from .connection import path
 from .rows import NoSuchName, Rows
+from .why import Explanation
 
 
 class _Outputs(Mapping):
@@ -71,6 +72,12 @@ class Answer(_Outputs):
     def profile(self):
         """As `Query.profile`."""
         return self._connection.json("GET", path("queries", self.id, "profile"))["rules"]
+
+    def why(self, fact: str, *, unfolded: bool = False) -> Explanation:
+        """As `Query.why`."""
+        from .query import Query
+
+        return Query(self._connection, self.id).why(fact, unfolded=unfolded)
 
     def provenance(self) -> dict:
         """The query's `submission`, and the versions of its `inputs`: see docs/guide/versions.md."""

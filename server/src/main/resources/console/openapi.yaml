@@ -515,6 +515,50 @@ paths:
           description: What the command writes into each Parquet file
           content: {application/json: {schema: {type: object, properties: {cluster_id: *string, query: *string, submission: {$ref: "#/components/schemas/SubmissionInfo"}, inputs: *versionsRead}}}}
         default: *problem
+  /api/v1/queries/{query}/why:
+    parameters: [*query]
+    post:
+      summary: A derivation of a fact, or what stops each rule from deriving it
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [request_id, fact]
+              properties:
+                request_id: *string
+                fact: {type: string, example: "ancestor(7, 42)"}
+                unfolded: {type: boolean, description: Whether the text should have every step}
+      responses:
+        "200":
+          description: The explanation. If it has `wait_for`, wait until that query ends, and send the same request again.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  wait_for: *string
+                  fact: *string
+                  holds: {type: boolean}
+                  steps:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        fact: *string
+                        rule: {type: [string, "null"]}
+                        because: {type: array, items: *integer}
+                        conditions: *names
+                        omitted: *integer
+                        superseded: {type: boolean}
+                  obstacles:
+                    type: array
+                    items:
+                      type: object
+                      properties: {rule: {type: [string, "null"]}, holds: *names, fails: {type: [string, "null"]}, reason: *string}
+                  instead: {type: [string, "null"]}
+                  text: *string
+        default: *problem
   /api/v1/queries/{query}/profile:
     parameters: [*query]
     get:

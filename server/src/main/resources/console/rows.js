@@ -14,8 +14,9 @@ const MOST_HELD_CHARACTERS = 500_000_000;
 /**
  * `path` is the API's address of the relation's pages, ending in ? or &. It must name rows that
  * cannot change, `rows` of them. If they are `partial`, the count and the file's name say so.
+ * `onpick` is given the relation and each row that is clicked.
  */
-export function rowBrowser({ name, columns, rows: total, path, partial = false }) {
+export function rowBrowser({ name, columns, rows: total, path, partial = false }, onpick) {
   const [position, content, errors] = [h("span.quiet"), h("div"), h("div")];
   const headings = columns.map((each) => (each.type === "symbol" ? "" : "#") + each.name);
   const lastPage = Math.max(0, Math.ceil(total / PAGE_ROWS) - 1);
@@ -23,6 +24,7 @@ export function rowBrowser({ name, columns, rows: total, path, partial = false }
   let page = 0;
   /** All the rows, while they are shown in an order that the user has chosen. */
   let ordered;
+  let shown = [];
 
   /** The server shortens a page of long symbols, so one request may not be enough. */
   async function* read(from, to) {
@@ -39,6 +41,7 @@ export function rowBrowser({ name, columns, rows: total, path, partial = false }
     const [from, to] = [next * PAGE_ROWS, Math.min(total, (next + 1) * PAGE_ROWS)];
     const rows = ordered?.slice(from, to) ?? (await Array.fromAsync(read(from, to))).flat();
     page = next;
+    shown = rows;
     const range = lastPage > 0 ? `${exact(from + 1)}–${exact(to)} of ` : "";
     patch(position, range + several(total, "row") + (partial ? " so far" : ""));
     const cell = (value, at) => (columns[at].type === "symbol" ? symbol(value) : value);
@@ -108,6 +111,10 @@ export function rowBrowser({ name, columns, rows: total, path, partial = false }
     order.disabled = true;
     await sort().catch(report);
     order.disabled = false;
+  });
+  content.addEventListener("click", ({ target }) => {
+    const row = target.closest("tbody tr");
+    if (row) onpick?.({ name, columns }, shown[row.sectionRowIndex]);
   });
   const save = button("button", "Download", errors, download);
   show(0).catch(report);

@@ -8,11 +8,13 @@ import { inputs } from "./inputs.js";
 import { profile } from "./profile.js";
 import { results } from "./results.js";
 import { tracks } from "./tracks.js";
+import { whyCard } from "./why.js";
 
 export function queryPage(id) {
   const [heading, errors, body, rules] = [h("div.grow"), h("div"), h("div"), h("div")];
   const given = h("div");
-  const outputs = results(id);
+  const why = whyCard(id);
+  const outputs = results(id, why.offer);
   const timeline = tracks();
   let settled = false;
 
@@ -47,6 +49,7 @@ export function queryPage(id) {
     timeline.update(query, series, cluster);
     patch(rules, profile(costs));
     outputs.update(query);
+    why.element.hidden = query.state !== "complete";
     if (!given.hasChildNodes()) patch(given, await inputs(id));
     settled = hasEnded(query);
   }
@@ -60,6 +63,7 @@ export function queryPage(id) {
     timeline.element,
     card("Inputs", given),
     card("Results", outputs.element),
+    why.element,
     card("Time of all workers, rows derived and tuples joined, by rule", rules),
   );
   return { title: `Query ${id}`, element, refresh };

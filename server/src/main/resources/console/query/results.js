@@ -6,7 +6,8 @@ import { button, h } from "../dom.js";
 import { rowBrowser } from "../rows.js";
 import { hasEnded, seconds } from "../units.js";
 
-export function results(id) {
+/** `onpick` is as for `rowBrowser`. */
+export function results(id, onpick) {
   const content = h("div", h("p.quiet", "No answer yet. A snapshot shows the rows so far."));
   const take = button("button", "Take a snapshot", content, async () => {
     const at = latest.seconds;
@@ -19,7 +20,7 @@ export function results(id) {
   function browsers(outputs, selector, partial) {
     return Object.entries(outputs).map(([name, output]) => {
       const path = `queries/${id}/outputs/${encodeURIComponent(name)}?${selector}`;
-      return rowBrowser({ ...output, name, path, partial });
+      return rowBrowser({ ...output, name, path, partial }, onpick);
     });
   }
 

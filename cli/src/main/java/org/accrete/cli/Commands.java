@@ -40,6 +40,7 @@ import org.accrete.cli.command.query.RunCommand;
 import org.accrete.cli.command.query.SnapshotCommand;
 import org.accrete.cli.command.query.StatusCommand;
 import org.accrete.cli.command.query.WaitCommand;
+import org.accrete.cli.command.query.WhyCommand;
 import org.accrete.cli.command.shell.ShellCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -73,6 +74,7 @@ final class Commands {
           QueriesCommand.class,
           StatusCommand.class,
           ProfileCommand.class,
+          WhyCommand.class,
           WaitCommand.class,
           CancelCommand.class,
           FetchCommand.class,

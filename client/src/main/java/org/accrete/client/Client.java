@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.accrete.client.api.AccessToken;
 import org.accrete.client.api.BackupApi;
@@ -25,6 +26,7 @@ import org.accrete.client.api.SignInLink;
 import org.accrete.client.api.SnapshotInfo;
 import org.accrete.client.api.VersionInfo;
 import org.accrete.client.api.ViewInfo;
+import org.accrete.client.api.WhyReply;
 import org.accrete.core.query.QueryState;
 import org.jspecify.annotations.Nullable;
 
@@ -288,6 +290,23 @@ public final class Client {
 
   public Provenance provenance(String query) {
     return connection.call(ApiRequest.get(path(query) + "/provenance"), Provenance.class);
+  }
+
+  /**
+   * Why a fact holds in a complete query, or does not.
+   *
+   * @param waiter is given each query that the explanation needs, and returns once it has ended
+   */
+  public WhyReply why(String query, String fact, boolean unfolded, Consumer<String> waiter) {
+    WhyReply.Request asked = new WhyReply.Request(UUID.randomUUID().toString(), fact, unfolded);
+    ApiRequest request = ApiRequest.post(path(query) + "/why", asked).asCostly();
+    while (true) {
+      WhyReply reply = connection.call(request, WhyReply.class);
+      if (reply.waitFor() == null) {
+        return reply;
+      }
+      waiter.accept(reply.waitFor());
+    }
   }
 
   public QueryProfile profile(String query) {

@@ -95,7 +95,7 @@ public final class Linker {
 
   /** A symbol, as a program writes it. */
   public static String quoted(String text) {
-    return '"' + text.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n") + '"';
+    return Lexer.quoted(text);
   }
 
   /** A place for errors in an option, which has none in the program. */

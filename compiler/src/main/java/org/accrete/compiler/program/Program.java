@@ -57,8 +57,12 @@ public record Program(
 
   /** The relations on which an output, a printed size or an assertion depends. */
   public Set<String> neededRelations() {
-    Set<String> needed = new TreeSet<>();
-    relations.stream().filter(Relation::isRequired).forEach(each -> needed.add(each.name()));
+    return neededBy(relations.stream().filter(Relation::isRequired).map(Relation::name).toList());
+  }
+
+  /** These relations, and those on which they depend. */
+  public Set<String> neededBy(List<String> readers) {
+    Set<String> needed = new TreeSet<>(readers);
     for (Stratum stratum : strata.reversed()) {
       if (stratum.relations().stream().anyMatch(needed::contains)) {
         stratum.rules().stream()

@@ -50,6 +50,21 @@ public final class Lexer {
     return lexer.tokens;
   }
 
+  /** The string constant that reads as this text, with every escape that the language has. */
+  public static String quoted(String text) {
+    StringBuilder quoted = new StringBuilder("\"");
+    for (int at = 0; at < text.length(); at++) {
+      char next = text.charAt(at);
+      int escape = next == '\'' ? -1 : ESCAPED.indexOf(next);
+      if (escape < 0) {
+        quoted.append(next);
+      } else {
+        quoted.append('\\').append(ESCAPES.charAt(escape));
+      }
+    }
+    return quoted.append('"').toString();
+  }
+
   /** Most characters settle at once which pattern to try, or that none is needed. */
   private void step() {
     char next = text.charAt(offset);

@@ -8,6 +8,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -89,6 +90,18 @@ final class OperatorSyntax {
         new TreeMap<>(Map.of("pow", new Call(ScalarOperator.POWER, 2, false)));
     calls.forEach(call -> byName.put(call.operator().name().toLowerCase(Locale.ROOT), call));
     return Collections.unmodifiableMap(byName);
+  }
+
+  /** The sign or word of an operator that is not written like a call. */
+  static Optional<String> signOf(ScalarOperator operator) {
+    return Stream.of(
+            INFIX.entrySet().stream().map(each -> entry(each.getKey(), each.getValue().operator())),
+            PREFIX.entrySet().stream(),
+            COMPARISONS.entrySet().stream())
+        .flatMap(signs -> signs)
+        .filter(sign -> sign.getValue() == operator)
+        .map(Map.Entry::getKey)
+        .findFirst();
   }
 
   /** Looks a token up in one of these tables. A string is never an operator. */

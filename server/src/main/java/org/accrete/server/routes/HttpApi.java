@@ -82,7 +82,9 @@ public final class HttpApi implements RequestHandler {
     QueryRoutes queries = new QueryRoutes(service, cluster, compiler, results);
     queries.addTo(routeTable);
     new RefreshRoutes(service, queries).addTo(routeTable);
-    new ResultPageRoutes(service, results, reader).addTo(routeTable);
+    ResultPageRoutes pages = new ResultPageRoutes(service, results, reader);
+    pages.addTo(routeTable);
+    new WhyRoute(service, compiler, results, pages, localNode.heap()).addTo(routeTable);
     new MetricsRoute(service, localNode).addTo(routeTable);
   }
 

@@ -81,7 +81,7 @@ final class Invocations {
   }
 
   /** Such a query shows that it had options, but has no record of them, nor of its facts. */
-  private static boolean isOfAnEarlierRelease(QueryRequest request) {
+  static boolean isOfAnEarlierRelease(QueryRequest request) {
     return request.invocation().equals(Invocation.NONE)
         && (request.dataset().isPresent() || request.program().contains("\n#line 1 \"<"));
   }

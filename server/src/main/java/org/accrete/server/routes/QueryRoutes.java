@@ -202,8 +202,7 @@ final class QueryRoutes {
         });
   }
 
-  private static QueryRequest query(
-      String requestId, QuerySubmission given, ProgramLinker.Linked linked) {
+  static QueryRequest query(String requestId, QuerySubmission given, ProgramLinker.Linked linked) {
     if (given.replace() && given.saveAs() == null) {
       throw Refusal.badRequest(
           "there is nothing to replace unless the outputs are saved (--save-as)");

@@ -35,7 +35,7 @@ final class ResultPageRoutes {
   /**
    * What a page's values, or its text, take at the peak of building it: read, copied and encoded.
    */
-  private static final int PAGE_HEAP_BYTES = 20 << 20;
+  static final int PAGE_HEAP_BYTES = 20 << 20;
 
   private final ClusterService service;
   private final ResultCache results;
@@ -131,7 +131,8 @@ final class ResultPageRoutes {
     return textBytes * (PAGE_HEAP_BYTES / MOST_TEXT_BYTES) / 2;
   }
 
-  private RowBlock rows(QueryResult.Relation relation, long from, int count) {
+  /** Gives fewer rows if they have much text. */
+  RowBlock rows(QueryResult.Relation relation, long from, int count) {
     List<Type> types = relation.schema().types();
     if (relation.slice().isPresent() && count > 0) {
       RowBlock all = reader.read(relation.slice().get());
