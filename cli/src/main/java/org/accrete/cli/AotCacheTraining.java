@@ -20,6 +20,7 @@ public final class AotCacheTraining {
   private static final List<String> COMMANDS =
       List.of(
           "generate universe --rows 20k -D facts",
+          "generate universe --rows 20k -D columns --format parquet",
           "cluster status",
           "load sky --schema lineage -F facts",
           "query lineage --dataset sky -D out",
@@ -27,6 +28,8 @@ public final class AotCacheTraining {
           "wait 1 --json",
           "status 1",
           "fetch 1 -D out",
+          "fetch 1 -D out --format parquet",
+          "load columns --schema lineage -F columns",
           "snapshot 1 -D out --json",
           "cancel 2",
           "explain lineage",
@@ -41,6 +44,8 @@ public final class AotCacheTraining {
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = "127.0.0.1:" + free.getLocalPort();
     }
+    run("generate path --rows 20 -D tiny");
+    run("run shortest-paths -F tiny -D out -j 2 --memory 1G");
     // Large enough for the engine's loops to be compiled, so that their profiles are recorded.
     run("generate universe --rows 2M -D large");
     run("run lineage -F large -D out -j 2 --memory 1G");

@@ -331,7 +331,7 @@ public final class MembershipManager {
       refusedNodes.requireAWitness(before);
     }
     workingState.skipOutage(predecessor);
-    if (restarted) {
+    if (restarted && !context.consensus().isPrivate()) {
       listening.begin(workingState.millis());
     } else {
       listening.skip();

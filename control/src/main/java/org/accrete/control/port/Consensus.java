@@ -57,6 +57,11 @@ public interface Consensus {
    */
   OptionalLong leadingTerm();
 
+  /** Whether the log began with this process, which no other node can reach. */
+  default boolean isPrivate() {
+    return false;
+  }
+
   /**
    * Appends an entry, which may be some megabytes long. The future completes after this node's
    * state machine has applied it. If it fails or never completes, the entry may or may not be

@@ -31,6 +31,11 @@ public final class SoloConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
+  public boolean isPrivate() {
+    return true;
+  }
+
+  @Override
   public CompletableFuture<Void> propose(byte[] entry) {
     return CompletableFuture.runAsync(() -> applied.join().apply(index++, entry), applying);
   }
