@@ -52,6 +52,13 @@ public final class BlockBuilder {
     columns = new long[types.size()][capacity];
   }
 
+  /** Makes room for so many rows at once, so that the columns need not be copied as they grow. */
+  public void expect(long count) {
+    if (count > capacity && !types.contains(Type.SYMBOL)) {
+      grow((int) Math.min(count, mostRows));
+    }
+  }
+
   int arity() {
     return types.size();
   }

@@ -42,12 +42,15 @@ record PageBody(
   }
 
   static PageBody read(
-      FileChannel file, PageExtent page, ColumnSchema column, CompressionCodec codec)
+      FileChannel file,
+      PageExtent page,
+      ColumnSchema column,
+      CompressionCodec codec,
+      PageBuffers buffers)
       throws IOException {
     PageHeader header = page.header();
     int bodyBytes = header.getCompressed_page_size();
-    ByteBuffer body =
-        ParquetFooter.fill(ByteBuffer.allocate(bodyBytes), file, page.end() - bodyBytes);
+    ByteBuffer body = ParquetFooter.fill(buffers.packed(bodyBytes), file, page.end() - bodyBytes);
     if (header.isSetCrc()) {
       CRC32 checksum = new CRC32();
       checksum.update(body.duplicate());
@@ -67,10 +70,10 @@ record PageBody(
       values =
           (layout.isSetIs_compressed() && !layout.isIs_compressed()) || !body.hasRemaining()
               ? body
-              : ByteBuffer.wrap(
-                  PageCompression.undo(codec, body, page.plainBytes() - body.position()));
+              : PageCompression.undo(
+                  codec, body, buffers.plain(page.plainBytes() - body.position()));
     } else {
-      values = ByteBuffer.wrap(PageCompression.undo(codec, body, page.plainBytes()));
+      values = PageCompression.undo(codec, body, buffers.plain(page.plainBytes()));
       repeats = take(values, listDepth > 0 ? values.order(ByteOrder.LITTLE_ENDIAN).getInt() : 0);
       levels = take(values, presentLevel > 0 ? values.order(ByteOrder.LITTLE_ENDIAN).getInt() : 0);
     }
@@ -98,6 +101,13 @@ record PageBody(
     return runs(values, bits, count);
   }
 
+  /** For a page that {@linkplain PageExtent#holdsWords holds words}. Uses the array if it can. */
+  long[] words(long[] spare) {
+    long[] words = spare.length < count ? new long[count] : spare;
+    values.asLongBuffer().get(words, 0, count);
+    return words;
+  }
+
   /** Floats are given as a double's bits. A narrow integer gets its sign, and then the mask. */
   long[] numbers(PhysicalType type, long mask) throws IOException {
     long[] wide = new long[count];
@@ -118,7 +128,7 @@ record PageBody(
                 : narrow[at] & mask;
       }
     } else if (encoding == Encoding.PLAIN) {
-      values.asLongBuffer().get(wide);
+      return words(wide);
     } else {
       decoder(PhysicalType.INT64).readLongs(wide, null, 0);
     }

@@ -17,58 +17,63 @@ import org.xerial.snappy.Snappy;
 final class PageCompression {
   private PageCompression() {}
 
-  static byte[] undo(CompressionCodec codec, ByteBuffer packed, int plainBytes) throws IOException {
+  /** Fills {@code into} up to its limit, and returns it. */
+  static ByteBuffer undo(CompressionCodec codec, ByteBuffer packed, ByteBuffer into)
+      throws IOException {
     byte[] bytes = packed.array();
     int from = packed.arrayOffset() + packed.position();
     int length = packed.remaining();
-    byte[] plain = new byte[plainBytes];
+    byte[] plain = into.array();
+    int plainBytes = into.limit();
     switch (codec) {
       case UNCOMPRESSED -> {
-        requireSize(length, plain);
-        packed.get(plain);
+        requireSize(length, plainBytes);
+        packed.get(plain, 0, plainBytes);
       }
       case SNAPPY -> {
         // The native decoder writes as much as the stream says, whatever room there is.
-        requireSize(Snappy.uncompressedLength(bytes, from, length), plain);
+        requireSize(Snappy.uncompressedLength(bytes, from, length), plainBytes);
         Snappy.uncompress(bytes, from, length, plain, 0);
       }
       case ZSTD ->
-          requireSize(Zstd.decompressByteArray(plain, 0, plainBytes, bytes, from, length), plain);
+          requireSize(
+              Zstd.decompressByteArray(plain, 0, plainBytes, bytes, from, length), plainBytes);
       case GZIP -> {
         try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes, from, length))) {
-          requireSize(in.readNBytes(plain, 0, plainBytes), plain);
+          requireSize(in.readNBytes(plain, 0, plainBytes), plainBytes);
           require(in.read() < 0, "a page is longer than its header says");
         }
       }
       case LZ4_RAW -> Lz4.expand(packed, length, plain, 0, plainBytes);
-      case LZ4 -> expandOldLz4(packed, plain);
+      case LZ4 -> expandOldLz4(packed, plain, plainBytes);
       case LZO, BROTLI -> throw new IOException("its compression, " + codec + ", is not supported");
     }
-    return plain;
+    return into;
   }
 
   /**
    * Under this name some write one bare block. Hadoop writes frames: the plain size, and then as
    * many blocks as that takes, each after its packed size.
    */
-  private static void expandOldLz4(ByteBuffer packed, byte[] plain) throws IOException {
+  private static void expandOldLz4(ByteBuffer packed, byte[] plain, int plainBytes)
+      throws IOException {
     try {
-      Lz4.expand(packed.slice(), packed.remaining(), plain, 0, plain.length);
+      Lz4.expand(packed.slice(), packed.remaining(), plain, 0, plainBytes);
     } catch (LZ4Exception _) {
       ByteBuffer frames = packed.slice();
       int done = 0;
       while (frames.hasRemaining()) {
         int count = frames.getInt();
-        require(count >= 0 && count <= plain.length - done, "a frame is larger than its page");
+        require(count >= 0 && count <= plainBytes - done, "a frame is larger than its page");
         for (int end = done + count; done < end; ) {
           done += Lz4.expandWithin(frames, frames.getInt(), plain, done, end - done);
         }
       }
-      requireSize(done, plain);
+      requireSize(done, plainBytes);
     }
   }
 
-  private static void requireSize(long bytes, byte[] plain) throws IOException {
-    require(bytes == plain.length, "a page has another size than its header says");
+  private static void requireSize(long bytes, int plainBytes) throws IOException {
+    require(bytes == plainBytes, "a page has another size than its header says");
   }
 }

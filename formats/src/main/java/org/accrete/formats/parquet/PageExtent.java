@@ -2,6 +2,7 @@ package org.accrete.formats.parquet;
 
 import static org.accrete.formats.parquet.ParquetFooter.require;
 
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -81,6 +82,16 @@ record PageExtent(long offset, int bytes, PageHeader header) {
       case DATA_PAGE_V2 -> header.getData_page_header_v2().getEncoding();
       case DICTIONARY_PAGE, INDEX_PAGE -> Encoding.PLAIN;
     };
+  }
+
+  /**
+   * Whether its rows' values are plain and of eight bytes. They are copied out at once, and never
+   * from beyond the page's end, so such pages can share their buffers.
+   */
+  boolean holdsWords(ColumnSchema column) {
+    return !dictionary()
+        && encoding() == Encoding.PLAIN
+        && (column.type() == PhysicalType.INT64 || column.type() == PhysicalType.DOUBLE);
   }
 
   /** The heap that its values take once they are decoded. */

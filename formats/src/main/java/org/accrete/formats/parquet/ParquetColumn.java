@@ -24,6 +24,7 @@ final class ParquetColumn {
   private final boolean holdsLists;
   private final ColumnMetaData chunk;
   private final FileChannel file;
+  private final PageBuffers shared;
   private final long end;
   private final @Nullable ParquetColumn masking;
 
@@ -32,6 +33,7 @@ final class ParquetColumn {
 
   private long heldBytes;
   private long decodingBytes;
+  private long sharedBytes;
   private long nextPage;
   private long[] dictionaryNumbers = {};
   private List<byte[]> dictionaryStrings = List.of();
@@ -49,7 +51,9 @@ final class ParquetColumn {
   /** The page's next value. It lags behind {@link #entry} by the nulls that have been passed. */
   private int next;
 
-  ParquetColumn(ParquetField choice, FileChannel file, RowGroup group) throws IOException {
+  ParquetColumn(ParquetField choice, FileChannel file, RowGroup group, PageBuffers shared)
+      throws IOException {
+    this.shared = shared;
     schema = choice.schema();
     field = choice;
     holdsBytes = ParquetField.holdsBytes(schema);
@@ -65,14 +69,17 @@ final class ParquetColumn {
     end = nextPage + chunk.totalCompressedSize();
     measurePages(group.numRows());
     masking =
-        choice.mask().isPresent() ? new ParquetColumn(choice.mask().get(), file, group) : null;
+        choice.mask().isPresent()
+            ? new ParquetColumn(choice.mask().get(), file, group, shared)
+            : null;
     heldBytes += masking == null ? 0 : heapBytes(List.of(masking));
   }
 
   /** The most heap that these columns take when they are read side by side. */
   static long heapBytes(List<ParquetColumn> columns) {
     return columns.stream().mapToLong(column -> column.heldBytes).sum()
-        + columns.stream().mapToLong(column -> column.decodingBytes).max().orElse(0);
+        + columns.stream().mapToLong(column -> column.decodingBytes).max().orElse(0)
+        + columns.stream().mapToLong(column -> column.sharedBytes).max().orElse(0);
   }
 
   /**
@@ -92,7 +99,11 @@ final class ParquetColumn {
         largest = Math.max(largest, page.decodedBytes(schema));
         values += page.values();
       }
-      decodingBytes = Math.max(decodingBytes, page.decodingBytes());
+      if (page.holdsWords(schema)) {
+        sharedBytes = Math.max(sharedBytes, page.decodingBytes());
+      } else {
+        decodingBytes = Math.max(decodingBytes, page.decodingBytes());
+      }
       at = page.end();
     }
     heldBytes += largest;
@@ -218,17 +229,19 @@ final class ParquetColumn {
   }
 
   private void loadPage() throws IOException {
+    PageExtent extent = PageExtent.at(file, nextPage, end);
+    boolean holdsWords = extent.holdsWords(schema);
     // The last page can be collected while the next is decoded.
-    numbers = new long[0];
+    numbers = holdsWords && numbers.length >= extent.values() ? numbers : new long[0];
     strings = NO_STRINGS;
     definitions = new int[0];
     repetitions = definitions;
-    PageExtent extent = PageExtent.at(file, nextPage, end);
     nextPage = extent.end();
     if (extent.values() == 0) {
       return;
     }
-    PageBody page = PageBody.read(file, extent, schema, chunk.codec());
+    PageBody page =
+        PageBody.read(file, extent, schema, chunk.codec(), holdsWords ? shared : new PageBuffers());
     if (extent.dictionary()) {
       takeDictionary(page);
       return;
@@ -244,7 +257,9 @@ final class ParquetColumn {
             && !(schema.logicalType() instanceof LogicalType.DecimalType);
     entry = 0;
     next = 0;
-    if (page.count() > 0) {
+    if (holdsWords) {
+      numbers = page.words(numbers);
+    } else if (page.count() > 0) {
       takeValues(page);
     }
   }

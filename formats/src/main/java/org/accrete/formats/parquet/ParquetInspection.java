@@ -59,7 +59,10 @@ public final class ParquetInspection {
                 OptionalInt.of(0),
                 DeclaredColumn.strict(type.get()),
                 Optional.empty());
-        long length = first.isEmpty() ? 1 : new ParquetColumn(field, file, first.get()).skipRow();
+        long length =
+            first.isEmpty()
+                ? 1
+                : new ParquetColumn(field, file, first.get(), new PageBuffers()).skipRow();
         long shown = Math.min(length, FileTable.MOST_COMPONENTS);
         remarks.add(
             "%s holds lists, of which the first %d elements are read.".formatted(name, shown));

@@ -62,7 +62,9 @@ public final class ParquetSplits {
         for (RowGroup group : groups) {
           // A row that is too wide for a block's usual room is a group of its own in a backup.
           int copies = group.numRows() == 1 ? 3 : 1;
-          most = Math.max(most, copies * ParquetColumn.heapBytes(columns(file, group)));
+          most =
+              Math.max(
+                  most, copies * ParquetColumn.heapBytes(columns(file, group, new PageBuffers())));
         }
       }
       return most;
@@ -70,10 +72,12 @@ public final class ParquetSplits {
 
     private void copy(Consumer<RowBlock> blocks) throws IOException {
       BlockBuilder builder = new BlockBuilder(types, mostBlockRows(), blocks);
+      builder.expect(rows);
       try (FileChannel file = InputVersions.open(guard.file())) {
+        PageBuffers buffers = new PageBuffers();
         long position = firstRow;
         for (RowGroup group : groups) {
-          List<ParquetColumn> columns = columns(file, group);
+          List<ParquetColumn> columns = columns(file, group, buffers);
           builder.add(
               position,
               position + group.numRows(),
@@ -85,10 +89,11 @@ public final class ParquetSplits {
       builder.flush();
     }
 
-    private List<ParquetColumn> columns(FileChannel file, RowGroup group) throws IOException {
+    private List<ParquetColumn> columns(FileChannel file, RowGroup group, PageBuffers buffers)
+        throws IOException {
       List<ParquetColumn> columns = new ArrayList<>();
       for (ParquetField choice : chosen) {
-        columns.add(new ParquetColumn(choice, file, group));
+        columns.add(new ParquetColumn(choice, file, group, buffers));
       }
       if (ParquetColumn.heapBytes(columns) > MOST_HEAP_BYTES) {
         throw FileErrors.tooLargeForHeap(guard.file(), "the pages of " + place());
