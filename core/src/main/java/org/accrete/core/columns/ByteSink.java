@@ -7,8 +7,17 @@ import java.util.Arrays;
 
 /** A little-endian byte buffer that grows as it is written, and can be used again. */
 public final class ByteSink {
-  private ByteBuffer buffer = ColumnCodec.reader(new byte[256]);
+  private ByteBuffer buffer;
   private int size;
+
+  public ByteSink() {
+    this(248);
+  }
+
+  /** It takes so many bytes without growing. */
+  ByteSink(int capacity) {
+    buffer = ColumnCodec.reader(new byte[capacity + Long.BYTES]);
+  }
 
   public int size() {
     return size;

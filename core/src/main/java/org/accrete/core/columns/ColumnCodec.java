@@ -81,10 +81,14 @@ public final class ColumnCodec {
       return;
     }
     if (rows > 0 && width(Math.abs(values[rows - 1] - values[0])) == Long.BYTES) {
-      out.putByte(Long.BYTES).putLong(0).putLongs(values, rows);
+      writeWhole(out, values, rows);
     } else {
       writeNarrowed(out, values, rows);
     }
+  }
+
+  private static void writeWhole(ByteSink out, long[] values, int rows) {
+    out.putByte(Long.BYTES).putLong(0).putLongs(values, rows);
   }
 
   private static void writeNarrowed(ByteSink out, long[] values, int rows) {
@@ -99,6 +103,10 @@ public final class ColumnCodec {
       distance |= (offset << 1) ^ (offset >> 63);
     }
     int width = Math.min(width(differing), width(distance));
+    if (width == Long.BYTES) {
+      writeWhole(out, values, rows);
+      return;
+    }
     long base = width == width(differing) ? first & ~mask(width) : first - (mask(width) >>> 1) - 1;
     out.putByte(width).putLong(base);
     int at = out.claim(rows * width);

@@ -43,7 +43,9 @@ public record RowBlock(List<Type> types, long[][] columns, int rows, SymbolDicti
   }
 
   public byte[] encode() {
-    ByteSink out = new ByteSink().putInt(rows).putInt(types.size());
+    // Enough for any numbers, and the header of each column.
+    int room = Math.toIntExact(HEADER_BYTES + (rows + 2L) * types.size() * Long.BYTES);
+    ByteSink out = new ByteSink(room).putInt(rows).putInt(types.size());
     types.forEach(type -> out.putByte(type.ordinal()));
     for (int column = 0; column < columns.length; column++) {
       ColumnCodec.writeInFull(out, types.get(column), columns[column], rows, symbols);

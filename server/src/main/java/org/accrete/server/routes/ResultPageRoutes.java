@@ -3,6 +3,7 @@ package org.accrete.server.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -148,8 +149,7 @@ final class ResultPageRoutes {
               + relation.schema().relation()
               + " from its data set");
     }
-    RowBlock page =
-        new RowBlock(types, new long[types.size()][count], count, new SymbolDictionary());
+    List<RowBlock> pieces = new ArrayList<>();
     int filled = 0;
     long skip = from;
     long textBytes = 0;
@@ -161,16 +161,29 @@ final class ResultPageRoutes {
                 new PartRowReader.Range(
                     part, skip, wanted, types.size(), MOST_TEXT_BYTES - textBytes));
         textBytes += piece.textBytes();
-        copy(piece, page, filled);
+        pieces.add(piece);
         filled += piece.rows();
         if (piece.rows() < wanted || textBytes >= MOST_TEXT_BYTES) {
-          return new RowBlock(types, page.columns(), filled, page.symbols());
+          return join(types, pieces, filled);
         }
       }
       skip = Math.max(0, skip - part.rows());
     }
     if (filled != count) {
       throw new IllegalStateException(relation.schema() + " has fewer rows than it claims");
+    }
+    return join(types, pieces, count);
+  }
+
+  private static RowBlock join(List<Type> types, List<RowBlock> pieces, int rows) {
+    if (pieces.size() == 1) {
+      return new RowBlock(types, pieces.getFirst().columns(), rows, pieces.getFirst().symbols());
+    }
+    RowBlock page = new RowBlock(types, new long[types.size()][rows], rows, new SymbolDictionary());
+    int filled = 0;
+    for (RowBlock piece : pieces) {
+      copy(piece, page, filled);
+      filled += piece.rows();
     }
     return page;
   }
