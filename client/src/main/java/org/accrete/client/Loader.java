@@ -53,7 +53,6 @@ public final class Loader {
   private final List<String> clusterBy;
   private final ProgressListener progress;
   private final AtomicLong blocks = new AtomicLong();
-  private final AtomicInteger nextBlock = new AtomicInteger();
   private final AtomicLong rows = new AtomicLong();
   private final Map<String, Task> tasksBySplit = new ConcurrentHashMap<>();
   private final AtomicReference<@Nullable ClusterError> abortedFor = new AtomicReference<>();
@@ -82,16 +81,17 @@ public final class Loader {
   /** The same, for rows that may be a simulation's snapshots. */
   public DatasetInfo upload(List<RowSource> sources, Optional<SimulationLoad> simulation) {
     connection.discoverNodes();
-    List<SourceSplit> splits = SourceSplit.allOf(sources);
-    String load =
-        begin(
-            Schema.of(sources.stream().map(RowSource::schema).distinct().toList(), simulation),
-            false);
+    BlockUpload upload = new BlockUpload(SourceSplit.allOf(sources));
+    List<Schema> relations =
+        Schema.of(sources.stream().map(RowSource::schema).distinct().toList(), simulation);
+    String load = begin(relations, upload.isWorthRepeating(relations.size()));
+    IntConsumer send =
+        split ->
+            upload.send(load, split, (request, turn) -> store(new Task(connection, request), turn));
     return finish(
         load,
-        List.of(
-            new Jobs(
-                splits.size(), ParallelJobs.threads(), job -> send(load, splits.get(job), job))));
+        List.of(new Jobs(upload.splits(), ParallelJobs.threads(), send)),
+        status -> upload.sendAgain(load, status.lostBlockNumbers(), connection::call));
   }
 
   /** Has the nodes make synthetic rows. */
@@ -167,7 +167,8 @@ public final class Loader {
     var drop = new LoadApi.SnapshotDrop(UUID.randomUUID().toString(), snapshots);
     return finish(
         begin(ApiRequest.post("datasets/" + escape(target.dataset()) + "/snapshot-drops", drop)),
-        List.of());
+        List.of(),
+        _ -> {});
   }
 
   private DatasetInfo readOnNodes(
@@ -200,7 +201,9 @@ public final class Loader {
 
   private DatasetInfo run(List<Schema> relations, List<Share> shares) {
     String load = begin(relations, true);
-    return finish(load, shares.stream().map(share -> jobsOf(load, share)).toList());
+    List<Jobs> groups = shares.stream().map(share -> jobsOf(load, share)).toList();
+    int threads = groups.stream().mapToInt(Jobs::threads).sum();
+    return finish(load, groups, status -> runAgain(status.lostSplits(), threads));
   }
 
   private Jobs jobsOf(String load, Share share) {
@@ -244,7 +247,8 @@ public final class Loader {
                 .id());
   }
 
-  private DatasetInfo finish(String load, List<Jobs> groups) {
+  private DatasetInfo finish(
+      String load, List<Jobs> groups, Consumer<LoadApi.Clustering> replaceLost) {
     int total = groups.stream().mapToInt(Jobs::count).sum();
     AtomicInteger done = new AtomicInteger();
     AtomicBoolean failed = new AtomicBoolean();
@@ -269,7 +273,7 @@ public final class Loader {
               throw failure;
             }
           });
-      awaitClustering(load, groups.stream().mapToInt(Jobs::threads).sum());
+      awaitClustering(load, replaceLost);
     } catch (RuntimeException failure) {
       if (abortedFor.get() == null) {
         abandon(load, failure);
@@ -296,32 +300,25 @@ public final class Loader {
     }
   }
 
-  /** A node that is lost meanwhile takes its blocks with it, so their tasks are run again. */
-  private void awaitClustering(String load, int threads) {
+  /** A node that is lost meanwhile takes its blocks with it, so they are made again. */
+  private void awaitClustering(String load, Consumer<LoadApi.Clustering> replaceLost) {
     ApiRequest close =
         ApiRequest.post(load + "/close", new LoadApi.Commit(blocks.get())).asCostly();
     LoadApi.Clustering status = connection.call(close, LoadApi.Clustering.class);
     while (!status.ended()) {
-      List<String> lost = status.lostSplits();
-      ParallelJobs.forEach(
-          lost.size(),
-          threads,
-          job -> {
-            Task task = Objects.requireNonNull(tasksBySplit.get(lost.get(job)));
-            task.nodes().call(task.request(), job);
-          });
+      replaceLost.accept(status);
       status = connection.call(close, LoadApi.Clustering.class);
     }
   }
 
-  private void send(String load, SourceSplit split, int turn) {
-    String path = load + "/relations/" + escape(split.relation()) + "/blocks/";
-    AtomicInteger blocksSent = new AtomicInteger();
-    split.read(block -> {
-      int number = nextBlock.getAndIncrement();
-      ApiRequest request = ApiRequest.postBytes(path + number, block.encode()).asCostly();
-      store(new Task(connection, request), turn + blocksSent.getAndIncrement());
-    });
+  private void runAgain(List<String> splits, int threads) {
+    ParallelJobs.forEach(
+        splits.size(),
+        threads,
+        job -> {
+          Task task = Objects.requireNonNull(tasksBySplit.get(splits.get(job)));
+          task.nodes().call(task.request(), job);
+        });
   }
 
   private void store(Task task, int turn) {

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationLoad;
@@ -26,7 +28,7 @@ public record LoadApi(String id) {
    *
    * @param requestId chosen by the client; repeating it gives the same load
    * @param clusterBy names of columns; each relation is clustered by the first of them that it has
-   * @param repeatable promises to run again the tasks that {@link Clustering} says were lost. The
+   * @param repeatable promises to make again the blocks that {@link Clustering} says were lost. The
    *     blocks are then kept on one host only, until they have been clustered.
    * @param replace whether the load takes the place of the snapshots that it brings, or else of its
    *     relations
@@ -66,8 +68,23 @@ public record LoadApi(String id) {
   /**
    * The answer to {@code POST /api/v1/loads/ID/close}, which takes a {@link Commit}. A client
    * repeats that until the clustering has ended, and then commits.
+   *
+   * @param lostBlocks what {@code lostSplits} says, for a client that has sent the blocks itself:
+   *     their numbers, by relation
    */
-  public record Clustering(boolean ended, List<String> lostSplits) {}
+  public record Clustering(
+      boolean ended, List<String> lostSplits, @Nullable Map<String, List<Integer>> lostBlocks) {
+    public Clustering(boolean ended, List<String> lostSplits) {
+      this(ended, lostSplits, null);
+    }
+
+    /** Of all relations together. */
+    public Set<Integer> lostBlockNumbers() {
+      return lostBlocks == null
+          ? Set.of()
+          : lostBlocks.values().stream().flatMap(List::stream).collect(Collectors.toSet());
+    }
+  }
 
   /**
    * {@code GET /api/v1/loads/ID}: what the load has cost.

@@ -204,7 +204,7 @@ final class LoadRoutes {
         .forEach((relation, numbers) ->
             numbers.forEach(
                 block -> lost.add(splitName(relation, block / LoadTask.BLOCKS_PER_SPLIT))));
-    return new LoadApi.Clustering(status.ended(), List.copyOf(lost));
+    return new LoadApi.Clustering(status.ended(), List.copyOf(lost), status.lostBlocks());
   }
 
   private DatasetInfo commit(RouteRequest request) {
