@@ -34,6 +34,7 @@ final class KeySearch {
 
   private final RowOrder order;
   private final boolean hashesMayRepeat;
+  private final MergeSearch merging;
 
   KeySearch(Run run, KeyDirectory directory, SymbolDictionary symbols) {
     this.run = run;
@@ -47,10 +48,14 @@ final class KeySearch {
             .orElse(-1);
     order = new RowOrder(run.schema().ofKey(), symbols);
     hashesMayRepeat = !run.schema().hashIdentifiesKey();
+    merging = new MergeSearch(run, directory);
   }
 
   /** As {@link TableFile#find}. Each round tries the next groups of every bucket that is left. */
   void find(long[][] keys, long[] hashes, int count, int[] groups) {
+    if (!hashesMayRepeat && merging.find(hashes, count, groups)) {
+      return;
+    }
     Scratch scratch = SCRATCH.get();
     for (int first = 0; first < count; first += PIECE) {
       int some = Math.min(PIECE, count - first);

@@ -71,6 +71,37 @@ class TableFileTest {
     }
   }
 
+  /** Dense keys are merged with the run's, and sparse ones are looked up. */
+  @Test
+  void keysInTheRunsOwnOrderAreFoundAsTheyAreOneByOne() {
+    Random random = new Random(1);
+    TableFile file = index(LongStream.range(0, ROWS).filter(_ -> random.nextInt(4) > 0).toArray());
+    long[] all =
+        LongStream.range(0, ROWS)
+            .map(key -> Hashing.ofOne(key) ^ Long.MIN_VALUE)
+            .sorted()
+            .toArray();
+    for (int trial = 0; trial < 300; trial++) {
+      int count = 1 + random.nextInt(1024);
+      int steps = 2 + trial % 7;
+      long[] hashes = new long[count];
+      for (int i = 0,
+              at = trial % 5 == 0 ? 0 : trial % 5 == 1 ? ROWS - count / 2 : random.nextInt(ROWS);
+          i < count;
+          i++, at += random.nextInt(steps)) {
+        hashes[i] = all[Math.min(at, ROWS - 1)] ^ Long.MIN_VALUE;
+      }
+      long[] keys = Arrays.stream(hashes).map(Hashing::invert).toArray();
+      int[] together = new int[count];
+      file.find(new long[][] {keys}, hashes, count, together);
+      int[] alone = new int[1];
+      for (int i = 0; i < count; i++) {
+        file.find(new long[][] {{keys[i]}}, new long[] {hashes[i]}, 1, alone);
+        assertEquals(alone[0], together[i], "trial " + trial);
+      }
+    }
+  }
+
   @Test
   void statisticsOfPartsAddUp() {
     Statistics total = Statistics.EMPTY;
