@@ -134,6 +134,16 @@ public record Table(
         || (route instanceof Route.Sliced sliced && sliced.key().equals(key));
   }
 
+  /**
+   * True only if no two rows have the same key. Each key is then in the one run of one partition.
+   */
+  public boolean hasUniqueKey() {
+    return !key.isEmpty()
+        && united.isEmpty()
+        && route.equals(new Route.Hashed(key))
+        && statistics.groups() == statistics.rows();
+  }
+
   public boolean hasLayoutOf(Table other) {
     return route.equals(other.route) && key.equals(other.key);
   }

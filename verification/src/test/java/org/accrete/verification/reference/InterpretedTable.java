@@ -25,6 +25,7 @@ import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
 import org.accrete.core.plan.Window;
+import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableImage;
 
 /** A table as a {@link StageInterpreter} holds it: for each partition, the rows under each key. */
@@ -33,9 +34,13 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
       long id, List<Type> types, Route route, List<Integer> key, List<List<List<Value>>> parts) {
     List<List<Value>> rows = parts.stream().flatMap(List::stream).toList();
     try (TableImage image = TableImage.unordered(RowBlocks.of(types, rows), new NativeMemory())) {
-      return new InterpretedTable(
-          new Table(id, types, route, key, image.statistics()),
-          parts.stream().map(part -> grouped(part, key)).toList());
+      var grouped = parts.stream().map(part -> grouped(part, key)).toList();
+      Statistics all = image.statistics();
+      long groups = key.isEmpty() ? all.groups() : grouped.stream().mapToLong(Map::size).sum();
+      Statistics statistics =
+          new Statistics(
+              all.rows(), all.digest(), all.sketches(), all.sample(), all.bounds(), groups);
+      return new InterpretedTable(new Table(id, types, route, key, statistics), grouped);
     }
   }
 

@@ -94,9 +94,7 @@ final class GivenRows {
   private boolean isStoredByUniqueKeyAmong(String relation, List<Integer> columns) {
     return sourcesOf(relation).size() == 1
         && sourcesOf(relation).getFirst() instanceof RelationSource.OfTable(Table table, _, _)
-        && table.segments().size() == 1
-        && table.route().equals(new Route.Hashed(table.key()))
-        && table.statistics().groups() == table.statistics().rows()
+        && table.hasUniqueKey()
         && columns.containsAll(table.key());
   }
 

@@ -19,6 +19,7 @@ import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.Variables;
+import org.accrete.compiler.planner.worklist.DeterminedColumns;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
@@ -36,7 +37,8 @@ public final class QuantilePlanner {
   private QuantilePlanner() {}
 
   /** Defines the relation, or needs what that must wait for. */
-  public static void define(Definition relation, Definition.Quantile quantile, Worklist worklist) {
+  public static void define(Definition written, Definition.Quantile quantile, Worklist worklist) {
+    Definition relation = DeterminedColumns.drop(written, quantile.columns(), true, worklist);
     Definition results =
         new Definition(
             relation.name(), relation.sealedTypes(), Merge.SET, relation.form(), List.of());

@@ -208,6 +208,11 @@ public final class RelationStats {
     return Optional.empty();
   }
 
+  /** The {@link #storedKey}, if it is proved to tell all rows apart. */
+  public Optional<List<Integer>> uniqueKey() {
+    return storedKey().filter(_ -> tables().getFirst().hasUniqueKey());
+  }
+
   public List<Table> tables() {
     return Lists.ofKind(RelationSource.OfTable.class, rowSources).stream()
         .map(RelationSource.OfTable::table)

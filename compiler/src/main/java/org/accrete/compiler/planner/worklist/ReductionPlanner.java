@@ -52,6 +52,13 @@ public record ReductionPlanner(Definition rows, int groupColumns, Worklist workl
 
   /** Defines the relation of group, result and fault code, and returns its name. */
   public String define(Reduction.Function function, Type type) {
+    boolean hasValue = function != Reduction.Function.COUNT;
+    return new ReductionPlanner(
+            DeterminedColumns.drop(rows, groupColumns, hasValue, worklist), groupColumns, worklist)
+        .defineInPhases(function, type);
+  }
+
+  private String defineInPhases(Reduction.Function function, Type type) {
     Reduction whole = new Reduction(function, type, groupColumns, Reduction.Phase.WHOLE);
     if (isAccumulated()) {
       return define(rows, whole, isViewWithEvenFirstColumn() ? 1 : groupColumns);
