@@ -122,16 +122,18 @@ record RankByCount(
     List<Goal> values = new ArrayList<>(goals);
     values.addAll(
         List.of(
-            new Goal.Define(key, value),
+            new Goal.Define(key, rising(value)),
             new Goal.Define(tie, Expressions.number(1)),
             new Goal.Define(weight, Expressions.number(1))));
     values.addAll(zeros(carried));
     List<Goal> bounds =
         Lists.concat(
-            List.of(new Goal.Match(groups), new Goal.Define(key, bound), isBound),
+            List.of(new Goal.Match(groups), new Goal.Define(key, rising(bound)), isBound),
             zeros(Lists.plus(locals, weight)));
     List<SortKey> order =
-        List.of(new SortKey(shared.size(), isAbove), new SortKey(shared.size() + 1, false));
+        List.of(
+            new SortKey(shared.size(), isAbove && key.type() == Type.SYMBOL),
+            new SortKey(shared.size() + 1, false));
     scope.define(
         Definition.of(
                 Merge.SET, List.of(lowering.clause(row, values), lowering.clause(row, bounds)))
@@ -140,12 +142,24 @@ record RankByCount(
     List<Goal> ranked =
         new ArrayList<>(
             List.of(new Goal.Match(row), isBound, new Goal.Define(code, Expressions.number(0))));
-    Lists.without(own, carried).forEach(each -> ranked.add(new Goal.Define(each, key)));
+    Lists.without(own, carried).forEach(each -> ranked.add(new Goal.Define(each, rising(key))));
     Atom result =
         Atom.of(
             scope.name("count in", lowering.headRelation()),
             Lists.concat(aggregate.group(), List.of(weight, code)));
     return scope.define(Definition.of(Merge.SET, List.of(lowering.clause(result, ranked))));
+  }
+
+  /**
+   * Runs are sorted upwards, so a key that falls would be sorted twice. This is its own inverse.
+   */
+  private Expression rising(Expression key) {
+    if (!isAbove || key.type() == Type.SYMBOL) {
+      return key;
+    }
+    ScalarOperator reversal =
+        key.type() == Type.FLOAT ? ScalarOperator.NEGATE : ScalarOperator.BIT_NOT;
+    return new Expression.Apply(reversal, List.of(key), key.type());
   }
 
   private static List<Goal> zeros(List<Register> variables) {

@@ -8,6 +8,7 @@ import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.Variables;
@@ -156,7 +157,7 @@ final class OrderedGroups {
       String starts = startsOfRanges(goals, origin, limit);
       rows =
           withColumn(
-              inRanges(),
+              inRanges(filters),
               groupColumns + 1,
               (row, added) -> Helpers.match(starts, row.subList(0, groupColumns + 1), added));
     } else if (goals.isEmpty()) {
@@ -189,19 +190,29 @@ final class OrderedGroups {
     Register range = number();
     Register weight = number();
     Register start = number();
-    List<Goal> weights =
-        Lists.concat(
-            goals,
-            List.of(
-                Helpers.match(histogram(), group, range, weight), new Goal.Define(first, origin)));
+    List<List<Goal>> bodies = new ArrayList<>();
+    bodies.add(List.of(Helpers.match(histogram(), group, range, weight)));
+    if (!weightless().isEmpty()) {
+      List<Clause> places =
+          inRanges(weightless()).stream()
+              .map(each -> each.deriving("", each.head().at(Lists.upTo(groupColumns + 1))))
+              .toList();
+      bodies.add(
+          List.of(
+              Helpers.match(helpers.set("ranges", places), group, range),
+              new Goal.Absent(Atom.of(histogram(), Lists.plus(group, range))),
+              new Goal.Define(weight, Expressions.number(0))));
+    }
+    List<Register> head = Lists.concat(group, List.of(first, range, weight, weight));
+    List<Goal> starting = Lists.plus(goals, new Goal.Define(first, origin));
     String offsets =
         helpers.windowed(
             "offsets",
-            List.of(
-                Helpers.clause(
-                    variables,
-                    Lists.concat(group, List.of(first, range, weight, weight)),
-                    weights.toArray(Goal[]::new))),
+            bodies.stream()
+                .map(body ->
+                    Helpers.clause(
+                        variables, head, Lists.concat(starting, body).toArray(Goal[]::new)))
+                .toList(),
             new Window.RunningTotal(
                 groupColumns + 1, SortKey.ascending(List.of(groupColumns + 1)), limit, false));
     return helpers.set(
@@ -214,12 +225,28 @@ final class OrderedGroups {
   }
 
   private String histogram() {
-    return helpers.reduced("histogram", inRanges(), groupColumns + 1, weighing);
+    return helpers.reduced(
+        "histogram", inRanges(Lists.without(filters, weightless())), groupColumns + 1, weighing);
   }
 
-  private List<Clause> inRanges() {
+  /**
+   * The clauses whose rows weigh nothing, unless all do. Without them, the others can often be
+   * added up where they lie.
+   */
+  private List<Clause> weightless() {
+    List<Clause> found =
+        filters.stream()
+            .filter(each ->
+                each.body()
+                    .contains(
+                        new Goal.Define(each.head().variables().getLast(), Expressions.number(0))))
+            .toList();
+    return found.size() < filters.size() ? found : List.of();
+  }
+
+  private List<Clause> inRanges(List<Clause> clauses) {
     return withColumn(
-        filters,
+        clauses,
         groupColumns,
         (row, added) ->
             new Goal.Define(
