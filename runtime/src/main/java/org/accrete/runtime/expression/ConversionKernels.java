@@ -21,6 +21,9 @@ final class ConversionKernels {
       return ExpressionKernel.checked(
           (symbol, _, row, errors) -> parse(to, symbols.text(symbol), row, errors));
     }
+    if (from == Type.FLOAT && to == Type.NUMBER) {
+      return ConversionKernels::truncateAll;
+    }
     return switch (to) {
       case SYMBOL ->
           ExpressionKernel.total((value, _) -> symbols.intern(Values.print(from, value, symbols)));
@@ -50,6 +53,16 @@ final class ConversionKernels {
     }
     // Halving keeps the lowest bit, since it can decide which way a near tie rounds.
     return 2 * (double) ((value >>> 1) | (value & 1));
+  }
+
+  /** Every histogram does this. */
+  private static void truncateAll(
+      long[] floats, long[] unused, long[] out, int rows, RowErrors errors) {
+    for (int row = 0; row < rows; row++) {
+      double value = Double.longBitsToDouble(floats[row]);
+      out[row] =
+          Math.abs(value) < 0x1p63 ? (long) value : truncate(Type.NUMBER, value, row, errors);
+    }
   }
 
   private static long truncate(Type type, double value, int row, RowErrors errors) {

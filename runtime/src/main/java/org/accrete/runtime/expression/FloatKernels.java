@@ -18,7 +18,7 @@ final class FloatKernels {
       case ADD -> FloatKernels::add;
       case SUBTRACT -> FloatKernels::subtract;
       case MULTIPLY -> FloatKernels::multiply;
-      case DIVIDE -> ExpressionKernel.checked(FloatKernels::quotient);
+      case DIVIDE -> FloatKernels::divide;
       case POWER -> ExpressionKernel.checked(FloatKernels::power);
       case ABS -> ExpressionKernel.total((value, _) -> value & Long.MAX_VALUE);
       case NEGATE -> ExpressionKernel.total((value, _) -> Values.ofFloat(-longBitsToDouble(value)));
@@ -41,6 +41,12 @@ final class FloatKernels {
   private static void multiply(long[] left, long[] right, long[] out, int rows, RowErrors errors) {
     for (int row = 0; row < rows; row++) {
       out[row] = bits(longBitsToDouble(left[row]) * longBitsToDouble(right[row]), row, errors);
+    }
+  }
+
+  private static void divide(long[] left, long[] right, long[] out, int rows, RowErrors errors) {
+    for (int row = 0; row < rows; row++) {
+      out[row] = quotient(left[row], right[row], row, errors);
     }
   }
 
