@@ -145,7 +145,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
                     number,
                     centres.partitions(),
                     () -> attempt);
-            default -> new SequentialPending(factSource(firingSource, symbols));
+            default -> new SequentialPending(factSource(firingSource, fragmentedPlan, symbols));
           });
     }
     for (Accumulation accumulation : fragmentedPlan.accumulations()) {
@@ -161,13 +161,18 @@ public final class Partition implements PartitionContext, AutoCloseable {
         .map(index -> new IndexKeys(index, probe));
   }
 
-  private FactSource factSource(FragmentedPlan.FiringSource source, SymbolDictionary symbols) {
+  private FactSource factSource(
+      FragmentedPlan.FiringSource source, FragmentedPlan plan, SymbolDictionary symbols) {
     return switch (source.source()) {
       case Source.Scan scan ->
           new TableScan(
               scan,
               source.deferred(),
-              ScanBounds.of(scan.bindings(), source.fragments().getFirst().steps()),
+              ScanBounds.of(
+                  scan.bindings(),
+                  source.fragments().getFirst().steps(),
+                  plan.channels(),
+                  parts(scan.table())),
               parts(scan.table()));
       case Source.Literal literal when number == 0 ->
           new LiteralRows(RowBlock.decode(literal.block(), symbols));

@@ -10,6 +10,7 @@ import org.accrete.core.plan.ScalarOperator;
 import org.accrete.core.plan.Step;
 import org.accrete.core.table.Statistics.ColumnBounds;
 import org.accrete.core.table.TableFile;
+import org.accrete.runtime.exchange.Channel;
 
 /**
  * What a scan's first filters require of its columns, so that it can skip blocks by their bounds
@@ -28,6 +29,12 @@ record ScanBounds(List<Limit> limits) {
 
   /** No row passes unless its value in the column is within the bounds. */
   record Limit(int column, ColumnBounds bounds) {}
+
+  /** Those of its filters, or else its {@link TopKBounds}. */
+  static ScanBounds of(
+      List<Binding> bindings, List<Step> steps, List<Channel> channels, List<TableFile> files) {
+    return TopKBounds.of(bindings, steps, channels, files).orElseGet(() -> of(bindings, steps));
+  }
 
   static ScanBounds of(List<Binding> bindings, List<Step> steps) {
     List<Limit> limits = new ArrayList<>();
@@ -69,11 +76,11 @@ record ScanBounds(List<Limit> limits) {
     };
   }
 
-  private static ColumnBounds upTo(long greatest) {
+  static ColumnBounds upTo(long greatest) {
     return new ColumnBounds(Long.MIN_VALUE, greatest);
   }
 
-  private static ColumnBounds from(long least) {
+  static ColumnBounds from(long least) {
     return new ColumnBounds(least, Long.MAX_VALUE);
   }
 

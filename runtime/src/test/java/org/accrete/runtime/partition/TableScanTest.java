@@ -2,8 +2,10 @@ package org.accrete.runtime.partition;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.accrete.core.columns.RowBlock;
@@ -13,14 +15,19 @@ import org.accrete.core.columns.Values;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Route;
 import org.accrete.core.plan.ScalarOperator;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.Step;
+import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Window;
+import org.accrete.core.rows.SortKey;
 import org.accrete.core.table.RowCursor;
 import org.accrete.core.table.RunContext;
 import org.accrete.core.table.RunLimits;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.table.TableImage;
+import org.accrete.runtime.exchange.Channel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,13 +70,49 @@ class TableScanTest {
     assertArrayEquals(floats(16, 24), scan(selective, mayFail));
   }
 
-  private static long[] scan(Step... steps) {
-    TableScan scan =
-        new TableScan(
-            new Source.Scan(1, false, BINDINGS),
+  @ParameterizedTest
+  @CsvSource({"true, 1, 24, 32", "true, 5, -8, 32", "false, 2, -32, -16", "false, 9, -32, 32"})
+  void aScanForTheFirstRowsReadsOnlySoManyBlocks(boolean descending, int limit, int from, int to) {
+    assertArrayEquals(
+        floats(from, to), scanForTop(descending, limit, new Step.Compute(0, constant(0))));
+  }
+
+  @Test
+  void aScanForTheFirstRowsReadsAllIfSomeMayBeDroppedOrGrouped() {
+    Step selective = filter(ScalarOperator.NOT_EQUAL, VALUE, constant(31));
+    assertArrayEquals(
+        floats(-32, 32), scanForTop(true, 1, new Step.Compute(0, constant(0)), selective));
+    assertArrayEquals(floats(-32, 32), scanForTop(true, 1, new Step.Compute(0, VALUE)));
+  }
+
+  /** The steps give register 0, which is the group and the weight. */
+  private static long[] scanForTop(boolean descending, int limit, Step... steps) {
+    Window.RunningTotal window =
+        new Window.RunningTotal(1, List.of(new SortKey(1, descending)), limit, true);
+    Channel channel =
+        new Channel(
             List.of(),
-            ScanBounds.of(BINDINGS, List.of(steps)),
-            List.of(run(-32, 0), run(0, 32)));
+            new Route.Anywhere(),
+            Store.Merge.COLLECT,
+            0,
+            false,
+            true,
+            Optional.of(window));
+    List<Step> all = new ArrayList<>(List.of(steps));
+    all.add(new Step.Emit(0, List.of(0, 3, 0)));
+    return scan(ScanBounds.of(BINDINGS, all, List.of(channel), runs()));
+  }
+
+  private static List<TableFile> runs() {
+    return List.of(run(-32, 0), run(0, 32));
+  }
+
+  private static long[] scan(Step... steps) {
+    return scan(ScanBounds.of(BINDINGS, List.of(steps)));
+  }
+
+  private static long[] scan(ScanBounds bounds) {
+    TableScan scan = new TableScan(new Source.Scan(1, false, BINDINGS), List.of(), bounds, runs());
     LongStream.Builder values = LongStream.builder();
     long[][] block = new long[1][5];
     for (int position = 0, count; position < scan.size(); position += count) {

@@ -30,6 +30,7 @@ final class OrderDrills {
   private static final List<String> SMALL_LIMITS =
       List.of(
           "?- halo(h, _, m, _) order by m desc limit 10. ?- halo(_, _, m, _) order by m limit 5.",
+          "?- halo(h, _, m, _) order by m desc limit 2. ?- halo(h, s, _, _) order by s limit 1.",
           "?- halo(h, s, m, _) order by m limit 3 per s. ?- halo(h, _, _, name) order by name desc"
               + " limit 7.",
           "?- halo(h, s, _, name), halo(s, _, m, _) order by m desc limit 2 per name.");
