@@ -78,6 +78,10 @@ final class CheckpointPolicy {
     takeover = latest;
   }
 
+  boolean isOnePass() {
+    return isOnePass;
+  }
+
   boolean checkpoints() {
     return checkpoints;
   }
