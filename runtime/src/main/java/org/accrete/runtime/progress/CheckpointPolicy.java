@@ -78,10 +78,6 @@ final class CheckpointPolicy {
     takeover = latest;
   }
 
-  boolean isOnePass() {
-    return isOnePass;
-  }
-
   boolean checkpoints() {
     return checkpoints;
   }

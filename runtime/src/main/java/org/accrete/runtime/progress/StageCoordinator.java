@@ -156,9 +156,6 @@ final class StageCoordinator {
       return;
     }
     pacer.returned(nowNanos - metrics.startNanos, stages, nowNanos);
-    if (phase == Phase.SEALING || (phase == Phase.RUNNING && checkpointPolicy.isOnePass())) {
-      pacer.relax(nowNanos - metrics.startNanos, nowNanos);
-    }
     gather = Gather.NOTHING;
     usageNanos = report.usage().isEmpty() ? usageNanos : nowNanos;
     boolean complete = report.counts().answered() == partitions;

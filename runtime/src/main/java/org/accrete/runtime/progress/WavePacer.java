@@ -10,7 +10,6 @@ final class WavePacer {
   private static final long FIRST_TIMEOUT_NANOS = 1_000_000_000L;
   private static final long LAST_TIMEOUT_NANOS = 16 * FIRST_TIMEOUT_NANOS;
 
-  private final long generationNanos;
   private final long leastGapNanos;
   private final long greatestGapNanos;
   private final long greatestCrowdedGapNanos;
@@ -21,7 +20,6 @@ final class WavePacer {
   private long nextNanos;
 
   WavePacer(long generationNanos, int members, long nowNanos) {
-    this.generationNanos = generationNanos;
     leastGapNanos = generationNanos / 200 * (1 + members / 8);
     greatestGapNanos = Math.max(leastGapNanos, generationNanos / 8);
     greatestCrowdedGapNanos = 3 * generationNanos;
@@ -58,16 +56,6 @@ final class WavePacer {
     delay(
         nowNanos,
         Math.max(Math.min(gapNanos, greatestGapNanos), Math.min(turnsNanos, bearableNanos)));
-  }
-
-  /**
-   * For work that waits for no wave, such as one pass or sealing, the gap goes on growing up to a
-   * generation. Every wave has the workers send what they have, however little.
-   */
-  void relax(long ageNanos, long nowNanos) {
-    delay(
-        nowNanos,
-        Math.max(nanosToNext(nowNanos), Math.min(ageNanos / AGE_PER_GAP, generationNanos)));
   }
 
   void sendNow(long nowNanos) {

@@ -32,22 +32,6 @@ class WavePacerTest {
     assertEquals(4_500 * MILLISECOND, pacer.nanosToNext(3_000 * MILLISECOND));
   }
 
-  @Test
-  void workThatWaitsForNoWaveHasFewerAsItAges() {
-    assertEquals(gapMillis(500, 1, 1), relaxedGapMillis(500));
-    assertEquals(50, relaxedGapMillis(5_000));
-    assertEquals(100, relaxedGapMillis(60_000));
-  }
-
-  private static long relaxedGapMillis(long ageMillis) {
-    WavePacer pacer = new WavePacer(100 * MILLISECOND, 24, 0);
-    long now = ageMillis * MILLISECOND;
-    pacer.sent(now - MILLISECOND);
-    pacer.returned(now, 1, now);
-    pacer.relax(now, now);
-    return pacer.nanosToNext(now) / MILLISECOND;
-  }
-
   private static long gapMillis(long ageMillis, int stages, long tripMillis) {
     WavePacer pacer = new WavePacer(100 * MILLISECOND, 24, 0);
     long now = ageMillis * MILLISECOND;
