@@ -118,7 +118,9 @@ def test_an_append_creates_the_data_set_and_errors_speak_python(cluster):
     assert rows(cluster.load("begun", {"r": [1]}, append=True)) == {"r": 1}
     with pytest.raises(accrete.InputError, match="append=True") as error:
         cluster.load("begun", {"r": [2]})
-    assert "--" not in str(error.value)
+    words, command = str(error.value).split("(accrete ")
+    assert "--" not in words
+    assert command == "drop begun --relation r)"
 
 
 QUESTIONS = "main-branch progenitors forests particle-lineage formation-time mergers ex-situ infall"
