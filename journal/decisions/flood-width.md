@@ -57,3 +57,20 @@ The first row and the last include compiling the code, and the second does not. 
 ## Stars
 
 A forest of stars looked like a small world, because its hubs are large. `AfforestSampling` now also wants three links to a vertex. Inward stars of 20 million edges took 6.1 s for 11.1.
+
+## All together
+
+First runs on new clusters of 8 nodes with two threads and TLS, in turns, from the same files of 20 million edges. The digests agreed.
+The nodes shared five cores, on a machine whose load went from 140 to 500, and much of each run is compiling the code.
+
+| seconds | `d8849938` | `4aa94659` | with these changes |
+| --- | --- | --- | --- |
+| random directions | 21.6, 21.5, 29.8 | 25.1, 23.5, 35.4 | 16.4, 19.2, 27.5 |
+| realistic graph | 9.8, 10.0, 14.1 | 7.7, 9.9, 11.0 | 7.0, 13.6, 10.8 |
+
+Random directions were quickest with the changes in each turn. **On the realistic graph these runs show no gain** beyond the noise. Neither was timed with a core for each thread.
+
+## What is left
+
+The profiles of the flood and of shortest paths are flat. Finding keys in the index is the largest part, at 10 to 17% of a query's processor time. The firing queue and the ordering of offers take 4 to 8% each, and sorting contacts that need no order takes 4%.
+Uniting the contacts still has one thread on each node. Nothing was done for [an index beyond the page cache](rows-by-cell.md).
