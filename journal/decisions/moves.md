@@ -35,6 +35,14 @@ Reading it against the cases found two holes.
 | A folder's birth time beside its inode | NFS clients differ in whether they report one, so an original would be refused |
 | Refreshing the marker at every start | A user tries the copies at the new addresses before reading of `move`, and they would then pass for originals. The marker is refreshed only at the address that it records |
 
+## Figures
+
+`bin/benchmark --scenarios sick --programs move --rows 4M --nodes 8 --threads 1 --memory 900M --hosts-per-rack 2` stops every node two thirds of the way through a query. On four shared cores it took 53.2 s against 15.6,
+and 44.3 against 13.9. Both answers were exact, and both are within the 60 s that a move may add. The times include the cold start of eight JVMs on those cores.
+
+So short a query would pass even if it began again. We meant to compare the tuples joined, but that count is lower after a restart of everything. So we ran a recursion that counts upwards for 72 s on three nodes, and moved them.
+The first snapshot afterwards had 1,541,018, and the count then rose by under 900 a second, so it had resumed. The machine's load had meanwhile reached 500, which we take to be why it was so much slower than before.
+
 ## What stays impossible
 
 An image of a disk keeps its inodes. A whole copy that cannot see the original knows of no move. And while the credentials' file system hangs, a leader acknowledges without the fence, since that outage must not stop the cluster.

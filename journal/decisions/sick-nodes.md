@@ -56,6 +56,10 @@ so the others gained what a sick node did not use, which flatters these figures.
 An earlier run on 6 million rows missed that limit: with pauses of 9 ms it took 45.7 s against 19.4, since the verdict took 36 s. A link of 100 Mbit/s hardly slows this small query, and was not blamed in these three runs.
 It was in one of two earlier ones, after 5 s. Of the 27 fault-free runs, those that directly followed the pauses of 4.5 s could meet the late verdict on that node. No other had one.
 
+We ran `bin/benchmark --scenarios no-fault --repeats 60 --rows 2M --nodes 8 --threads 1 --memory 700M --hosts-per-rack 2` once, with the detector of `8652e486`. The eight nodes shared three cores with builds and tests.
+All 920 queries were exact, and none of 6,028 statuses called a node sick or down. The scenario still failed, since it allows no recovery: in the first minute a stage began an epoch because "a message was lost".
+That names no node. We do not know whether a batch was dropped or the stage's timer ran out on starved cores. The scenario lists each cause once, so it may have happened again.
+
 ## What went wrong
 
 - **A busy leader was taken to be pausing.** Pauses were gaps between the control agent's steps, and on starved processors the leader's steps take seconds. In `ALL_KILLED_ON_STARVED_PROCESSORS` one leader after another
@@ -77,4 +81,5 @@ It was in one of two earlier ones, after 5 s. Of the 27 fault-free runs, those t
 - A hung disk is noticed only once something calls it. If the first call is a stage's seal, the node's partitions are done again.
 - One unreadable page of a mapped file, on a disk that otherwise works, passes the test. The watchdog ends that node after ten minutes.
 - The correction for the clock rate, and hung reads through a mapping, have never met a real fault.
-- No run of an hour has been made to look for wrong verdicts.
+- On real machines, healthy nodes were twice called link-sick for 10 to 15 s, beside a machine with 30% steal time. The likely cause is that a suspect is tested against the other end of its worst link, and that a busy peer's rate counts its own data.
+  Never testing against a likelier suspect (`735dfc65`) mends a unit test of that case. It was not kept: seed 3 of the drill `REPEATED_PAUSES` then took 63.4 s where 61.5 are allowed, and we have not found out why.
