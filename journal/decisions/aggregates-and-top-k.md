@@ -34,6 +34,23 @@ The catalogue has 10 million haloes, `big` 50 million rows, and the rank 5 milli
 
 The loops for float division and truncation follow a profile, and were not timed.
 
+## Old and new in turns
+
+Only two turns fitted, at a load of 180 to 440, each the better of two runs on new processes. Old is `4aa94659`. DuckDB ran afterwards on four threads, on data of the same distribution.
+
+| seconds (processor seconds) | old | new | DuckDB |
+| --- | --- | --- | --- |
+| ten heaviest of all | 0.98 (3.0), 2.5 (2.7) | 0.35 (0.8), 0.49 (1.1) | 0.014 |
+| of each of 100 groups | 4.0 (14.6), 11.0 (17.3) | 0.63 (1.7), 0.83 (2.3) | 0.55 |
+| `stddev` of all | 0.91 (2.9), 2.1 (2.4) | 0.81 (2.3), 1.1 (**3.6**) | 0.16 |
+| of 100 groups | 3.4 (12.6), 4.8 (9.9) | 0.97 (3.5), 1.4 (5.0) | 0.17 |
+| rank | 4.4 (13.3), 12.5 (14.6) | 3.6 (10.5), 4.3 (14.1) | 1.1 |
+| `overweight-haloes` | 2.0 (5.7), 5.5 (6.3) | 0.76 (1.8), 0.67 (1.6) | |
+| `velocity-grid` | 0.64 (1.6), 1.5 (1.2) | 0.26 (0.7), 0.42 (0.9) | |
+| `infall` | 5.4 (11.7), 7.8 (14.1) | **10.8 (17.9)**, 7.7 (15.8) | |
+
+So the gains of one group's deviation and of ranks are **not confirmed**. With five runs each, `infall` took 6.1 s (new), 6.8 (old) and 4.6 (new), all with 13 processor seconds in its stages. Of those times, 0.7, 1.8 and 0.8 s lay between stages.
+
 ## Why these designs
 
 **Top-k.** [The first design](ordered-groups.md) rejected a heap in each partition, since it would need checkpoints. In the sender it needs none. A row is dropped only if k better rows exist, which is a fact about the relation and survives any fault.
