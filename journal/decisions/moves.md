@@ -28,6 +28,8 @@ Reading it against the cases found two holes.
   The same marker keeps a folder that has moved from running under an earlier book.
 - **A copy of everything could run at the old addresses, once the original had left them.** Credentials now record where the original is, and a node that can read the original is fenced by it.
 
+A second reader found a third. Only the secret's inode was recorded, so a clone of hard links (`cp -al`) passed for the original and took a move. The folder's inode is now recorded too, since a folder cannot be linked.
+
 | also weighed | why not |
 | --- | --- |
 | `move` asks the old addresses whether a node answers | It proves nothing about a machine that is cut off, or that starts later. With the fence and the marker it adds nothing |

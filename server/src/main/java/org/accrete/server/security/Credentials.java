@@ -69,14 +69,14 @@ public record Credentials(Path folder) {
    */
   public boolean claimOriginal() throws IOException {
     if (!Files.exists(originFile())) {
-      writeOnce(originFile(), secretInode() + "\n" + folder.toRealPath());
+      writeOnce(originFile(), inodes() + "\n" + folder.toRealPath());
     }
     return areOriginal();
   }
 
   /** As {@link #claimOriginal}, but credentials with no record may be a copy. */
   public boolean areOriginal() throws IOException {
-    return origin().stream().limit(1).anyMatch(secretInode()::equals);
+    return origin().stream().limit(1).anyMatch(inodes()::equals);
   }
 
   /** The credentials that these are a copy of, if this machine can read them, or else these. */
@@ -152,13 +152,16 @@ public record Credentials(Path folder) {
     return folder.resolve("secret");
   }
 
-  /** The inode of the original's secret, and its folder. */
+  /** The original's {@link #inodes}, and its path. */
   private List<String> origin() throws IOException {
     return Files.exists(originFile()) ? Files.readAllLines(originFile()) : List.of();
   }
 
-  private String secretInode() throws IOException {
-    return Files.getAttribute(secretFile(), "unix:ino").toString();
+  /** The folder's counts too, since a copy may hold a hard link to the secret. */
+  private String inodes() throws IOException {
+    return Files.getAttribute(secretFile(), "unix:ino")
+        + " "
+        + Files.getAttribute(folder, "unix:ino");
   }
 
   private Path originFile() {

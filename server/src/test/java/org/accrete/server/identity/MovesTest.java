@@ -62,6 +62,17 @@ class MovesTest {
     assertEquals(1, new Moves(credentials("renamed")).add(Map.of("a:1", "c:1")).number());
   }
 
+  /** As {@code cp -al} makes it. */
+  @Test
+  void aCopyOfHardLinksTakesNoMove() throws IOException {
+    Path clone = Files.createDirectory(root.resolve("clone"));
+    for (String name : List.of("secret", "origin")) {
+      Files.createLink(clone.resolve(name), root.resolve("keys").resolve(name));
+    }
+    assertRefused("a copy", () -> new Moves(credentials("clone")).add(Map.of("a:1", "c:1")));
+    assertEquals(1, moves.add(Map.of("a:1", "c:1")).number());
+  }
+
   @Test
   void aLeaderSeesAMoveBeforeItAcknowledgesAChange() throws IOException {
     AtomicBoolean stopped = new AtomicBoolean();
