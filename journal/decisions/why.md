@@ -14,7 +14,7 @@ input rows that is never circular, that survives faults, and that costs nothing 
 | Output every instance that could support the fact, and choose in Java | Not built. For a component's label those instances are the whole component. |
 | Rewrite the source program into a query that finds those instances, gives them heights, chooses one for each row and outputs only the chosen path | Chosen. The engine is unchanged, and faults, quotas and cancelling are those of any query. |
 
-The node keeps nothing between requests. It names each of its queries after the client's request id and the query's text, so
+The node keeps nothing between requests. It names each of its queries after the client's request id, the explained query and its own text, so
 any node that is asked again finds the finished ones, and goes on from there.
 
 ## What the first search missed
@@ -33,6 +33,16 @@ now used. Rows that tie in those are all followed, and the reader takes the firs
 is then asked again of whole bodies. We first thought that binding the head could never fail, and a random program showed otherwise: it bound a divisor to 0.
 
 **A witness inside another aggregate is refused.** The compiler repeats the inner body to bind the witness. Printed as source, that copy's variables would multiply the outer matches.
+
+## What a second reader found
+
+**Small outputs can make a huge derivation.** The node reserved heap by the rows that it read. But matches of an aggregate are output once for each group, and cited by
+every step that has the group. A chain of 10,000 steps whose rule counted 1,000 rows needed ten million citations, and ended a node of 2 GB with an `OutOfMemoryError`.
+A long rule or symbol is repeated in the same way. Each line is now reserved before it is kept, and a derivation that does not fit is sought again with one match of each count.
+Sharing the citations between steps would not have helped, since the reply lists them for each.
+
+**The names of the queries left out the query that is explained.** A client that used one request id for two queries with the same rules, but other facts, got the
+first one's explanation for both. The command, the Python client and the console draw a new id for each question, so only other clients could meet this.
 
 ## What it costs
 

@@ -117,6 +117,19 @@ def test_a_derivation_too_large_for_the_node_follows_one_match_of_each_count(pla
     assert [step.omitted for step in steps] == [899, 499]
 
 
+def test_matches_that_every_step_cites_do_not_fill_the_node(plain):
+    program = ".decl n(x: number) .output n\nn(0). n(x + 1) :- n(x), x < 3 * count : seed(_)."
+    steps = plain.query(program, facts={"seed": range(1000)}).why("n(3000)").steps
+    assert [step.omitted for step in steps if step.rule] == [999] * 3000
+
+
+def test_one_request_id_does_not_mix_up_two_queries(plain, monkeypatch):
+    with_one, without = (plain.query("?- n(x).", facts={"n": {"x": [x]}}) for x in (1, 2))
+    monkeypatch.setattr(accrete.why.uuid, "uuid4", lambda: "the same")
+    assert with_one.why("answer(1)")
+    assert not without.why("answer(1)")
+
+
 def test_the_question_goes_on_when_the_leader_dies(doomed):
     answer = family(doomed, "line", 300, STAGED)
     leaders = [node["pid"] for node in doomed.status()["nodes"] if node["leader"]]

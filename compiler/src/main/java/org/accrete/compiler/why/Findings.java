@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.accrete.compiler.program.Literal;
@@ -14,6 +15,19 @@ import org.accrete.compiler.syntax.SourcePrinter;
 
 /** The outputs of a rewritten program, read as values for the variables of its atoms. */
 final class Findings {
+  /** The explanation would take more heap than it may. */
+  static final class TooLarge extends RuntimeException {
+    TooLarge() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** A line as it is cited, in a step, and in the reply's JSON and text. */
+  private static final int HEAP_PER_LINE = 200;
+
+  private static final int HEAP_PER_CHARACTER = 8;
+
+  private final LongPredicate reserve;
   private final Function<String, List<List<Term.Value>>> outputs;
   private final Map<String, Map<List<Term>, List<Match>>> indexes = new HashMap<>();
   private final ToIntFunction<String> arities;
@@ -37,8 +51,13 @@ final class Findings {
     }
   }
 
-  Findings(RewrittenProgram program, Function<String, List<List<Term.Value>>> outputs) {
+  /** {@code reserve} is as {@link WhyQuestion.Evaluator#reserve}. */
+  Findings(
+      RewrittenProgram program,
+      Function<String, List<List<Term.Value>>> outputs,
+      LongPredicate reserve) {
     this.outputs = outputs;
+    this.reserve = reserve;
     arities = name -> program.original(name).arity();
   }
 
@@ -60,13 +79,26 @@ final class Findings {
         .getOrDefault(key, List.of());
   }
 
+  /**
+   * Makes room for a line of the explanation. Many steps may repeat one rule, or cite the same
+   * matches, so the size of the outputs does not bound these.
+   *
+   * @throws TooLarge if there is none
+   */
+  void reserveLine(String line) {
+    if (!reserve.test(HEAP_PER_LINE + (long) HEAP_PER_CHARACTER * line.length())) {
+      throw new TooLarge();
+    }
+  }
+
   /** A row of values, as a program writes it. */
   String text(Literal.Atom row) {
     return new SourcePrinter(variable -> variable, arities).literal(row);
   }
 
   /**
-   * The literals with the match's values, and with the names that the user gave other variables.
+   * The literals with the match's values, and with the names that the user gave other variables. It
+   * makes room for them as a line.
    */
   String text(List<Literal> literals, Match match) {
     List<Term.Variable> uses = new ArrayList<>();
@@ -80,6 +112,12 @@ final class Findings {
     literals.stream()
         .filter(literal -> !(literal instanceof Literal.Atom))
         .forEach(literal -> uses.addAll(literal.variables()));
+    for (Term.Variable use : uses) {
+      // A long symbol that is used often could fill the heap before the line is complete.
+      if (match.valueOf(use) instanceof Term.Text(String symbol)) {
+        reserveLine(symbol);
+      }
+    }
     Function<Term.Variable, Term> shown =
         variable -> {
           String name = variable.name();
@@ -90,7 +128,9 @@ final class Findings {
           }
           return match.values.getOrDefault(variable, new Term.Variable(name, variable.type()));
         };
-    return new SourcePrinter(shown, arities).body(literals);
+    String line = new SourcePrinter(shown, arities).body(literals);
+    reserveLine(line);
+    return line;
   }
 
   /** False for an equation that would read {@code 3 = 3} once it holds and has its values. */

@@ -133,7 +133,9 @@ final class ProofReader {
   }
 
   private void add(Instance instance, Support support) {
-    support.rules.add(instance.of.rule().text());
+    if (support.rules.add(instance.of.rule().text())) {
+      findings.reserveLine(instance.of.rule().text());
+    }
     instance.of.matches().body().stream()
         .filter(Findings::isWorthShowing)
         .filter(literal -> !(literal instanceof Literal.Atom))
@@ -143,8 +145,16 @@ final class ProofReader {
   }
 
   private void addPremises(ProofQuery.Matches matches, Findings.Match match, Support support) {
-    Literals.atoms(matches.body())
-        .forEach(atom -> support.premises.add(new Row(match.row(atom), false)));
+    List<Literal.Atom> atoms = Literals.atoms(matches.body());
+    if (atoms.isEmpty()) {
+      // Nested aggregates multiply their matches, so this also bounds the time.
+      findings.reserveLine("");
+    }
+    for (Literal.Atom atom : atoms) {
+      Literal.Atom premise = match.row(atom);
+      findings.reserveLine(findings.text(premise));
+      support.premises.add(new Row(premise, false));
+    }
     for (ProofQuery.Aggregated each : matches.aggregates()) {
       List<Term> group = match.valuesOf(each.aggregate().variables());
       List<Findings.Match> shown = findings.beginningWith(each.matches().output(), group);

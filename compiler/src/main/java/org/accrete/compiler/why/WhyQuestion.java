@@ -32,6 +32,9 @@ public final class WhyQuestion {
      */
     Optional<Function<String, List<List<Term.Value>>>> evaluate(
         String program, Set<String> given, String goal);
+
+    /** Takes so much more heap for reading the last outputs, or says false if that is too much. */
+    boolean reserve(long bytes);
   }
 
   /** No explanation can be found, for the reason in the message. */
@@ -71,17 +74,18 @@ public final class WhyQuestion {
     ProofSearch search = ProofSearch.FIRST;
     while (true) {
       ProofQuery query = new ProofQuery(program, relation, search);
-      Findings findings = run(query.program(), evaluator).orElse(null);
-      if (findings == null) {
-        search = search.briefer().orElseThrow(() -> new Failure(TOO_LARGE));
-      } else if (findings.all(query.present()).isEmpty()) {
-        return obstacles(evaluator);
-      } else {
+      try {
+        Findings findings = run(query.program(), evaluator);
+        if (findings.all(query.present()).isEmpty()) {
+          return obstacles(evaluator);
+        }
         Optional<List<Explanation.Step>> steps = new ProofReader(query, findings).stepsTo(fact);
         if (steps.isPresent()) {
           return new Explanation(findings.text(fact), steps.get(), List.of(), Optional.empty());
         }
         search = search.wider().orElseThrow(() -> new Failure(TOO_DEEP));
+      } catch (Findings.TooLarge _) {
+        search = search.briefer().orElseThrow(() -> new Failure(TOO_LARGE));
       }
     }
   }
@@ -95,17 +99,18 @@ public final class WhyQuestion {
   }
 
   private Explanation obstacles(ObstacleQuery query, Evaluator evaluator) {
-    return query.read(
-        fact,
-        run(query.program(), evaluator)
-            .orElseThrow(
-                () -> new Failure("the fact does not hold, for reasons too long to show")));
+    try {
+      return query.read(fact, run(query.program(), evaluator));
+    } catch (Findings.TooLarge _) {
+      throw new Failure("the fact does not hold, for reasons too long to show");
+    }
   }
 
-  private Optional<Findings> run(RewrittenProgram rewritten, Evaluator evaluator) {
+  private Findings run(RewrittenProgram rewritten, Evaluator evaluator) {
     return evaluator
         .evaluate(rewritten.text(), rewritten.given(), rewritten.goalOf(fact))
-        .map(outputs -> new Findings(rewritten, outputs));
+        .map(outputs -> new Findings(rewritten, outputs, evaluator::reserve))
+        .orElseThrow(Findings.TooLarge::new);
   }
 
   /** Only the declarations, in which a {@code count} column is a number. */

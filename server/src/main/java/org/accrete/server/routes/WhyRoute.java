@@ -118,6 +118,9 @@ final class WhyRoute {
     private final long query;
     private final QueryRequest original;
 
+    /** For the last outputs, and what has been made of them. */
+    private long heapBytes;
+
     Reruns(RouteRequest request, Origin origin, long query, QueryRequest original) {
       this.request = request;
       this.origin = origin;
@@ -128,7 +131,9 @@ final class WhyRoute {
     @Override
     public Optional<Function<String, List<List<Term.Value>>>> evaluate(
         String text, Set<String> given, String goal) {
-      String id = UUID.nameUUIDFromBytes((origin.requestId() + goal + text).getBytes(UTF_8)) + "";
+      // Two queries may have the same rules, and differ only in their facts or their data set.
+      String name = query + " " + origin.requestId() + goal + text;
+      String id = UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).toString();
       QueryRequest rerun =
           compiler.run(request, text.length() + goal.length(), () -> rerun(id, text, given, goal));
       QueryReport status =
@@ -141,6 +146,16 @@ final class WhyRoute {
         case CANCELLED -> throw Refusal.failed("query " + status.id() + " was " + status.reason());
         default -> throw new Unfinished(status.id());
       };
+    }
+
+    @Override
+    public boolean reserve(long bytes) {
+      heapBytes += bytes;
+      if (heapBytes > mostHeapBytes) {
+        return false;
+      }
+      request.room().resize(heapBytes + ResultPageRoutes.PAGE_HEAP_BYTES);
+      return true;
     }
 
     private QueryRequest rerun(String id, String text, Set<String> given, String goal) {
@@ -199,25 +214,23 @@ final class WhyRoute {
 
     private Optional<Function<String, List<List<Term.Value>>>> outputs(long rerun) {
       List<QueryResult.Relation> relations = results.result(request, rerun).answer().relations();
-      long bytes =
+      heapBytes =
           relations.stream()
               .mapToLong(each -> each.rows() * (each.schema().arity() + 1) * HEAP_PER_VALUE)
               .sum();
-      if (bytes > mostHeapBytes) {
+      if (heapBytes > mostHeapBytes) {
         return Optional.empty();
       }
-      request.room().await(bytes + ResultPageRoutes.PAGE_HEAP_BYTES);
+      request.room().await(heapBytes + ResultPageRoutes.PAGE_HEAP_BYTES);
       Map<String, List<List<Term.Value>>> outputs = new HashMap<>();
       for (QueryResult.Relation relation : relations) {
         List<List<Term.Value>> rows = new ArrayList<>();
         while (rows.size() < relation.rows()) {
           int count = (int) Math.min(relation.rows() - rows.size(), OutputInfo.PAGE_ROWS);
           RowBlock page = pages.rows(relation, rows.size(), count);
-          bytes += HEAP_PER_SYMBOL_BYTE * page.textBytes();
-          if (bytes > mostHeapBytes) {
+          if (!reserve(HEAP_PER_SYMBOL_BYTE * page.textBytes())) {
             return Optional.empty();
           }
-          request.room().resize(bytes + ResultPageRoutes.PAGE_HEAP_BYTES);
           Fact.of(relation.schema().relation(), page).forEach(fact -> rows.add(fact.values()));
         }
         outputs.put(relation.schema().relation(), rows);

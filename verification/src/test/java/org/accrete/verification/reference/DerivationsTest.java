@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.accrete.compiler.Compiler;
@@ -139,6 +140,32 @@ class DerivationsTest {
     Explanation.Step many = explain(total.formatted(2000), "answer(1999000)").steps().getLast();
     assertEquals(List.of(100L, 0L), List.of((long) few.because().size(), few.omitted()));
     assertEquals(List.of(1L, 1999L), List.of((long) many.because().size(), many.omitted()));
+  }
+
+  @Test
+  void matchesThatManyStepsShareAreCountedForEach() {
+    String shared =
+        """
+        .decl seed, n(x: number) .output n
+        seed(x) :- x = range(0, 100).
+        n(0). n(x + 1) :- n(x), x < count : seed(_).
+        """;
+    assertEquals(0, explainInAMegabyte(shared, "n(2)").steps().getLast().omitted());
+    assertEquals(99, explainInAMegabyte(shared, "n(100)").steps().getLast().omitted());
+  }
+
+  @Test
+  void aLongRuleOrSymbolIsCountedEachTimeThatItIsShown() {
+    String text = "a".repeat(2000);
+    String longRule =
+        ".decl n(x: number) .output n n(0). n(x + 1) :- n(x), x < 100, \"%s\" != \"\"."
+            .formatted(text);
+    assertEquals(3, explainInAMegabyte(longRule, "n(2)").steps().size());
+    assertThrows(WhyQuestion.Failure.class, () -> explainInAMegabyte(longRule, "n(100)"));
+    String repeated =
+        ".decl s(t: symbol) s(\"%s\"). ?- s(_t), x = 1, strlen(cat(%s_t)) > 0."
+            .formatted(text, "_t, ".repeat(80));
+    assertThrows(WhyQuestion.Failure.class, () -> explainInAMegabyte(repeated, "answer(1)"));
   }
 
   @Test
@@ -289,8 +316,38 @@ class DerivationsTest {
 
   private static Explanation explain(
       Program program, Map<String, List<List<Value>>> inputs, String fact, Random random) {
-    return new WhyQuestion(program, fact)
-        .answer((text, given, goal) -> Optional.of(run(inputs, text, given, goal, random)::get));
+    return new WhyQuestion(program, fact).answer(new Interpreter(inputs, random, Long.MAX_VALUE));
+  }
+
+  private static Explanation explainInAMegabyte(String text, String fact) {
+    return new WhyQuestion(Compiler.compile(Example.FILE, text), fact)
+        .answer(new Interpreter(Map.of(), new Random(1), 1 << 20));
+  }
+
+  private static final class Interpreter implements WhyQuestion.Evaluator {
+    private final Map<String, List<List<Value>>> inputs;
+    private final Random random;
+    private final long mostBytes;
+    private long reserved;
+
+    Interpreter(Map<String, List<List<Value>>> inputs, Random random, long mostBytes) {
+      this.inputs = inputs;
+      this.random = random;
+      this.mostBytes = mostBytes;
+    }
+
+    @Override
+    public Optional<Function<String, List<List<Term.Value>>>> evaluate(
+        String text, Set<String> given, String goal) {
+      reserved = 0;
+      return Optional.of(run(inputs, text, given, goal, random)::get);
+    }
+
+    @Override
+    public boolean reserve(long bytes) {
+      reserved += bytes;
+      return reserved <= mostBytes;
+    }
   }
 
   private static Map<String, List<List<Term.Value>>> run(
