@@ -23,4 +23,7 @@ the recovery, read by an error check and then dropped. The second was made from 
 had different names, and each was dropped in the epoch in which it was begun or last read. A query that admits to losing both copies of a table gets no such benefit.
 The cuts' rule was not reused, since it would pass a table that was read once and then thrown away by a recovery.
 
-**Test.** `PromisesTest.twoVersionsOfAHelperAreARestartUnlessTheFirstOutlivedTheRecovery`, with six restarts that must be caught.
+**Test.** `PromisesTest.twoVersionsOfAHelperAreARestartUnlessTheFirstOutlivedTheRecovery`, with seven restarts that must be caught.
+
+**A second reading** found one restart that only the old checker caught. The first version is read and dropped, a recovery throws away its reader's table, and a new plan makes
+a second version for another reader. A second version now counts as a restart if anything that was made from the first had been dropped in that way.

@@ -42,6 +42,12 @@ final class SealedTables {
   /** By label, whether each such table was sealed once, and dropped only just after a use. */
   private final Map<String, Boolean> accountedFor = new HashMap<>();
 
+  /** By table, its label and those of all the tables that went into it. */
+  private final Map<Long, Set<String>> ancestry = new HashMap<>();
+
+  /** The ancestry of each table that was dropped in a later epoch than its last use. */
+  private final Set<String> undoneLabels = new HashSet<>();
+
   private List<Long> held = List.of();
   private long epoch;
   private boolean repeats;
@@ -59,7 +65,8 @@ final class SealedTables {
 
   /**
    * True only if the log shows no such repeat, that the tables of these labels all had different
-   * names, and that none was dropped in a later epoch than its last use.
+   * names, and that none was dropped in a later epoch than its last use. Nor may one follow such a
+   * drop of what was made from an earlier one.
    */
   static boolean areDifferentTables(List<byte[]> log, long query, List<String> labels) {
     SealedTables seen = read(log, query);
@@ -109,8 +116,13 @@ final class SealedTables {
     lastUses.forEach((table, use) -> {
       if (use.epoch() < epoch && !held.contains(table)) {
         accountedFor.put(use.label(), false);
+        undoneLabels.addAll(ancestry.getOrDefault(table, Set.of()));
       }
     });
+    fresh.stream()
+        .map(table -> RelationNames.label(table.getKey()))
+        .filter(undoneLabels::contains)
+        .forEach(label -> accountedFor.put(label, false));
     lastUses.keySet().retainAll(held);
     repeats |=
         fresh.stream()
@@ -141,6 +153,9 @@ final class SealedTables {
     String label = RelationNames.label(name);
     accountedFor.merge(label, !firstEpochByName.containsKey(name), Boolean::logicalAnd);
     lastUses.put(table, new Use(label, begunIn));
+    Set<String> labels = new HashSet<>(Set.of(label));
+    stage.inputs().forEach(input -> labels.addAll(ancestry.getOrDefault(input, Set.of())));
+    ancestry.put(table, labels);
     for (long input : stage.inputs()) {
       if (stage.plan().title().startsWith("index of")) {
         lastUses.computeIfPresent(table, (_, own) -> lastUses.getOrDefault(input, own));

@@ -208,6 +208,7 @@ final class PromisesTest {
             List.of(first, Map.of(helper + "~1", 3L)),
             List.of(first, Map.of(), second),
             List.of(first, reader, Map.of("reader", 2L), second),
+            List.of(first, Map.of("reader", 2L), Map.of(), second),
             List.of(first, index, Map.of(), second))) {
       assertThrows(Promise.Broken.class, () -> judgeTwo(helper, restart, read), restart::toString);
     }
