@@ -1,7 +1,7 @@
 # Crashes cost over a minute when memory or processors are short
 
 **How it showed.** On real machines with half the memory and a crash every 40 s, recoveries [took up to 95 s](../decisions/deep-graph.md#still-open). The outside check
-has seen heavy queries lose [over two minutes](../../verification/README.md#results-on-real-machines) among many faults, on [starved processors](../decisions/overload.md). In the simulator a run of
+has seen heavy queries lose [over two minutes](../runs/verdicts-before-0.2.md#results-on-real-machines) among many faults, on [starved processors](../decisions/overload.md). In the simulator a run of
 crashes gave a recovery of 175 s. One crash among three queries, at a tenth of the speed, cost them 105 to 149 s.
 
 **Cause.** As [in an index build](crash-in-an-index-build.md), a stage stands still while lost partitions are restored, and again when they are handed

@@ -16,7 +16,7 @@ was in the operator's guide, the command's reference, the backup page, the gloss
 A threshold that nobody can set, or observe, went to [a list in this journal](../runs/thresholds-in-0.2.md). The simulator's page, of 2,700 words, went whole to
 `verification/`, so that part of the fall is only a move.
 
-**What it costs.** [The list of promises](../../verification/promise-list.md) was drawn from the long manual, and has clauses that no page now states. They are still checked.
+**What it costs.** [The list of promises](../runs/verdicts-before-0.2.md) was drawn from the long manual, and has clauses that no page now states. They are still checked.
 
 **What the rewrite found.**
 

@@ -2,7 +2,7 @@
 
 `init` and `recover`, coordinators that grow, versions, and three copies in racks all arrived together. Someone who wrote none of them made this check.
 No answer was wrong, and no acknowledged data was lost, in 160 faults and 2,918 queries. It found [one new bug](../bugs/drain-waits-for-a-long-stage.md).
-[The list](../../verification/promise-list.md) has each promise's verdict.
+[The list](verdicts-before-0.2.md) has each promise's verdict.
 
 ## What the checkers gained
 

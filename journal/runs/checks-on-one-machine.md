@@ -13,7 +13,7 @@ Every node was a process of its own. The first four runs had three cores each, w
 
 Scripts tried the promises that no history reaches, on `2201181f` and `e9f66cbf`. With `--expect-nodes 3`, a cluster that loses a node before its first work waits for that node.
 A node of release 0.1.0 that is refused by newer ones logs no reason. Eleven heavy queries ran at once, since a stage that is already long when it
-proves heavy is not sent back to the queue. [The list](../../verification/promise-list.md) has the rest.
+proves heavy is not sent back to the queue. [The list](verdicts-before-0.2.md) has the rest.
 
 ## The check of `98f92cdb`
 
@@ -150,7 +150,7 @@ Of the 127 reproductions of mended bugs, 112 were run, with three cores each, an
 - Two could not set up their restore from a backup, which the coordinators' records now refuse. Copies that were adapted to that passed. One of them also counts to 1.5 million and not 4, since it had run out of time while still advancing.
 - In that of [long polls](../bugs/long-polls-fill-the-leader.md), one of five requests got no answer in 20 s, with 16 nodes on the three cores. No node exited. It was run once more, on nine cores, and passed. The first result stands.
 
-The scripts for single promises had been lost too, and were not written again. Where [the list](../../verification/promise-list.md) rests on them, its evidence is from the checks above.
+The scripts for single promises had been lost too, and were not written again. Where [the list](verdicts-before-0.2.md) rests on them, its evidence is from the checks above.
 
 ### After the two fixes
 

@@ -4,7 +4,7 @@
 
 ## The run on `265a047c`
 
-[The results](../../verification/README.md#results-on-real-machines) have the counts. It had the seed and the first 16 minutes of faults of [the run on `711e7863`](#the-runs-on-eb54b3a0-and-711e7863), and was not repeated.
+[The results](verdicts-before-0.2.md#results-on-real-machines) have the counts. It had the seed and the first 16 minutes of faults of [the run on `711e7863`](#the-runs-on-eb54b3a0-and-711e7863), and was not repeated.
 It completed 27 queries a minute, where that one did 44. Its hosts were busier; we did not separate that from changes to the engine.
 
 - **Bugs 26 to 29 did not come back:** no exit, at most 412 of 448 MiB, no refused load and no honest query that failed.

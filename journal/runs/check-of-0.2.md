@@ -1,0 +1,59 @@
+# Checking release 0.2 from outside
+
+Someone who wrote none of the engine made this check. No answer was wrong or partial, and no acknowledged data was lost, in 150 faults and 4,753 queries.
+It found one bug, in the list of queries. [The list of promises](../../verification/promise-list.md) has the verdicts, and [another record](release-0.2-on-machines.md) has the check on separate machines.
+
+## What the history checker gained
+
+The *history* checker is in Python, and is not part of this repository. It gives each node a network namespace. The copy that [the previous check](check-of-the-safe-defaults.md) extended was not at hand,
+so this one began from the original 19 checks. It therefore did not destroy two hosts, or run `recover`. It gained five checks and these requests:
+
+- **Refresh.** One client saves three of ten programs over a graph, appends edges and sources, and refreshes. Another appends a simulation's snapshots in any order, replaces and drops them, and refreshes
+  three programs, of which one reads another's result. Results are compared with algorithms in Python, or for `gadget4-trees` with a fresh run. Some refreshes are cancelled.
+- **Atomicity.** A third client reads those saved relations beside their input at random moments. It must be refused, or find them in step.
+- **Tags** are read again after later changes.
+- **Small queries** ask about vertices with a skewed choice, just after appends and replacements that change their answers.
+- **Moves.** Every node is killed and returns at a new IP address, sometimes with one disk empty, old or damaged.
+- **Uploads** of 16 files, whose blocks are kept on one host. These came late, and only two were compared.
+
+It allows two things that the original did not, and both are documented. A stored page or a backup may leave out a duplicate. A command that exits because no node listens is repeated, if every node was down then.
+
+## The runs
+
+Other work kept the machine's load between 60 and 330 on 32 cores, and these runs shared eight of them. No seed was run twice.
+
+| run | commit | seed | faults | queries | most seconds to a new answer | most `lost_seconds` | complaints |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `bin/fault-run`: racks, TLS | `1c0a78ae` | 9801 | 15 | 371 | 10 | 50 | None, with 15 excuses |
+| history: a first trial | `1c0a78ae` | 9800 | 12 | 80 | 16 | 14 | The list; one mistake of the checker |
+| history: refresh and tags | `1c0a78ae` | 9802 | 55 | 1,215 | 35 | 19 | The list |
+| history: every client, moves | `071d74b6` | 9803 | 29 | 2,368 | 8 | 24 | The list; a slow refresh; three mistakes of the checker |
+| history: three trials at once | `c53189c1` | 9811 to 9813 | 12 | 67 | | | None |
+| history: refresh, tags, moves | `21e833f2` | 9804 | 27 | 652 | 49 | 53 | None |
+
+They include 9 moves, 98 refreshes, 33 changes to snapshots, 266 readings of tags and 1,322 lookups. The excuses are for delays that other faults can explain, so the runs do not show that promise 4 holds for those queries.
+
+- **The list.** `GET /queries` showed a complete step of a refresh with no outputs, while its own status had them. That breaks P30. `3827f02d` fixed it, and the last run agrees.
+- **A slow refresh.** One had not ended 240 s after the faults stopped, which breaks P43. The same program's earlier refreshes took 12 to 66 s. Six more clusters had just started on the same cores, and a trivial query slowed from 0.8 s to 7 s.
+  Starvation is the likely cause, but the record did not have the step's progress, so a hang is not ruled out. It now has that, and all 21 refreshes of the next run ended.
+- **The checker's mistakes.** It named a version for a data set that did not exist yet. After a move, it looked for drained nodes under their old addresses, and left two commands with only those. It expected a cancelled refresh to skip nothing.
+  The statuses show that the two drains that we examined took 30 and 47 s.
+- **One run went wrong.** `bin/fault-run`, seed 9810, had two cores at a load of 330. After every node was killed, they took 20 s to start and a minute to join, and the harness gave up. Its record was not checked.
+
+## Reproductions of mended bugs
+
+Of the 60 scripts for lost data, wrong answers and slow recoveries that take under ten minutes, 58 passed, on `1c0a78ae`, `071d74b6` or `21e833f2`. Those that speak plain HTTP were given bound tokens and versions.
+Others were given seven hosts so that two are workers, `--copies 2` so that a last copy is still the last, or today's names of stages.
+
+- `backup-marker-link-empties-any-file` first reported that two files were emptied. They were a load's staged blocks, which go by themselves before any backup is asked for. It passes when it waits for that.
+- Two scripts restore old coordinators by deleting `last-seen`, which `recover` has replaced, so they cannot set their cases up.
+- The two scripts that damage a spill file found none. They now damage or truncate the large files of the store during the query, and pass.
+
+## Were the changed tests as strict?
+
+| commit | finding |
+| --- | --- |
+| `d2d1ea06`, two versions of a helper | **Weaker, and mended.** It passed [one kind of restart](../bugs/cuts-taken-for-a-restart.md#the-same-with-two-versions-of-a-helper) that the old checker caught. Seed 379 still passes on that commit with the mended checker. |
+| `1c0a78ae`, `CoordinatorsTest` | Stricter. It leaves out only files that go by themselves, and the wrong coordinators now reach the ids of the workers' tables. |
+| `8652e486`, a link to a dead node | It only adds a test. A sick node also passes a checkup whose partner is silent, which can cost time but no data. |
+| `db954c28`, staged files | It only adds tests. Reports, answers to offers and confirmations all ask whether the file was synced, and a late sync first reads the file from the device and renews its parity. We found no gap. |
