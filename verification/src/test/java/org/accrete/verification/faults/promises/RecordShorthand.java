@@ -77,7 +77,19 @@ final class RecordShorthand {
   private static Object cluster(Map<String, String> fields) {
     Map<String, Object> node =
         new HashMap<>(
-            Map.of("id", "b:1", "host", "b", "data_dir", "", "partitions", 3, "owned", List.of()));
+            Map.of(
+                "id",
+                "b:1",
+                "name",
+                "b:1",
+                "host",
+                "b",
+                "data_dir",
+                "",
+                "partitions",
+                3,
+                "owned",
+                List.of()));
     node.putAll(fields);
     return Map.of(
         "url",
