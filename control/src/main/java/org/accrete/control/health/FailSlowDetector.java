@@ -38,6 +38,13 @@ public final class FailSlowDetector {
    */
   private static final int TIMEOUTS_OF_EVIDENCE = 2;
 
+  /**
+   * A link is first tested against the peer that it waits for most, where a backlog is as likely as
+   * a fault. So it must then fail this many more tests, against other partners, and beside peers
+   * that are all fast.
+   */
+  private static final int CONFIRMATIONS_OF_A_LINK = 4;
+
   private static final long SECOND = 1_000_000_000;
   private static final long BETWEEN_CHECKUPS_NANOS = 2 * SECOND;
 
@@ -173,6 +180,9 @@ public final class FailSlowDetector {
     private boolean hasFailed;
     private boolean passedCheckup;
 
+    /** How many tests have failed since the evidence would have sufficed for another resource. */
+    private int confirmations;
+
     Inquiry(Subject subject, Member member, long now) {
       this.subject = subject;
       process = member.identity();
@@ -201,7 +211,9 @@ public final class FailSlowDetector {
     private void beginRound(Member member, long now) {
       Resource resource = subject.resource();
       Optional<NodeId> partner =
-          strains.worstPeer(member.id()).filter(_ -> resource == Resource.LINK);
+          strains
+              .worstPeer(member.id())
+              .filter(_ -> resource == Resource.LINK && confirmations == 0);
       List<NodeId> peers =
           TestRound.choosePeers(
               view.get(),
@@ -221,7 +233,8 @@ public final class FailSlowDetector {
     }
 
     private void judge(Member member, TestResult result, long now) {
-      Optional<Double> ofPeers = round.flatMap(TestRound::rateOfPeers);
+      Optional<Double> ofPeers =
+          round.flatMap(confirmations == 0 ? TestRound::rateOfPeers : TestRound::rateOfSlowestPeer);
       round = Optional.empty();
       ofPeers
           .filter(rate -> rate > 0)
@@ -237,11 +250,13 @@ public final class FailSlowDetector {
         checkUp(member, passed, now);
       } else if (passed) {
         clear(now);
-      } else if (ofPeers.isPresent() && isConclusive(result, now)) {
+      } else if (ofPeers.isEmpty() || !isConclusive(result, now)) {
+        hasFailed = true;
+      } else if (subject.resource() == Resource.LINK && confirmations < CONFIRMATIONS_OF_A_LINK) {
+        confirmations++;
+      } else {
         listener.fellSick(
             member, subject.resource(), Speeds.describe(subject.resource(), result, ofPeers.get()));
-      } else {
-        hasFailed = true;
       }
     }
 

@@ -120,12 +120,20 @@ final class TestRound {
         && !results.containsKey(partners.get(subject))) {
       return Optional.of(0.0);
     }
-    List<Double> rates =
-        partners.keySet().stream()
-            .filter(node -> !node.equals(subject))
-            .map(node -> Optional.ofNullable(results.get(node)).map(TestResult::rate).orElse(0.0))
-            .sorted()
-            .toList();
+    List<Double> rates = ratesOfPeers();
     return rates.isEmpty() ? Optional.empty() : Optional.of(rates.get((rates.size() - 1) / 2));
+  }
+
+  Optional<Double> rateOfSlowestPeer() {
+    return ratesOfPeers().stream().findFirst();
+  }
+
+  /** The slowest first. */
+  private List<Double> ratesOfPeers() {
+    return partners.keySet().stream()
+        .filter(node -> !node.equals(subject))
+        .map(node -> Optional.ofNullable(results.get(node)).map(TestResult::rate).orElse(0.0))
+        .sorted()
+        .toList();
   }
 }

@@ -36,7 +36,10 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
   /** As fractions of a healthy rate. */
   private final Map<NodeId, Double> speeds = new HashMap<>();
 
-  /** They answer nothing, and the links of SLOW to them carry nothing. */
+  /** The links of SLOW to them carry nothing. */
+  private final Set<NodeId> backlogged = new HashSet<>();
+
+  /** They answer nothing. */
   private final Set<NodeId> silent = new HashSet<>();
 
   private final Map<NodeId, List<TestRequest>> requests = new HashMap<>();
@@ -117,9 +120,19 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
   }
 
   @Test
+  void aBacklogAtOnePeerIsNotHeldAgainstTheNodeThatWaitsForIt() {
+    backlogged.add(Members.id(2));
+    strains.put(SLOW, new Strain(Map.of(), Map.of(Members.id(2), 50.0)));
+    pass(60);
+    assertTrue(tests > 0);
+    assertEquals(List.of(), sick());
+  }
+
+  @Test
   void aLinkToADeadNodeIsNotHeldAgainstItsOtherEnd() {
     NodeId dead = Members.id(2);
     silent.add(dead);
+    backlogged.add(dead);
     strains.put(SLOW, new Strain(Map.of(), Map.of(dead, 50.0)));
     pass(10);
     assertTrue(tests > 0);
@@ -181,7 +194,7 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
       requests.forEach((node, asked) -> {
         for (TestRequest request : asked) {
           double rate = speeds.getOrDefault(node, 1.0) * Speeds.healthyRate(request.resource());
-          boolean carriesNothing = node.equals(SLOW) && silent.contains(request.partner());
+          boolean carriesNothing = node.equals(SLOW) && backlogged.contains(request.partner());
           detector.handle(node, new TestResult(request.test(), carriesNothing ? 0 : rate, 0));
         }
       });
