@@ -94,7 +94,8 @@ started from. They are not in this repository, and figures from them are marked 
 | [release](decisions/release.md) | An archive that needs nothing installed, and backups as Parquet |
 | [runs on eight machines](runs/eight-machines-with-runs.md) | The run format and the new plans at the density of the main job |
 | [eight machines, with fewer passes](runs/eight-machines-with-fewer-passes.md) | Loads, components and losses at the density of the main job, and beyond it |
-| [release 0.2 on machines](runs/release-0.2-on-machines.md) | The main job on 8 and 200 machines, 500 million rows a machine, and wide rows |
+| [the performance of 0.1.0](runs/performance-of-0.1.md) | What that release published for 8 and 200 machines, 1,000 nodes and DuckDB |
+| [release 0.2 on machines](runs/release-0.2-on-machines.md) | The main job on 8 and 200 machines, 500 million rows a machine, and the promises under power cuts |
 | [ordered groups](decisions/ordered-groups.md) | Limits, ranks, quantiles and sorted outputs from one running total |
 | [aggregates and top-k](decisions/aggregates-and-top-k.md) | Best rows held by senders, sums beside their groups, merge joins and kept plans |
 | [ordinary files](decisions/ordinary-files.md) | What other tools write, what stays ambiguous, and how a simulation's fields are keyed |
@@ -324,6 +325,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [Without TLS, frames and loaded blocks had only TCP's checksum](bugs/unchecked-frames.md) | fixed |
 | [A stage was given up although the holders of its input were back in two seconds](bugs/stage-given-up-at-once.md) | fixed |
 | **Recovery** | |
+| [on 200 machines, congestion looked like sick links](bugs/congestion-looks-like-sick-links.md) | fixed |
 | [a healthy node was called sick after another machine died](bugs/link-to-a-dead-node.md) | fixed |
 | [a crash repeated all of a long firing](bugs/long-firing-redone.md) | fixed |
 | [`lost_seconds` left out an interrupted firing](bugs/lost-seconds-understated.md) | fixed |
@@ -518,7 +520,7 @@ None of these has a test that is expected to fail. Each links the page that reco
 | no node answered after one restart from a power cut, on a very busy machine | seen once; [26 more power cuts](decisions/coordinators.md#two-stalls-that-were-seen-once) did not show it |
 | [an index was built again after two nodes restarted at once](runs/checks-on-one-machine.md) | seen once; [a possible cause](bugs/sealed-table-not-awaited.md) is fixed |
 | [a whole host's nodes were evicted at once, and links broke between them as they returned](decisions/scale.md) | not traced, no test; [a trial on 21 nodes](runs/checks-on-one-machine.md#three-events-that-were-never-explained-tried-again) evicted several at once only after 12 s without a packet |
-| [the outside check's throughput fell by a third](runs/outside-checks.md); [second runs on 1,000 nodes were three times as slow](../docs/operations/scale.md#1000-nodes) | only slow |
+| [the outside check's throughput fell by a third](runs/outside-checks.md); [second runs on 1,000 nodes were three times as slow](runs/performance-of-0.1.md#1000-nodes) | only slow |
 | [a first run of components sent twice the bytes, and a leader had 1,205 files open](runs/scale-runs.md); [one search for a giant in ten takes twice its time](decisions/scale.md) | only slow |
 | **Gaps in the checks** | |
 | three tests of the log fail if their leader steps down under them, as it did at a load average of 430 on 32 cores | seen once; they need processors of their own |

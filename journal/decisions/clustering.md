@@ -31,7 +31,7 @@ waiting for it goes on. Starting the load again would have been simpler, but a l
 the middle of clustering made the universe's load take 80 s for about 62. Rows that a client uploads are still staged on two hosts, since it may not be able to read them twice.
 
 ## The result
-[docs/operations/performance.md](../../docs/operations/performance.md) has three alternating runs of each. First runs with a loss are 2.6 times as fast as at `0106c5a`. **Most of the step from
+[The record of 0.1.0](../runs/performance-of-0.1.md) has three alternating runs of each. First runs with a loss are 2.6 times as fast as at `0106c5a`. **Most of the step from
 1.3 is moved, not saved:** load and first run together are 1.5 times as fast, against 1.3 with a plain load. What is saved is one transfer, half of the disk, and half of the repair after a loss.
 
 At first the user had to ask for it; it is [now the default](loads-as-indexes.md). A rule such as "by the first column" would have suited all four workloads. But it lengthens every load by half or more, and it destroys the order of

@@ -68,7 +68,7 @@ What is left is a scan and a set of files for each append; merging small appends
 
 ## The whole library beside DuckDB
 We had compared three programs, found 1.1 times, and expected the rest to be alike. With SQL for all 19, DuckDB is 1.7 times as fast
-([the table](../../docs/operations/performance.md#beside-duckdb)). The earlier figures, one run each from text, were 3.8 s against 1.0 for lineage, 0.7 against 1.6 for shortest paths and 1.0 against 2.4
+([the table](../runs/performance-of-0.1.md#beside-duckdb)). The earlier figures, one run each from text, were 3.8 s against 1.0 for lineage, 0.7 against 1.6 for shortest paths and 1.0 against 2.4
 for components. All 19 answers agreed at once, which is also a check of the library by other means. Sizes above 20 million rows were not run.
 
 The profile is flat, and the loss is in the plans. On a busy machine, with 8 threads:

@@ -81,5 +81,4 @@ That names no node. We do not know whether a batch was dropped or the stage's ti
 - A hung disk is noticed only once something calls it. If the first call is a stage's seal, the node's partitions are done again.
 - One unreadable page of a mapped file, on a disk that otherwise works, passes the test. The watchdog ends that node after ten minutes.
 - The correction for the clock rate, and hung reads through a mapping, have never met a real fault.
-- On real machines, healthy nodes were twice called link-sick for 10 to 15 s, beside a machine with 30% steal time. The likely cause is that a suspect is tested against the other end of its worst link, and that a busy peer's rate counts its own data.
-  Never testing against a likelier suspect (`735dfc65`) mends a unit test of that case. It was not kept: seed 3 of the drill `REPEATED_PAUSES` then took 63.4 s where 61.5 are allowed, and we have not found out why.
+- A link that is slow only between two nodes blames neither, since [a verdict must be confirmed against other partners](../bugs/congestion-looks-like-sick-links.md).

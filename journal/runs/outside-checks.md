@@ -157,7 +157,7 @@ followed 47 seconds after the cut. That is more than the one crash that is promi
 and the checker would have counted it again (64 and 69 seconds) had the bad link not overlapped it.
 
 On the same commit, **2 of 100,000 [simulator seeds](../decisions/drills.md#the-long-run) failed**. Both missed the three minutes in which everything must end, with slow queries that were
-still making progress. None gave a wrong answer, lost a load or took a snapshot back. The [main benchmark](../../docs/operations/performance.md) ran on it too.
+still making progress. None gave a wrong answer, lost a load or took a snapshot back. The [main benchmark](performance-of-0.1.md) ran on it too.
 
 **One change to the engine is newer than these checks.** `fb02a75` bears longer with a slow host that has 16 or more nodes, which no host here had.
 
