@@ -12,6 +12,8 @@ So they are upper bounds.
 | --- | --- |
 | The answer has all of the relation's columns, and the client hides some. | No two rows can merge, and `limit` counts real rows. Counting the repeats in the cluster would send less, but a limit would then count groups. That was not built. |
 | A filter is parsed with `ast`, and translated. | Pasting it into a rule would let text become rules, and `id / 2` would truncate. Symbols travel as parameters, and lists as facts. |
+| A comparison between types splits each side into a float and a small rest. | The first version converted the integer, so `id > 1e18` missed 64 ids. Refusing such comparisons would also have refused `particles > 1e3`. |
+| Arithmetic that would round an integer fails, by an `.error` rule under the conditions to its left. | Python rounds there in silence, but `id - 1e18` is then wrong. The rule costs another scan. `log`, `sqrt` and `exp` are inexact anyway, and are not checked. |
 | A field is a left join, with a flag where it is missing. | An inner join would silently drop the haloes whose value was NaN in the files. Joining in the client would prevent streaming. |
 | An undeclared fact is declared in the program's text, after `check` has named it. | Only the compiler knows what includes and data sets declare. A new field in the submission would have had to go into recipes and provenance too. It costs a round trip for each such fact. |
 

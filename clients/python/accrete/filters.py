@@ -2,21 +2,24 @@
 
 The text is parsed and never run. It keeps Python's meaning where the rule language has another:
 `/` does not truncate, `//` and `%` round down, and integers mix with floats.
+Comparisons between types are exact, and arithmetic that would round an id is refused.
 """
 
 from __future__ import annotations
 
 import ast
+import math
 import operator
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from fractions import Fraction
 from numbers import Integral, Real
 from typing import Any, NamedTuple, Union
 
 import numpy as np
 
 from .errors import InputError
-from .writing import ProgramWriter, Term
+from .writing import ProgramWriter, Term, exact_float, nearest_float
 
 _COMPARISONS = {
     ast.Eq: "=",
@@ -38,6 +41,9 @@ _ARITHMETIC: dict[type, tuple[str, Callable]] = {
 _CONNECTIVES = {ast.And: ", ", ast.BitAnd: ", ", ast.Or: "; ", ast.BitOr: "; "}
 _FUNCTIONS = ("abs", "sqrt", "exp", "log", "log10", "floor", "ceil")
 
+#: A 64-bit integer that is a multiple of this is also a float.
+_FLOAT_STEP = 2 ** (64 - 53)
+
 #: Strings come first, so that a back quote inside one is passed over.
 _BACK_QUOTED = re.compile(r""""(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`([^`]*)`""")
 
@@ -58,7 +64,10 @@ _Operand = Union[Term, _Constant]
 
 
 class Filter:
-    """`column` finds a column or a field by name, and `params` has the other names' values."""
+    """`column` finds a column or a field by name, and `params` has the other names' values.
+
+    `failures` collects the message and the condition of each way that the query must fail.
+    """
 
     def __init__(
         self, writer: ProgramWriter, column: Callable[[str], Term], params: Mapping[str, object]
@@ -67,6 +76,8 @@ class Filter:
         self._column = column
         self._params = params
         self._back_quoted: dict[str, str] = {}
+        self._guards: list[str] = []
+        self.failures: list[tuple[str, str]] = []
 
     def condition(self, text: str) -> str:
         if not isinstance(text, str):
@@ -90,13 +101,22 @@ class Filter:
     def _test(self, node: ast.expr) -> str:
         if isinstance(node, (ast.BoolOp, ast.BinOp)) and type(node.op) in _CONNECTIVES:
             parts = node.values if isinstance(node, ast.BoolOp) else [node.left, node.right]
-            return f"({_CONNECTIVES[type(node.op)].join(map(self._test, parts))})"
+            return self._join(_CONNECTIVES[type(node.op)], map(self._test, parts))
         if isinstance(node, ast.UnaryOp) and isinstance(node.op, (ast.Not, ast.Invert)):
             return f"!({self._test(node.operand)})"
         if not isinstance(node, ast.Compare):
             raise _refusal(node, "is not a comparison, such as mass > 0")
         lefts = [node.left, *node.comparators]
-        return f"({', '.join(map(self._comparison, lefts, node.ops, node.comparators))})"
+        return self._join(", ", map(self._comparison, lefts, node.ops, node.comparators))
+
+    def _join(self, connective: str, lazy_parts: Iterable[str]) -> str:
+        """While a part is written, `_guards` holds for the rows that earlier parts leave open."""
+        outer, parts = self._guards, []
+        for part in lazy_parts:
+            parts.append(part)
+            self._guards = [*self._guards, part if connective == ", " else f"!({part})"]
+        self._guards = outer
+        return f"({connective.join(parts)})"
 
     def _comparison(self, left: ast.expr, test: ast.cmpop, right: ast.expr) -> str:
         whole = ast.Compare(left, [test], [right])
@@ -111,7 +131,24 @@ class Filter:
         rounds = any(isinstance(each, Term) and each.type != kind for each in (one, other))
         if kind == "float" and rounds and isinstance(test, (ast.Eq, ast.NotEq)):
             raise _refusal(whole, "equates an integer with a float, which may have lost digits")
-        return f"{self._as(one, kind)} {_COMPARISONS[type(test)]} {self._as(other, kind)}"
+        sign = _COMPARISONS[type(test)]
+        if _conversion_keeps_order(one, other):
+            return f"{self._as(one, kind)} {sign} {self._as(other, kind)}"
+        (one_bulk, one_rest), (other_bulk, other_rest) = self._split(one), self._split(other)
+        return f"{one_rest} - {other_rest} {sign} {other_bulk} - {one_bulk}"
+
+    def _split(self, operand: _Operand) -> tuple[str, str]:
+        """A float near the value, and the rest. Floats that are close subtract exactly."""
+        if isinstance(operand, _Constant):
+            bulk = nearest_float(operand.value)
+            rest = 0.0
+            if math.isfinite(bulk):
+                rest = float(Fraction(*operand.value.as_integer_ratio()) - Fraction(bulk))
+            return self._writer.constant(bulk, "float"), self._writer.constant(rest, "float")
+        if operand.type == "float":
+            return operand.text, "0.0"
+        remainder = f"{operand.text} % {_FLOAT_STEP}"
+        return f"to_float({operand.text} - {remainder})", f"to_float({remainder})"
 
     def _list(self, node: ast.expr) -> object:
         if isinstance(node, ast.Name) and node.id in self._params:
@@ -144,11 +181,13 @@ class Filter:
             return self._call(node)
         raise _refusal(node, "is not a column, a constant or arithmetic")
 
-    def _call(self, node: ast.Call) -> Term:
+    def _call(self, node: ast.Call) -> _Operand:
         name = ast.unparse(node.func)
         if name not in _FUNCTIONS or len(node.args) != 1 or node.keywords:
             raise _refusal(node, f"is not one of {', '.join(_FUNCTIONS)}, with one argument")
         argument = self._operand(node.args[0])
+        if name in ("floor", "ceil") and argument.type in ("number", "unsigned"):
+            return argument
         kind = _common_type(node, argument, _Constant(0 if name == "abs" else 0.0))
         return Term(f"{name}({self._as(argument, kind)})", kind)
 
@@ -159,15 +198,34 @@ class Filter:
             raise _refusal(node, "calculates with text")
         if isinstance(left, _Constant) and isinstance(right, _Constant):
             try:
-                return _constant(node, calculate(left.value, right.value))
+                result = _constant(node, calculate(left.value, right.value))
             except ArithmeticError as error:
                 raise _refusal(node, f"cannot be calculated: {error}") from None
+            if result.type == "float":
+                exact_float(left.value), exact_float(right.value)
+            return result
         if kind == "float" and sign in (ast.Mod, ast.FloorDiv):
             raise _refusal(node, "needs integers. For floats, use floor(x / y)")
         stays_whole = isinstance(right, _Constant) and right.value >= 0
         if sign is ast.Div or (sign is ast.Pow and not stays_whole):
             kind = "float"
-        return Term(template.format(a=self._as(left, kind), b=self._as(right, kind)), kind)
+        text = template.format(a=self._as(left, kind), b=self._as(right, kind))
+        if kind == "float":
+            for each in (left, right):
+                if isinstance(each, Term) and each.type != "float":
+                    bulk, rest = self._split(each)
+                    self._fail_if(node, f"to_float({each.text}) - {bulk} != {rest}")
+            if sign is ast.Pow and "float" not in (left.type, right.type):
+                self._fail_if(node, f"abs({text}) > {2**53}")
+        return Term(text, kind)
+
+    def _fail_if(self, node: ast.expr, rounded: str) -> None:
+        place = re.sub(r"back_quoted_\d+", "...", ast.unparse(node))
+        message = (
+            f"in the filter, `{place}` meets an integer with too many digits for a float."
+            " For ids, use integers and //. For a large power, write its base as a float"
+        )
+        self.failures.append((message, ", ".join([*self._guards, rounded])))
 
     def _as(self, operand: _Operand, kind: str) -> str:
         if isinstance(operand, _Constant):
@@ -190,6 +248,13 @@ def _common_type(node: ast.expr, *operands: _Operand) -> str:
         return "symbol" if "symbol" in types else "float"
     columns = {operand.type for operand in operands if isinstance(operand, Term)}
     return "unsigned" if columns == {"unsigned"} else "number"
+
+
+def _conversion_keeps_order(one: _Operand, other: _Operand) -> bool:
+    constants = [each for each in (one, other) if isinstance(each, _Constant)]
+    if one.type == other.type or (constants and "float" not in (one.type, other.type)):
+        return True
+    return any(abs(each.value) < 2**53 and float(each.value) == each.value for each in constants)
 
 
 def _refusal(node: ast.expr, why: str) -> InputError:

@@ -44,11 +44,14 @@ class Selection:
                 raise InputError(f"{name} has several values. Choose one, as in position.x.")
             return value
 
-        condition = Filter(self._writer, column, params).condition(where)
-        body = ", ".join([self.rows, *(field.atom() for field in fields.values()), condition])
+        translator = Filter(self._writer, column, params)
+        condition = translator.condition(where)
+        source = ", ".join([self.rows, *(field.atom() for field in fields.values())])
+        for message, failure in translator.failures:
+            self._writer.add(f'.error "{message}" :- {source}, {failure}.')
         types = [term.type for term in self.columns.values()]
         self.rows = atom(self._writer.relation("filtered", types), *self.columns.values())
-        self._writer.add(f"{self.rows} :- {body}.")
+        self._writer.add(f"{self.rows} :- {source}, {condition}.")
         for field in fields.values():
             self._require_one_value(field)
 

@@ -58,13 +58,30 @@ class ProgramWriter:
             self.add(f'.param {name}: symbol = ""')
             self.params[name] = value
             return "$" + name
-        if kind == "float" and isinstance(value, Real) and not math.isnan(value):
+        if kind == "float" and isinstance(value, Real) and not math.isnan(nearest_float(value)):
             if math.isinf(value):
                 return "log(0)" if value < 0 else "(-log(0))"
-            return f"({float(value)!r})"
+            return f"({exact_float(value)!r})"
         if kind in _RANGES and isinstance(value, Integral) and int(value) in _RANGES[kind]:
             return f"({int(value)})"
         raise InputError(f"{value!r} is not a value of the type {kind}")
+
+
+def nearest_float(value: Any) -> float:
+    try:
+        return float(value)
+    except OverflowError:
+        raise InputError("a constant is too large for a float") from None
+
+
+def exact_float(value: Any) -> float:
+    """An integer above 64 bits is no id, so a constant such as 10**30 may be rounded."""
+    nearest = nearest_float(value)
+    if isinstance(value, Integral) and abs(int(value)) < 2**64 and nearest != int(value):
+        raise InputError(
+            f"{value} has too many digits for a float. Write {nearest!r} if that is near enough."
+        )
+    return nearest
 
 
 def atom(relation: str, *terms: Term | str) -> str:
