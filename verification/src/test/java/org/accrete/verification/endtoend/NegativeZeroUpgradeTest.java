@@ -3,7 +3,6 @@ package org.accrete.verification.endtoend;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,7 +35,8 @@ class NegativeZeroUpgradeTest {
     Shell shell = new Shell(folder);
     shell.script("tar -xzf " + ARCHIVE.toAbsolutePath()).expect(0);
     shell.write("questions.dl", QUESTIONS);
-    String address = Files.readString(shell.path("address")).strip();
+    StoredAddress stored = StoredAddress.awaitTurn(shell);
+    String address = stored.text();
     Process node =
         shell.start(
             "node --data data --threads 2 --memory 512M --allow backup --listen %s --coordinators %s"
@@ -67,7 +67,9 @@ class NegativeZeroUpgradeTest {
       assertEquals(List.of("0\t1", "0\t2"), shell.sortedLines("from-file/least.csv"));
       assertEquals(List.of("0\t1", "0\t2"), shell.sortedLines("undeclared/least.csv"));
     } finally {
-      node.destroyForcibly().waitFor();
+      try (stored) {
+        node.destroyForcibly().waitFor();
+      }
     }
   }
 }

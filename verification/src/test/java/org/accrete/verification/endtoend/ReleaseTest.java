@@ -84,7 +84,8 @@ class ReleaseTest {
     shell
         .script("tar -xzf $SOURCES/verification/stored-formats/format-" + format + ".tar.gz")
         .expect(0);
-    String address = Files.readString(shell.path("address")).strip();
+    StoredAddress stored = StoredAddress.awaitTurn(shell);
+    String address = stored.text();
     Process node =
         shell.start(
             "node --data data --threads 1 --memory 512M --allow . --listen %s --coordinators %s"
@@ -118,7 +119,9 @@ class ReleaseTest {
         assertKeepsItsTags(client);
       }
     } finally {
-      node.destroyForcibly().waitFor();
+      try (stored) {
+        node.destroyForcibly().waitFor();
+      }
     }
   }
 
