@@ -48,7 +48,7 @@ public interface Pager {
   }
 
   /**
-   * Lends spare memory to a cache, if there is enough. The block never spills, and counts towards
+   * Lends spare, zeroed memory to a cache, if there is enough. The block never spills, and counts towards
    * no quota. Before anything else would spill, {@code recall} is run on any thread, and must
    * {@link #giveBack} the block.
    */

@@ -1,5 +1,6 @@
 package org.accrete.core.table;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
@@ -27,6 +28,7 @@ final class KeySearch {
 
   private final Run run;
   private final KeyDirectory directory;
+ private final @Nullable CachedKeys cached;
   private final int[] key;
 
   /** Which key column is compared first: the widest that is no symbol, or else -1. */
@@ -36,7 +38,8 @@ final class KeySearch {
   private final boolean hashesMayRepeat;
   private final MergeSearch merging;
 
-  KeySearch(Run run, KeyDirectory directory, SymbolDictionary symbols) {
+  KeySearch(Run run, KeyDirectory directory, @Nullable CachedKeys cached, SymbolDictionary symbols) {
+ this.cached = cached;
     this.run = run;
     this.directory = directory;
     key = run.schema().key().stream().mapToInt(Integer::intValue).toArray();
@@ -51,7 +54,7 @@ final class KeySearch {
     merging = new MergeSearch(run, directory);
   }
 
-  /** As {@link TableFile#find}. Each round tries the next groups of every bucket that is left. */
+  /** As {@link TableFile#find}. */
   void find(long[][] keys, long[] hashes, int count, int[] groups) {
     if (!hashesMayRepeat && merging.find(hashes, count, groups)) {
       return;
@@ -59,22 +62,48 @@ final class KeySearch {
     Scratch scratch = SCRATCH.get();
     for (int first = 0; first < count; first += PIECE) {
       int some = Math.min(PIECE, count - first);
-      directory.bucketsOf(hashes, first, some, scratch.candidates);
-      run.series(RunHeader.Extra.BUCKETS)
-          .gatherPairs(scratch.candidates, some, scratch.values, scratch.differences);
-      for (int left = begin(keys, hashes, first, some, groups, scratch); left > 0; ) {
-        tryCandidates(keys, left, scratch);
-        left = advance(left, groups, scratch);
+      if (cached != null && cached.find(hashes, first, some, groups)) {
+        // These are too few to be worth unpacking anything for.
+        int unknown = listUnknown(groups, first, some, scratch.sought);
+        findListed(keys, hashes, unknown, groups, run.extra(RunHeader.Extra.BUCKETS), cached.packed);
+      } else {
+        for (int i = 0; i < some; i++) {
+          scratch.sought[i] = first + i;
+        }
+        Series leading = run.series(key[Math.max(0, lead)]);
+        findListed(keys, hashes, some, groups, run.series(RunHeader.Extra.BUCKETS), leading);
       }
     }
   }
 
-  private void tryCandidates(long[][] keys, int count, Scratch scratch) {
+  private static int listUnknown(int[] groups, int first, int count, int[] sought) {
+    int unknown = 0;
+    for (int i = first; i < first + count; i++) {
+      sought[unknown] = i;
+      unknown += (groups[i] - KeyTable.UNKNOWN - 1) >>> 31;
+    }
+    return unknown;
+  }
+
+  /** The scratch lists the keys. Each round tries the next groups of every bucket that is left. */
+  private void findListed(
+      long[][] keys, long[] hashes, int count, int[] groups, Series buckets, Series leading) {
+    Scratch scratch = SCRATCH.get();
+    SelectionVectors.gather(hashes, scratch.sought, count, scratch.values);
+    directory.bucketsOf(scratch.values, 0, count, scratch.candidates);
+    buckets.gatherPairs(scratch.candidates, count, scratch.values, scratch.differences);
+    for (int left = begin(keys, hashes, count, groups, scratch); left > 0; ) {
+      tryCandidates(keys, leading, left, scratch);
+      left = advance(left, groups, scratch);
+    }
+  }
+
+  private void tryCandidates(long[][] keys, Series leading, int count, Scratch scratch) {
     if (lead < 0) {
       Arrays.fill(scratch.differences, 0, count, 0);
     } else {
       SelectionVectors.gather(keys[lead], scratch.sought, count, scratch.differences);
-      run.series(key[lead]).seek(scratch.candidates, scratch.ends, count, scratch.differences);
+      leading.seek(scratch.candidates, scratch.ends, count, scratch.differences);
     }
     for (int k = 0; k < key.length; k++) {
       if (k != lead) {
@@ -86,20 +115,21 @@ final class KeySearch {
 
   /** The buckets' starts are in the scratch's values, and their ends in its differences. */
   private int begin(
-      long[][] keys, long[] hashes, int first, int count, int[] groups, Scratch scratch) {
+      long[][] keys, long[] hashes, int count, int[] groups, Scratch scratch) {
     int left = 0;
     for (int i = 0; i < count; i++) {
+      int row = scratch.sought[i];
       int start = (int) scratch.values[i];
       int end = (int) scratch.differences[i];
-      groups[first + i] = TableFile.ABSENT;
-      if (hashesMayRepeat && directory.endsBlock(hashes[first + i])) {
+      groups[row] = TableFile.ABSENT;
+      if (hashesMayRepeat && directory.endsBlock(hashes[row])) {
         end = run.groups();
       }
       if (end - start > MOST_TRIED) {
-        groups[first + i] = search(keys, hashes[first + i], first + i, start, end);
+        groups[row] = search(keys, hashes[row], row, start, end);
         end = start;
       }
-      scratch.sought[left] = first + i;
+      scratch.sought[left] = row;
       scratch.candidates[left] = start;
       scratch.ends[left] = end;
       left += (start - end) >>> 31;

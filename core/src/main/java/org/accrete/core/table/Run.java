@@ -24,6 +24,7 @@ final class Run implements TableFile {
   /** If so, every group has this many rows; otherwise it is 0. */
   private final int rowsPerGroup;
 
+  private final @Nullable CachedKeys cachedKeys;
   private @Nullable KeySearch search;
 
   Run(Part part, LineReader body, SymbolDictionary symbols) {
@@ -45,9 +46,10 @@ final class Run implements TableFile {
     schema().key().forEach(column -> isKey[column] = true);
     keyed = !schema().key().isEmpty();
     rowsPerGroup = rows() == groups() ? 1 : keyed ? 0 : rows();
+ cachedKeys = schema().hashIdentifiesKey() ? new CachedKeys(packed[schema().key().getFirst()]) : null;
   }
 
-  private PackedSeries extra(RunHeader.Extra which) {
+  PackedSeries extra(RunHeader.Extra which) {
     return packed[schema().width() + which.ordinal()];
   }
 
@@ -67,6 +69,9 @@ final class Run implements TableFile {
   @Override
   public void cacheIn(Pager pager) {
     Arrays.stream(series).forEach(each -> each.cacheIn(pager));
+ if (cachedKeys != null) {
+ cachedKeys.cacheIn(pager);
+}
   }
 
   @Override
@@ -199,7 +204,7 @@ final class Run implements TableFile {
     if (search == null) {
       KeyDirectory directory =
           new KeyDirectory(extra(RunHeader.Extra.FENCES), groups(), header.blockBits());
-      search = new KeySearch(this, directory, symbols);
+      search = new KeySearch(this, directory, cachedKeys, symbols);
     }
     return search;
   }

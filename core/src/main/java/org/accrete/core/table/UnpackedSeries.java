@@ -12,11 +12,11 @@ import org.accrete.core.memory.RowList;
  * A series that is verified and decoded once, into memory, in as few whole bytes as its range
  * needs.
  */
-final class UnpackedSeries implements Series {
+final class UnpackedSeries implements Series, ProbeCache.Copy {
   /** A search may read a whole word at each of the two places after the last. */
   private static final int SPARE_BYTES = 2 * Long.BYTES;
 
-  final MemoryBlock block;
+  private final MemoryBlock block;
   private final PackedSeries packed;
   private final long address;
   private final int size;
@@ -54,8 +54,13 @@ final class UnpackedSeries implements Series {
     return signed ? ColumnCodec.width(bounds.greatest() - bounds.least()) : Long.BYTES;
   }
 
-  /** Unpacks so many more values, and says whether it has all. Only then may it be read. */
-  boolean extend(long more) {
+  @Override
+  public MemoryBlock block() {
+    return block;
+  }
+
+  @Override
+  public boolean extend(long more) {
     int end = (int) Math.min(size, filled + more);
     if (filled < end) {
       long[] values = new long[Math.min(size, RowList.BLOCK_ROWS)];
