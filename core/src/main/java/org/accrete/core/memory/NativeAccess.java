@@ -22,14 +22,17 @@ public final class NativeAccess {
 
   private static final int CACHE_LINE_BYTES = 64;
 
+  /** Tells the compiler that an address is small, so that it drops its own checks of bounds. */
+  private static final long ADDRESS_MASK = Long.MAX_VALUE >>> 1;
+
   private NativeAccess() {}
 
   public static long getLong(long address) {
-    return ALL.get(LONG, address);
+    return ALL.get(LONG, address & ADDRESS_MASK);
   }
 
   public static void putLong(long address, long value) {
-    ALL.set(LONG, address, value);
+    ALL.set(LONG, address & ADDRESS_MASK, value);
   }
 
   // The JDK's copies to and from arrays ask for the array's type, which costs more than a short
@@ -70,18 +73,18 @@ public final class NativeAccess {
   }
 
   public static int getInt(long address) {
-    return ALL.get(INT, address);
+    return ALL.get(INT, address & ADDRESS_MASK);
   }
 
   public static void putInt(long address, int value) {
-    ALL.set(INT, address, value);
+    ALL.set(INT, address & ADDRESS_MASK, value);
   }
 
   public static void putShort(long address, short value) {
-    ALL.set(SHORT, address, value);
+    ALL.set(SHORT, address & ADDRESS_MASK, value);
   }
 
   public static void putByte(long address, byte value) {
-    ALL.set(ValueLayout.JAVA_BYTE, address, value);
+    ALL.set(ValueLayout.JAVA_BYTE, address & ADDRESS_MASK, value);
   }
 }

@@ -1,5 +1,6 @@
 package org.accrete.core.memory;
 
+import java.util.function.IntConsumer;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
 
@@ -50,7 +51,85 @@ public final class NativeArray implements AutoCloseable {
     block.getLongs(offsetOf(index, count), Long.BYTES, values, from, count);
   }
 
-  /** Begins to bring some longs into the processor's cache. */
+  
+  /**
+   * Reads the longs that are named. Like the next three methods, it asks only once whether there
+   * are checksums, which leaves a loop so short that its cache misses overlap.
+   */
+  public void gather(int[] indexes, int count, long[] out) {
+    if (isSpilled()) {
+      forEach(count, i -> out[i] = get(indexes[i]));
+      return;
+    }
+    long start = block.unverified().address();
+    for (int i = 0, size = longs; i < count; i++) {
+      out[i] = NativeAccess.getLong(addressOf(start, indexes[i], size, Long.BYTES));
+    }
+  }
+
+  /** It may overwrite the indexes. */
+  public void gatherInts(int[] indexes, int count, int[] out) {
+    if (isSpilled()) {
+      forEach(count, i -> out[i] = getInt(indexes[i]));
+      return;
+    }
+    long start = block.unverified().address();
+    for (int i = 0, size = 2 * longs; i < count; i++) {
+      out[i] = NativeAccess.getInt(addressOf(start, indexes[i], size, Integer.BYTES));
+    }
+  }
+
+  public void scatter(int[] indexes, int count, long[] values) {
+    if (isSpilled()) {
+      forEach(count, i -> set(indexes[i], values[i]));
+      return;
+    }
+    long start = block.unverified().address();
+    for (int i = 0, size = longs; i < count; i++) {
+      NativeAccess.putLong(addressOf(start, indexes[i], size, Long.BYTES), values[i]);
+    }
+  }
+
+  /**
+   * Replaces the high half of each long in turn, if it is as expected. Each outcome is then 1, and
+   * otherwise 0.
+   */
+  public void replaceHighHalves(
+      int[] indexes, int count, int expected, int replacement, long[] outcomes) {
+    long change = (long) (expected ^ replacement) << Integer.SIZE;
+    if (isSpilled()) {
+      forEach(count, i -> {
+        long old = get(indexes[i]);
+        outcomes[i] = hasHighHalf(old, expected);
+        set(indexes[i], old ^ (change & -outcomes[i]));
+      });
+      return;
+    }
+    long start = block.unverified().address();
+    for (int i = 0, size = longs; i < count; i++) {
+      long at = addressOf(start, indexes[i], size, Long.BYTES);
+      long old = NativeAccess.getLong(at);
+      long outcome = hasHighHalf(old, expected);
+      NativeAccess.putLong(at, old ^ (change & -outcome));
+      outcomes[i] = outcome;
+    }
+  }
+
+  private static long hasHighHalf(long word, int half) {
+    return (((word >>> Integer.SIZE) ^ Integer.toUnsignedLong(half)) - 1) >>> 63;
+  }
+
+  private static long addressOf(long start, int index, int size, int bytes) {
+    return start + (long) Objects.checkIndex(index, size) * bytes;
+  }
+
+  private static void forEach(int count, IntConsumer action) {
+    for (int i = 0; i < count; i++) {
+      action.accept(i);
+    }
+  }
+
+/** Begins to bring some longs into the processor's cache. */
   public void prefetch(int index, int count) {
     touched = block.touch(offsetOf(index, count), (long) count * Long.BYTES);
   }
@@ -74,7 +153,20 @@ public final class NativeArray implements AutoCloseable {
     return block.touch((long) Objects.checkIndex(index, longs) * Long.BYTES);
   }
 
-  private long offsetOf(int index, int count) {
+  /** The same for several. */
+  public int touch(int[] indexes, int count) {
+    int sum = 0;
+    long start = block.unverified().address();
+    for (int i = 0, size = longs; i < count; i++) {
+      sum += NativeAccess.getInt(addressOf(start, indexes[i], size, Long.BYTES));
+    }
+    for (int i = 0; isSpilled() && i < count; i++) {
+      sum += touch(indexes[i]);
+    }
+    return sum;
+  }
+
+private long offsetOf(int index, int count) {
     return (long) Objects.checkFromIndexSize(index, count, longs) * Long.BYTES;
   }
 

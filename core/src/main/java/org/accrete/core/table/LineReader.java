@@ -32,9 +32,6 @@ final class LineReader {
           .map(lines -> Lines.crc(new byte[lines * LINE_BYTES], 0, lines * LINE_BYTES))
           .toArray();
 
-  /** Tells the compiler that an address is small, so that it drops its own checks of bounds. */
-  static final long ADDRESS_MASK = Long.MAX_VALUE >>> 1;
-
   private final Part part;
   private final MemorySegment file;
   private final long address;
@@ -168,7 +165,7 @@ final class LineReader {
     for (int i = 0; i < count; i++) {
       sum +=
           NativeAccess.getLong(
-              (address + Objects.checkIndex(listed[i], lines) * LINE_BYTES) & ADDRESS_MASK);
+              address + Objects.checkIndex(listed[i], lines) * LINE_BYTES);
     }
     return sum;
   }
@@ -176,7 +173,7 @@ final class LineReader {
   /** Eight words take a quarter of the time of a call that copies them. */
   private void copyLines(long[] listed, int count, byte[] copy) {
     for (int i = 0; i < count; i++) {
-      long from = (address + listed[i] * LINE_BYTES) & ADDRESS_MASK;
+      long from = address + listed[i] * LINE_BYTES;
       int to = i * LINE_BYTES;
       LONGS.set(copy, to, NativeAccess.getLong(from));
       LONGS.set(copy, to + 8, NativeAccess.getLong(from + 8));

@@ -144,6 +144,6 @@ final class UnpackedSeries implements Series, ProbeCache.Copy {
 
   /** Each loop reads for itself, since a method that did would be too large to be inlined. */
   private long addressOf(int position) {
-    return (address + (long) position * width) & LineReader.ADDRESS_MASK;
+    return address + (long) position * width;
   }
 }

@@ -90,6 +90,27 @@ final class BestFirstQueue implements AutoCloseable {
   }
 
   void add(long rank, int fact) {
+    makeRoom();
+    incoming[RANK][incomingCount] = rank;
+    incoming[FACT][incomingCount++] = fact;
+    size++;
+  }
+
+  void addAll(long[] ranks, int[] facts, int count) {
+    for (int done = 0, some; done < count; done += some) {
+      makeRoom();
+      some = Math.min(count - done, incoming[RANK].length - incomingCount);
+      System.arraycopy(ranks, done, incoming[RANK], incomingCount, some);
+      long[] widened = incoming[FACT];
+      for (int i = 0, at = incomingCount; i < some; i++) {
+        widened[at + i] = facts[done + i];
+      }
+      incomingCount += some;
+      size += some;
+    }
+  }
+
+  private void makeRoom() {
     if (incomingCount == incoming[RANK].length) {
       settle();
       if (incoming[RANK].length < vectorRows) {
@@ -97,9 +118,6 @@ final class BestFirstQueue implements AutoCloseable {
         outgoing = new long[2][incoming[RANK].length];
       }
     }
-    incoming[RANK][incomingCount] = rank;
-    incoming[FACT][incomingCount++] = fact;
-    size++;
   }
 
   private void settle() {

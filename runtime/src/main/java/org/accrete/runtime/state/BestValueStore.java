@@ -58,8 +58,11 @@ final class BestValueStore extends KeyedStore implements Memtable {
     int[] chosen = scratch.chosen;
     long[] values = columns[valueColumn];
     int added = facts.findOrAdd(columns, count, scratch.rows);
-    for (int i = 0; i < added; i++) {
-      improve(found[chosen[i]], values[chosen[i]]);
+    if (fires) {
+      firingQueue.addChosen(values, added);
+    }
+    for (int i = 0; !fires && i < added; i++) {
+      set(found[chosen[i]], values[chosen[i]]);
     }
     int promising = added == count ? 0 : choosePromising(values, count);
     facts.prefetchStamps(found, chosen, promising);

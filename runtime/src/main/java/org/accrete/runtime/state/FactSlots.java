@@ -1,5 +1,6 @@
 package org.accrete.runtime.state;
 
+import org.accrete.core.columns.SelectionVectors;
 import java.util.Optional;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.memory.Memory;
@@ -120,7 +121,33 @@ final class FactSlots implements AutoCloseable {
     return (int) Hashing.extend((long) capacity << Integer.SIZE, key) & (capacity - 1);
   }
 
-  /** Overlaps the cache misses of these keys' slots. */
+  /**
+   * Finds the slots of some facts, and returns the arrays that they are in. Numbers that are no
+   * key's are strays. There must be a slot.
+   */
+  SlotArrays locate(int[] facts, int count, boolean forWriting, SlotVector at) {
+    SlotArrays arrays = slots;
+    int[] found = at.slots;
+    if (cache != null) {
+      arrays = cache.locate(facts, count, forWriting, found);
+    } else if (dense) {
+      for (int i = 0, spare = slots.spare(); i < count; i++) {
+        found[i] = Math.min(facts[i], spare);
+      }
+    } else {
+      searchEach(facts, count, found);
+    }
+    at.listStrays(count, arrays.spare());
+    return arrays;
+  }
+
+  private void searchEach(int[] facts, int count, int[] found) {
+    for (int i = 0; i < count; i++) {
+      found[i] = facts[i] < keys ? search(facts[i]) : slots.spare();
+    }
+  }
+
+/** Overlaps the cache misses of these keys' slots. */
   void prefetch(int[] wanted, int count) {
     if (cache == null && dense && !shared && slots.isSpilled()) {
       cache = new SlotCache(slots, capacity, cacheMemory);
@@ -194,24 +221,31 @@ final class FactSlots implements AutoCloseable {
    * As {@link #add} for each number that is a key's. Appends the places of the new ones to {@code
    * chosen}, and returns where they end.
    */
-  int addAll(int[] numbers, int count, int[] chosen, int start) {
+  int addAll(int[] numbers, int count, int[] chosen, int start, SlotVector at) {
+    if (dense) {
+      return addToDense(numbers, count, chosen, start, at);
+    }
     int end = start;
-    for (int i = 0; !dense && i < count; i++) {
+    for (int i = 0; i < count; i++) {
       if (numbers[i] < keys && add(numbers[i])) {
         chosen[end++] = i;
       }
     }
-    for (int i = 0; dense && i < count; i++) {
-      if (numbers[i] < keys) {
-        int stamp = stamp(numbers[i]);
-        int isNew = ~(stamp | -stamp) >>> 31;
-        setStamp(numbers[i], stamp | isNew);
-        chosen[end] = i;
-        end += isNew;
-        size += isNew;
-      }
-    }
     return end;
+  }
+
+  private int addToDense(int[] numbers, int count, int[] chosen, int start, SlotVector at) {
+    int before = size;
+    long[] isNew = at.words;
+    locate(numbers, count, true, at).restamp(at, count, 0, 1);
+    for (int stray = 0; stray < at.strayCount; stray++) {
+      int i = at.strays[stray];
+      isNew[i] = numbers[i] < keys && add(numbers[i]) ? 1 : 0;
+    }
+    int added = SelectionVectors.nonZero(isNew, count, at.slots);
+    System.arraycopy(at.slots, 0, chosen, start, added);
+    size = before + added;
+    return start + added;
   }
 
   long value(int slot) {
@@ -252,7 +286,15 @@ final class FactSlots implements AutoCloseable {
     return lastAge;
   }
 
-  /** Appends the keys of the used slots in a range to {@code out}, and returns where they end. */
+  /** Gives 1 for each dense slot of a range that is free, and otherwise 0. */
+  void markFree(int fromSlot, int count, long[] out) {
+    if (cache != null) {
+      cache.writeBack(fromSlot, fromSlot + count);
+    }
+    slots.markFree(fromSlot, count, out);
+  }
+
+/** Appends the keys of the used slots in a range to {@code out}, and returns where they end. */
   int list(int fromSlot, int toSlot, int[] out, int start) {
     if (cache != null) {
       cache.writeBack(fromSlot, toSlot);

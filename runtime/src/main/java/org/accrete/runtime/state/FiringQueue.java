@@ -1,5 +1,6 @@
 package org.accrete.runtime.state;
 
+import org.accrete.core.columns.SelectionVectors;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import org.accrete.core.memory.RowList;
@@ -75,7 +76,37 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     enqueue(fact, facts.replace(fact, value, PENDING), rankOf(value));
   }
 
-  /** Gives the fact a better value than its old one, though perhaps of the same rank. */
+  /** Gives new facts their values: those that the scratch's first choices pick from its rows. */
+  void addChosen(long[] values, int count) {
+    int[] added = scratch.addedFacts;
+    long[] ranks = scratch.values;
+    for (int i = 0; i < count; i++) {
+      added[i] = scratch.rows[scratch.chosen[i]];
+    }
+    SelectionVectors.gather(values, scratch.chosen, count, ranks);
+    facts.replaceEach(added, ranks, count, PENDING);
+    replaceByRanks(added, ranks, count);
+    queue.addAll(ranks, added, count);
+    pending += count;
+    queuedSinceSuperseded += count;
+    dropStaleEntries();
+  }
+
+  private void replaceByRanks(int[] added, long[] values, int count) {
+    if (byAge) {
+      for (int i = 0; i < count; i++) {
+        values[i] = facts.age(added[i]);
+      }
+    } else if (ranking == null) {
+      Arrays.fill(values, 0, count, 0);
+    } else {
+      for (int i = 0; i < count; i++) {
+        values[i] = ranking.applyAsLong(values[i]);
+      }
+    }
+  }
+
+/** Gives the fact a better value than its old one, though perhaps of the same rank. */
   void supersede(int fact, long oldValue, long value) {
     int stamp = facts.replace(fact, value, PENDING);
     long oldRank = rankOf(oldValue);
@@ -141,7 +172,11 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
       return;
     }
     queue.add(byAge ? facts.age(fact) : rank, fact);
-    if (!byAge && queue.size() > 4 * pending + scratch.vectorRows) {
+    dropStaleEntries();
+}
+
+private void dropStaleEntries() {
+if (!byAge && queue.size() > 4 * pending + scratch.vectorRows) {
       queue.removeStale(this::isStale);
     }
   }

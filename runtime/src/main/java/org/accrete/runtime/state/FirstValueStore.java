@@ -1,5 +1,6 @@
 package org.accrete.runtime.state;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.core.columns.Hashing;
@@ -100,9 +101,7 @@ public final class FirstValueStore extends KeyedStore {
     long[] offered = columns[facts.keyWidth()];
     facts.expectAllKeys();
     int added = facts.findOrAdd(columns, count, found);
-    for (int i = 0; i < added; i++) {
-      firingQueue.improve(found[chosen[i]], offered[chosen[i]]);
-    }
+    firingQueue.addChosen(offered, added);
     if (added == count) {
       return;
     }
@@ -112,28 +111,35 @@ public final class FirstValueStore extends KeyedStore {
       differences[i] ^= offered[i];
     }
     int disputed = SelectionVectors.nonZero(differences, count, chosen);
-    int made = 0;
     for (int i = 0; i < disputed; i++) {
       long cell = offered[chosen[i]];
-      long held = cell ^ differences[chosen[i]];
-      columns[0][made] = Math.min(cell, held);
-      columns[1][made] = Math.max(cell, held);
-      made += isNew(columns[0][made], columns[1][made]) ? 1 : 0;
+      long difference = differences[chosen[i]];
+      columns[0][i] = cell ^ (difference & -SelectionVectors.isLess(cell ^ difference, cell));
+      columns[1][i] = columns[0][i] ^ difference;
     }
-    contacts.add(columns, made);
+    contacts.add(columns, dropRecent(columns[0], columns[1], disputed));
   }
 
-  /** An empty entry pairs a cell with itself, as no contact does. */
-  private boolean isNew(long lesser, long greater) {
-    if (recent.length == 0) {
+  /** Says how many are left. An empty entry pairs a cell with itself, as no contact does. */
+  private int dropRecent(long[] lessers, long[] greaters, int count) {
+    if (recent.length == 0 && count > 0) {
       recent = new long[2 * RECENT_CONTACTS_PER_VECTOR_ROW * scratch.vectorRows];
     }
-    long hash = Hashing.extend(Hashing.extend(Hashing.SEED, lesser), greater);
-    int at = 2 * Hashing.partition(hash, recent.length / 2);
-    boolean isNew = recent[at] != lesser || recent[at + 1] != greater;
-    recent[at] = lesser;
-    recent[at + 1] = greater;
-    return isNew;
+    int[] entries = scratch.chosen;
+    for (int i = 0; i < count; i++) {
+      long hash = Hashing.extend(Hashing.ofOne(lessers[i]), greaters[i]);
+      entries[i] = 2 * Hashing.partition(hash, recent.length / 2);
+    }
+    long[] differences = scratch.values;
+    for (int i = 0; i < count; i++) {
+      differences[i] = (recent[entries[i]] ^ lessers[i]) | (recent[entries[i] + 1] ^ greaters[i]);
+      recent[entries[i]] = lessers[i];
+      recent[entries[i] + 1] = greaters[i];
+    }
+    int left = SelectionVectors.nonZero(differences, count, scratch.chosen);
+    SelectionVectors.compact(lessers, 0, scratch.chosen, left);
+    SelectionVectors.compact(greaters, 0, scratch.chosen, left);
+    return left;
   }
 
   boolean isOutOfMemory() {
@@ -145,9 +151,18 @@ public final class FirstValueStore extends KeyedStore {
     return facts.slots().size();
   }
 
-  /** Whether the index's key of this number is known to have a cell. */
-  boolean hasCell(int key) {
-    return key < facts.indexedKeys() && facts.exists(key);
+  /**
+   * Lists the places, in a range of the index's keys, of those that are not known to have a cell, and says how many they are. The range is at most a vector long.
+   */
+  int listWithoutCells(int from, int count, int[] out) {
+    long[] isFree = scratch.values;
+    if (keysWithCells() == 0) {
+      Arrays.fill(isFree, 0, count, 1);
+    } else {
+      facts.expectAllKeys();
+      facts.slots().markFree(from, count, isFree);
+    }
+    return SelectionVectors.nonZero(isFree, count, out);
   }
 
   @Override

@@ -94,7 +94,7 @@ final class KeyedFacts implements AutoCloseable {
   int addIndexed(int[] facts, int count, int start) {
     makeRoom(count);
     prefetch(facts, count);
-    return slots.addAll(facts, count, scratch.chosen, start) - start;
+    return slots.addAll(facts, count, scratch.chosen, start, scratch.located) - start;
   }
 
   private int addUnindexed(long[][] keys, int count, int[] found) {
@@ -217,12 +217,21 @@ final class KeyedFacts implements AutoCloseable {
         }
       }
     } else {
-      FactSlots beside = slots;
-      for (int i = 0; i < count; i++) {
-        int fact = facts[i];
-        out[i] = fact < indexed ? beside.value(beside.slotOf(fact)) : value(fact);
+      SlotVector at = scratch.located;
+      locate(facts, count, false).ifPresent(arrays -> arrays.gatherValues(at, count, out));
+      for (int stray = 0; stray < at.strayCount; stray++) {
+        out[at.strays[stray]] = value(facts[at.strays[stray]]);
       }
     }
+  }
+
+  /** As {@link FactSlots#locate}, into the scratch. With no slots, all the facts are strays. */
+  private Optional<SlotArrays> locate(int[] facts, int count, boolean forWriting) {
+    if (slots.capacity() > 0) {
+      return Optional.of(slots.locate(facts, count, forWriting, scratch.located));
+    }
+    scratch.located.makeAllStrays(count);
+    return Optional.empty();
   }
 
   /** Overlaps the cache misses of these facts' stamps, and of the values that lie beside them. */
@@ -247,22 +256,40 @@ final class KeyedFacts implements AutoCloseable {
    * says how many they are.
    */
   synchronized int restamp(int[] facts, int count, int expected, int stamp) {
-    FactSlots beside = slots;
+    SlotVector at = scratch.located;
+    locate(facts, count, true).ifPresent(arrays -> arrays.restamp(at, count, expected, stamp));
+    restampStrays(facts, expected, stamp);
+    long[] hadIt = at.words;
     int kept = 0;
     for (int i = 0; i < count; i++) {
-      int fact = facts[i];
-      facts[kept] = fact;
-      if (fact < indexed) {
-        int slot = beside.slotOf(fact);
-        int old = beside.stamp(slot);
-        beside.setStamp(slot, old == expected ? stamp : old);
-        kept += old == expected ? 1 : 0;
-      } else if (rowStamps.getInt(fact - indexed) == expected) {
-        rowStamps.setInt(fact - indexed, stamp);
-        kept++;
-      }
+      facts[kept] = facts[i];
+      kept += (int) hadIt[i];
     }
     return kept;
+  }
+
+  private void restampStrays(int[] facts, int expected, int stamp) {
+    SlotVector at = scratch.located;
+    for (int stray = 0; stray < at.strayCount; stray++) {
+      int i = at.strays[stray];
+      boolean hasIt = stamp(facts[i]) == expected;
+      at.words[i] = hasIt ? 1 : 0;
+      if (hasIt) {
+        setStamp(facts[i], stamp);
+      }
+    }
+  }
+
+  /** As {@link #replace(int, long, int)}, for facts that all differ. */
+  void replaceEach(int[] facts, long[] values, int count, int stamp) {
+    SlotVector at = scratch.located;
+    locate(facts, count, true).ifPresent(arrays -> arrays.replace(at, count, values, stamp));
+    for (int stray = 0; stray < at.strayCount; stray++) {
+      replace(facts[at.strays[stray]], values[at.strays[stray]], stamp);
+    }
+    if (tracksChanges && indexed > 0) {
+      changed(facts, count);
+    }
   }
 
   /**

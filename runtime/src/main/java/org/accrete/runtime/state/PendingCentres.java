@@ -131,9 +131,15 @@ public final class PendingCentres implements PendingFacts {
     int[] centres = cells.scratch.rows;
     int end = (int) Math.min(keys, cursor + (long) KEYS_PASSED_PER_ROW * centres.length);
     int count = 0;
-    for (; count < wanted && cursor < end; cursor++) {
-      centres[count] = cursor;
-      count += cells.hasCell(cursor) ? 0 : 1;
+    while (count < wanted && cursor < end) {
+      int[] free = cells.scratch.chosen;
+      int range = Math.min(free.length, end - cursor);
+      int listed = cells.listWithoutCells(cursor, range, free);
+      int some = Math.min(listed, wanted - count);
+      for (int i = 0; i < some; i++) {
+        centres[count++] = cursor + free[i];
+      }
+      cursor += some < listed ? free[some] : range;
     }
     gatherKeys(among, centres, count, columns);
     // A key that is in several runs has a number in each, but only one of those is used.

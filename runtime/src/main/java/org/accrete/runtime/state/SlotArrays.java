@@ -26,7 +26,43 @@ final class SlotArrays implements AutoCloseable {
     slots = new NativeArray(memory);
     highHalves = new NativeArray(memory);
     ages = new NativeArray(memory);
-    slots.reserve(capacity);
+    slots.reserve(capacity == 0 ? 0 : capacity + 1);
+  }
+
+  /** One more slot after the last, which has no high half and whose contents mean nothing. */
+  int spare() {
+    return capacity;
+  }
+
+  void gatherValues(SlotVector at, int count, long[] out) {
+    slots.gather(at.slots, count, out);
+    for (int i = 0; i < count; i++) {
+      out[i] = (int) out[i];
+    }
+    for (int i = 0; wide && i < count; i++) {
+      out[i] ^= (long) highHalves.getInt(Math.min(capacity - 1, at.slots[i])) << Integer.SIZE;
+    }
+  }
+
+  /** Gives the slots these values, and all the same stamp. */
+  void replace(SlotVector at, int count, long[] values, int stamp) {
+    long[] words = at.words;
+    long highBits = 0;
+    for (int i = 0; i < count; i++) {
+      words[i] = (long) stamp << Integer.SIZE | (values[i] & 0xFFFFFFFFL);
+      highBits |= values[i] ^ (int) values[i];
+    }
+    for (int i = 0; (wide || highBits != 0) && i < count; i++) {
+      if (at.slots[i] != spare()) {
+        setHighHalf(at.slots[i], highHalfOf(values[i]));
+      }
+    }
+    slots.scatter(at.slots, count, words);
+  }
+
+  /** Replaces one stamp by another, and leaves in the vector's words a 1 for each that had it. */
+  void restamp(SlotVector at, int count, int expected, int stamp) {
+    slots.replaceHighHalves(at.slots, count, expected, stamp, at.words);
   }
 
   boolean isSpilled() {
@@ -35,10 +71,7 @@ final class SlotArrays implements AutoCloseable {
 
   /** Overlaps the cache misses of these slots. The result means nothing, but must be kept. */
   int touch(int[] wanted, int count) {
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += slots.touch(wanted[i]);
-    }
+    int sum = slots.touch(wanted, count);
     for (int i = 0; wide && i < count; i++) {
       sum += highHalves.touchInt(wanted[i]);
     }
@@ -59,7 +92,7 @@ final class SlotArrays implements AutoCloseable {
   }
 
   void setValue(int slot, long value) {
-    setHighHalf(slot, (int) ((value ^ (int) value) >>> Integer.SIZE));
+    setHighHalf(slot, highHalfOf(value));
     slots.setInt(2 * slot, (int) value);
   }
 
@@ -130,7 +163,15 @@ final class SlotArrays implements AutoCloseable {
     return end;
   }
 
-  /** Gives the number, value and saved stamp of each used slot in a range, and says how many. */
+  /** Gives 1 for each slot of a range whose stamp is 0, and otherwise 0. */
+  void markFree(int fromSlot, int count, long[] out) {
+    slots.read(fromSlot, count, out, 0);
+    for (int i = 0; i < count; i++) {
+      out[i] = 1L - hasStamp(out[i]);
+    }
+  }
+
+/** Gives the number, value and saved stamp of each used slot in a range, and says how many. */
   int readRange(int fromSlot, int count, long[][] rows) {
     long[] words = new long[count];
     long[] pairs = new long[(fromSlot + count + 1) / 2 - fromSlot / 2];
@@ -160,7 +201,7 @@ final class SlotArrays implements AutoCloseable {
         int slot = (int) rows[0][row];
         long value = rows[1][row];
         long stamp = Integer.rotateRight((int) rows[2][row], 1);
-        setHighHalf(slot, (int) ((value ^ (int) value) >>> Integer.SIZE));
+        setHighHalf(slot, highHalfOf(value));
         words[slot - first] = stamp << Integer.SIZE | (value & 0xFFFFFFFFL);
         length = slot - first + 1;
       }
@@ -169,7 +210,11 @@ final class SlotArrays implements AutoCloseable {
     }
   }
 
-  private static int hasStamp(long word) {
+  private static int highHalfOf(long value) {
+ return (int) ((value ^ (int) value) >>> Integer.SIZE);
+}
+
+private static int hasStamp(long word) {
     return (int) (-(word >>> Integer.SIZE) >>> 63);
   }
 

@@ -95,7 +95,24 @@ final class SlotCache implements AutoCloseable {
     }
   }
 
-  private boolean has(int slot) {
+  /** Finds the slots among the entries, which it returns. Any other number gets their spare. */
+  SlotArrays locate(int[] wanted, int count, boolean forWriting, int[] found) {
+    for (int i = 0; i < count; i++) {
+      found[i] = wanted[i] & mask;
+    }
+    tags.gatherInts(found, count, found);
+    for (int i = 0; forWriting && i < count; i++) {
+      if (found[i] == wanted[i] + 1) {
+        tags.setInt(wanted[i] & mask, ~wanted[i]);
+      }
+    }
+    for (int i = 0, spare = entries.spare(); i < count; i++) {
+      found[i] = Math.abs(found[i]) == wanted[i] + 1 ? wanted[i] & mask : spare;
+    }
+    return entries;
+  }
+
+private boolean has(int slot) {
     return Math.abs(tags.getInt(slot & mask)) == slot + 1;
   }
 
