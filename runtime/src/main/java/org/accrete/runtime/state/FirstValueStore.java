@@ -42,7 +42,7 @@ public final class FirstValueStore extends KeyedStore {
     super(types, types.size() - 1, null, true, index, scratch);
     this.index = index;
     this.contacts = contacts;
-    offers = new HashOrderedBuffer(types, facts.keyWidth(), scratch);
+    offers = new HashOrderedBuffer(types, facts.keyWidth(), facts.indexedKeys(), scratch);
     pending = new PendingOffers(this, offers, firingQueue);
   }
 
