@@ -13,78 +13,106 @@ import org.accrete.core.table.TableFile;
  * numbered as {@link Relabelling} says. Any number of threads may read it.
  */
 final class CellComponents implements AutoCloseable {
-  /** So many steps towards the roots are taken side by side, so that their cache misses overlap. */
-  private static final int STEPS_IN_BULK = 2;
+ private interface SlotRange {
+ void accept(int from, int to);
+}
 
   /**
-   * At first a cell has the slot of a lesser cell of its component, or 0 or its own if it is the
-   * least. In the end it has its component plus one, or 0 if it has no contact.
+   * At first a cell has the slot of a lesser cell of its component, or 0 if it is the least. In the
+   * end it has its component plus one, or 0 if it has no contact.
    */
   private final SparseInts cells;
 
   private final NativeArray parents;
+ private int components;
 
   CellComponents(Memory memory, List<TableFile> contacts) {
     cells = new SparseInts(memory, contacts, 2);
     parents = cells.ints;
     int[] lefts = new int[RowList.BLOCK_ROWS];
     int[] rights = new int[RowList.BLOCK_ROWS];
+ int[] spare = new int[RowList.BLOCK_ROWS];
     try {
       for (TableFile file : contacts) {
         file.cursor(HashRange.ALL)
             .drainTo((ends, count) -> {
-              climb(ends[0], count, lefts);
-              climb(ends[1], count, rights);
-              unite(lefts, rights, count);
+              cells.findSlots(ends[0], count, lefts);
+              cells.findSlots(ends[1], count, rights);
+              unite(lefts, rights, count, spare);
             });
       }
-      number();
-    } catch (RuntimeException e) {
+      forEachBlock(spare, this::pointAtRoots);
+ forEachBlock(spare, this::number);
+ } catch (RuntimeException e) {
       close();
       throw e;
     }
   }
 
-  private void climb(long[] from, int count, int[] slots) {
-    cells.findSlots(from, count, slots);
-    for (int step = 0; step < STEPS_IN_BULK; step++) {
-      for (int i = 0; i < count; i++) {
-        slots[i] = parentOf(slots[i]);
-      }
+  /**
+   * Rem's algorithm with splicing. All the pairs take each step side by side, so that their cache
+   * misses overlap. Invariant: the parents and the pairs that are left connect just the cells that
+   * the contacts so far do.
+   */
+  private void unite(int[] lessers, int[] greaters, int count, int[] spare) {
+    for (int left = count; (left = orderPairs(lessers, greaters, left)) > 0; ) {
+      parents.gatherInts(greaters, left, spare);
+      splice(lessers, greaters, left);
     }
   }
 
-  private int parentOf(int slot) {
-    int parent = parents.getInt(slot);
-    return parent | (slot & ((parent - 1) >> 31));
-  }
-
-  private void unite(int[] lefts, int[] rights, int count) {
+  /** Drops the pairs of a cell with itself, and says how many are left. */
+  private static int orderPairs(int[] lessers, int[] greaters, int count) {
+    int left = 0;
     for (int i = 0; i < count; i++) {
-      int left = rootOf(lefts[i]);
-      int right = rootOf(rights[i]);
-      parents.setInt(left, Math.min(left, right));
-      parents.setInt(right, Math.min(left, right));
+      int difference = greaters[i] - lessers[i];
+      int swap = difference & (difference >> 31);
+      lessers[left] = lessers[i] + swap;
+      greaters[left] = greaters[i] - swap;
+      left += (difference | -difference) >>> 31;
+    }
+    return left;
+  }
+
+  /** The greater cell keeps the lesser of its parent and its partner, which are the next pair. */
+  private void splice(int[] lessers, int[] greaters, int count) {
+    for (int i = 0; i < count; i++) {
+      int parent = parents.getInt(greaters[i]);
+      int other = parent | (lessers[i] & ((parent - 1) >> 31));
+      int difference = other - lessers[i];
+      parents.setInt(greaters[i], lessers[i] + (difference & (difference >> 31)));
+      greaters[i] = other;
     }
   }
 
-  /** It halves the path. */
-  private int rootOf(int slot) {
-    int at = slot;
-    for (int parent; (parent = parentOf(at)) != at; ) {
-      int grandparent = parentOf(parent);
-      parents.setInt(at, grandparent);
-      at = grandparent;
+  /** Goes through all the slots in order, and first brings each block's parents into the cache. */
+  private void forEachBlock(int[] spare, SlotRange action) {
+    for (int from = 1, count; from < cells.slots(); from += count) {
+      count = Math.min(spare.length, cells.slots() - from);
+      for (int i = 0; i < count; i++) {
+        spare[i] = from + i;
+      }
+      parents.gatherInts(spare, count, spare);
+      parents.gatherInts(spare, count, spare);
+      action.accept(from, from + count);
     }
-    return at;
   }
 
-  /** A cell's parent comes before it, and so has its component already. */
-  private void number() {
-    int components = 0;
-    for (int slot = 1; slot < cells.slots(); slot++) {
+  /** A cell's parent comes before it. A root that has a child comes to point at itself. */
+  private void pointAtRoots(int from, int to) {
+    for (int slot = from; slot < to; slot++) {
       int parent = parents.getInt(slot);
-      parents.setInt(slot, parent == slot ? ++components : parents.getInt(parent));
+      int above = parents.getInt(parent);
+      int root = above | (parent & ((above - 1) >> 31));
+      parents.setInt(parent, root);
+      parents.setInt(slot, root);
+    }
+  }
+
+  private void number(int from, int to) {
+    for (int slot = from; slot < to; slot++) {
+      int root = parents.getInt(slot);
+      parents.setInt(slot, root == slot ? ++components : parents.getInt(root));
     }
   }
 

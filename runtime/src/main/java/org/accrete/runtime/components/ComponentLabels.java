@@ -50,9 +50,7 @@ final class ComponentLabels implements Labels, AutoCloseable {
 
   @Override
   public void gather(int[] places, int count, long[] out) {
-    for (int i = 0; i < count; i++) {
-      out[i] = labels.get(places[i]);
-    }
+    labels.gather(places, count, out);
   }
 
   @Override

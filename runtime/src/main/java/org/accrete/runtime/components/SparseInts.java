@@ -83,19 +83,18 @@ final class SparseInts implements AutoCloseable {
   /** A greater number of the files has a greater slot, and none has slot 0. */
   void findSlots(long[] numbers, int count, int[] found) {
     for (int i = 0; i < count; i++) {
-      long offset = numbers[i] - least;
-      found[i] =
-          pages.getInt((int) Math.min(lastPage, offset >>> PAGE_BITS))
-              + ((int) offset & ((1 << PAGE_BITS) - 1));
+      found[i] = (int) Math.min(lastPage, (numbers[i] - least) >>> PAGE_BITS);
+    }
+    pages.gatherInts(found, count, found);
+    for (int i = 0; i < count; i++) {
+      found[i] += (int) (numbers[i] - least) & ((1 << PAGE_BITS) - 1);
     }
   }
 
   /** Gives the int of any number. */
   void gather(long[] numbers, int count, int[] out) {
     findSlots(numbers, count, out);
-    for (int i = 0; i < count; i++) {
-      out[i] = ints.getInt(out[i]);
-    }
+    ints.gatherInts(out, count, out);
   }
 
   @Override

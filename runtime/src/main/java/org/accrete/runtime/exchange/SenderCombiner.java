@@ -43,6 +43,7 @@ final class SenderCombiner implements AutoCloseable {
   private final int mostSlotBits;
   private final long[] hashes;
   private final int[] places;
+ private final int[] words;
   private final long[] held;
   private final long[] differences;
   private final int[] chosen;
@@ -76,6 +77,7 @@ final class SenderCombiner implements AutoCloseable {
     mostSlotBits = ranking == null ? 0 : bitsFor((int) mostBytes / Long.BYTES);
     hashes = new long[vectorRows];
     places = new int[vectorRows];
+ words = new int[vectorRows];
     held = new long[vectorRows];
     differences = new long[vectorRows];
     chosen = new int[vectorRows];
@@ -168,8 +170,9 @@ final class SenderCombiner implements AutoCloseable {
 
   private long[] recall(int column, int count) {
     for (int i = 0; i < count; i++) {
-      held[i] = slots.get(places[i] + column);
+      words[i] = places[i] + column;
     }
+    slots.gather(words, count, held);
     return held;
   }
 
@@ -177,8 +180,9 @@ final class SenderCombiner implements AutoCloseable {
     long[] into = survivors[column];
     for (int i = 0; i < kept; i++) {
       into[i] = values[chosen[i]];
-      slots.set(places[chosen[i]] + column, into[i]);
+      words[i] = places[chosen[i]] + column;
     }
+    slots.scatter(words, kept, into);
   }
 
   /**
