@@ -1,8 +1,8 @@
 package org.accrete.core.memory;
 
-import java.util.function.IntConsumer;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 
 /** One zero-filled stretch of memory off the heap, read as longs or as twice as many ints. */
 public final class NativeArray implements AutoCloseable {
@@ -51,7 +51,6 @@ public final class NativeArray implements AutoCloseable {
     block.getLongs(offsetOf(index, count), Long.BYTES, values, from, count);
   }
 
-  
   /**
    * Reads the longs that are named. Like the next three methods, it asks only once whether there
    * are checksums, which leaves a loop so short that its cache misses overlap.
@@ -98,11 +97,13 @@ public final class NativeArray implements AutoCloseable {
       int[] indexes, int count, int expected, int replacement, long[] outcomes) {
     long change = (long) (expected ^ replacement) << Integer.SIZE;
     if (isSpilled()) {
-      forEach(count, i -> {
-        long old = get(indexes[i]);
-        outcomes[i] = hasHighHalf(old, expected);
-        set(indexes[i], old ^ (change & -outcomes[i]));
-      });
+      forEach(
+          count,
+          i -> {
+            long old = get(indexes[i]);
+            outcomes[i] = hasHighHalf(old, expected);
+            set(indexes[i], old ^ (change & -outcomes[i]));
+          });
       return;
     }
     long start = block.unverified().address();
@@ -129,7 +130,7 @@ public final class NativeArray implements AutoCloseable {
     }
   }
 
-/** Begins to bring some longs into the processor's cache. */
+  /** Begins to bring some longs into the processor's cache. */
   public void prefetch(int index, int count) {
     touched = block.touch(offsetOf(index, count), (long) count * Long.BYTES);
   }
@@ -166,7 +167,7 @@ public final class NativeArray implements AutoCloseable {
     return sum;
   }
 
-private long offsetOf(int index, int count) {
+  private long offsetOf(int index, int count) {
     return (long) Objects.checkFromIndexSize(index, count, longs) * Long.BYTES;
   }
 

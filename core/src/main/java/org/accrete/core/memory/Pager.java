@@ -48,9 +48,9 @@ public interface Pager {
   }
 
   /**
-   * Lends spare, zeroed memory to a cache, if there is enough. The block never spills, and counts towards
-   * no quota. Before anything else would spill, {@code recall} is run on any thread, and must
-   * {@link #giveBack} the block.
+   * Lends spare, zeroed memory to a cache, if there is enough. The block never spills, and counts
+   * towards no quota. Before anything else would spill, {@code recall} is run on any thread, and
+   * must {@link #giveBack} the block.
    */
   default Optional<MemoryBlock> borrow(long bytes, Runnable recall) {
     return Optional.empty();

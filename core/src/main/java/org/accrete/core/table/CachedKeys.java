@@ -6,8 +6,11 @@ import org.accrete.core.memory.MemoryBlock;
 
 /** Keeps a {@link KeyTable} of a run that is probed often, and whose hashes identify its keys. */
 final class CachedKeys extends ProbeCache<KeyTable> {
-  /** Adding so many keys to the table takes as long as it then saves in one search. */
-  private static final int KEYS_ADDED_PER_PROBE = 16;
+  /**
+   * Adding so many keys to the table, in fresh memory, takes as long as it then saves in one
+   * search.
+   */
+  private static final int KEYS_ADDED_PER_PROBE = 3;
 
   CachedKeys(PackedSeries keys) {
     super(keys);
@@ -24,7 +27,7 @@ final class CachedKeys extends ProbeCache<KeyTable> {
 
   @Override
   boolean wouldHavePaid(long probed) {
-    return probed * KEYS_ADDED_PER_PROBE > packed.size() && packed.size() >= KeyTable.FEWEST_KEYS;
+    return probed * KEYS_ADDED_PER_PROBE > packed.size();
   }
 
   @Override

@@ -1,15 +1,13 @@
 package org.accrete.core.table;
 
-import org.accrete.core.memory.MemoryBlock;
-import java.util.function.LongFunction;
 import java.util.Optional;
-import org.accrete.core.memory.Pager;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongFunction;
+import org.accrete.core.memory.MemoryBlock;
 
 /** Reads a series from its file, or from an {@link UnpackedSeries} once it is probed often. */
 final class CachedSeries extends ProbeCache<UnpackedSeries> implements Series {
   /** Unpacking so many bytes, into fresh memory, takes as long as it then saves in one read. */
-  private static final int BYTES_UNPACKED_PER_PROBE = 20;
+  private static final int BYTES_UNPACKED_PER_PROBE = 6;
 
   private final boolean signed;
 

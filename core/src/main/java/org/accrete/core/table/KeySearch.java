@@ -1,12 +1,12 @@
 package org.accrete.core.table;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.jspecify.annotations.Nullable;
 
 /** Finds keys and hashes among the groups of a run that has a key and some rows. */
 final class KeySearch {
@@ -28,7 +28,7 @@ final class KeySearch {
 
   private final Run run;
   private final KeyDirectory directory;
- private final @Nullable CachedKeys cached;
+  private final @Nullable CachedKeys cached;
   private final int[] key;
 
   /** Which key column is compared first: the widest that is no symbol, or else -1. */
@@ -38,8 +38,9 @@ final class KeySearch {
   private final boolean hashesMayRepeat;
   private final MergeSearch merging;
 
-  KeySearch(Run run, KeyDirectory directory, @Nullable CachedKeys cached, SymbolDictionary symbols) {
- this.cached = cached;
+  KeySearch(
+      Run run, KeyDirectory directory, @Nullable CachedKeys cached, SymbolDictionary symbols) {
+    this.cached = cached;
     this.run = run;
     this.directory = directory;
     key = run.schema().key().stream().mapToInt(Integer::intValue).toArray();
@@ -65,7 +66,8 @@ final class KeySearch {
       if (cached != null && cached.find(hashes, first, some, groups)) {
         // These are too few to be worth unpacking anything for.
         int unknown = listUnknown(groups, first, some, scratch.sought);
-        findListed(keys, hashes, unknown, groups, run.extra(RunHeader.Extra.BUCKETS), cached.packed);
+        findListed(
+            keys, hashes, unknown, groups, run.extra(RunHeader.Extra.BUCKETS), cached.packed);
       } else {
         for (int i = 0; i < some; i++) {
           scratch.sought[i] = first + i;
@@ -114,8 +116,7 @@ final class KeySearch {
   }
 
   /** The buckets' starts are in the scratch's values, and their ends in its differences. */
-  private int begin(
-      long[][] keys, long[] hashes, int count, int[] groups, Scratch scratch) {
+  private int begin(long[][] keys, long[] hashes, int count, int[] groups, Scratch scratch) {
     int left = 0;
     for (int i = 0; i < count; i++) {
       int row = scratch.sought[i];

@@ -26,7 +26,7 @@ final class KeyTable implements ProbeCache.Copy {
   static final int UNKNOWN = TableFile.ABSENT - 1;
 
   /** A smaller run stays in the processor's cache. */
-  static final int FEWEST_KEYS = 4096;
+  private static final int FEWEST_KEYS = 4096;
 
   private static final int BUCKET_BYTES = 64;
   private static final int CAPACITY = 10;
@@ -73,6 +73,9 @@ final class KeyTable implements ProbeCache.Copy {
 
   /** An empty table, if the hashes lie closely enough and there is zeroed room for it. */
   static Optional<KeyTable> begin(PackedSeries keys, LongFunction<Optional<MemoryBlock>> room) {
+    if (keys.size() < FEWEST_KEYS) {
+      return Optional.empty();
+    }
     long outliers = keys.size() / OUTLIER_DIVISOR;
     long origin = Hashing.ofOne(keys.get(outliers));
     long span = Hashing.ofOne(keys.get(keys.size() - 1 - outliers)) - origin;
@@ -177,10 +180,10 @@ final class KeyTable implements ProbeCache.Copy {
   }
 
   private static int restOf(long hash) {
- return (int) (hash >>> Short.SIZE);
-}
+    return (int) (hash >>> Short.SIZE);
+  }
 
-private long addressOf(int bucket) {
+  private long addressOf(int bucket) {
     return address + (long) bucket * BUCKET_BYTES;
   }
 }

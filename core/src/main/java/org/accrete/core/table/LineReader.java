@@ -163,9 +163,7 @@ final class LineReader {
   private long touch(long[] listed, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum +=
-          NativeAccess.getLong(
-              address + Objects.checkIndex(listed[i], lines) * LINE_BYTES);
+      sum += NativeAccess.getLong(address + Objects.checkIndex(listed[i], lines) * LINE_BYTES);
     }
     return sum;
   }

@@ -29,6 +29,7 @@ abstract class ProbeCache<T extends ProbeCache.Copy> {
   private Pager pager = Pager.NONE;
   private @Nullable T copy;
   private long probes;
+  private boolean expectsProbes;
 
   ProbeCache(PackedSeries packed) {
     this.packed = packed;
@@ -51,13 +52,20 @@ abstract class ProbeCache<T extends ProbeCache.Copy> {
     }
     copy = null;
     probes = 0;
+    expectsProbes = false;
+  }
+
+  /** The next probe begins the copy, since enough more are sure to follow. */
+  final synchronized void expectProbes() {
+    expectsProbes = true;
   }
 
   /** Counts the probes, and gives the copy if it is whole. */
   final @Nullable T copyFor(int count) {
     probes += count;
-    if (copy == null && wouldHavePaid(probes) && !packed.isReadByPage()) {
+    if (copy == null && (expectsProbes || wouldHavePaid(probes)) && !packed.isReadByPage()) {
       probes = 0;
+      expectsProbes = false;
       copy = begin(bytes -> pager.borrow(bytes, this::release)).orElse(null);
     }
     return copy != null && copy.extend((long) count * ADDED_PER_PROBE) ? copy : null;

@@ -46,7 +46,8 @@ final class Run implements TableFile {
     schema().key().forEach(column -> isKey[column] = true);
     keyed = !schema().key().isEmpty();
     rowsPerGroup = rows() == groups() ? 1 : keyed ? 0 : rows();
- cachedKeys = schema().hashIdentifiesKey() ? new CachedKeys(packed[schema().key().getFirst()]) : null;
+    cachedKeys =
+        schema().hashIdentifiesKey() ? new CachedKeys(packed[schema().key().getFirst()]) : null;
   }
 
   PackedSeries extra(RunHeader.Extra which) {
@@ -69,9 +70,17 @@ final class Run implements TableFile {
   @Override
   public void cacheIn(Pager pager) {
     Arrays.stream(series).forEach(each -> each.cacheIn(pager));
- if (cachedKeys != null) {
- cachedKeys.cacheIn(pager);
-}
+    if (cachedKeys != null) {
+      cachedKeys.cacheIn(pager);
+    }
+  }
+
+  @Override
+  public void expectAllKeys() {
+    series[schema().width() + RunHeader.Extra.STARTS.ordinal()].expectProbes();
+    if (cachedKeys != null) {
+      cachedKeys.expectProbes();
+    }
   }
 
   @Override

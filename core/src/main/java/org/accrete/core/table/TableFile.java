@@ -48,6 +48,9 @@ public sealed interface TableFile permits Run, LegacyFile {
    */
   default void cacheIn(Pager pager) {}
 
+  /** About every key will be probed, so what finds their rows is worth caching at once. */
+  default void expectAllKeys() {}
+
   /**
    * Says whether probes should ask for just the pages that they need, many at once. That costs a
    * system call for each, so it is for a file that does not stay in the page cache.

@@ -13,9 +13,9 @@ import org.accrete.core.table.TableFile;
  * numbered as {@link Relabelling} says. Any number of threads may read it.
  */
 final class CellComponents implements AutoCloseable {
- private interface SlotRange {
- void accept(int from, int to);
-}
+  private interface SlotRange {
+    void accept(int from, int to);
+  }
 
   /**
    * At first a cell has the slot of a lesser cell of its component, or 0 if it is the least. In the
@@ -24,14 +24,14 @@ final class CellComponents implements AutoCloseable {
   private final SparseInts cells;
 
   private final NativeArray parents;
- private int components;
+  private int components;
 
   CellComponents(Memory memory, List<TableFile> contacts) {
     cells = new SparseInts(memory, contacts, 2);
     parents = cells.ints;
     int[] lefts = new int[RowList.BLOCK_ROWS];
     int[] rights = new int[RowList.BLOCK_ROWS];
- int[] spare = new int[RowList.BLOCK_ROWS];
+    int[] spare = new int[RowList.BLOCK_ROWS];
     try {
       for (TableFile file : contacts) {
         file.cursor(HashRange.ALL)
@@ -42,8 +42,8 @@ final class CellComponents implements AutoCloseable {
             });
       }
       forEachBlock(spare, this::pointAtRoots);
- forEachBlock(spare, this::number);
- } catch (RuntimeException e) {
+      forEachBlock(spare, this::number);
+    } catch (RuntimeException e) {
       close();
       throw e;
     }

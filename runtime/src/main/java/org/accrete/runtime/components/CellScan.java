@@ -23,6 +23,7 @@ public final class CellScan implements FactSource {
   private final Optional<CellComponents> components;
   private final Optional<Labels> labels;
   private final int keyWidth;
+  private final long size;
 
   private final long[] values = new long[RowList.BLOCK_ROWS];
   private final int[] ordinals = new int[RowList.BLOCK_ROWS];
@@ -40,7 +41,8 @@ public final class CellScan implements FactSource {
             .or(() -> source.relabelling().flatMap(broadcast::labels));
     keyWidth = source.bindings().size() - 1;
 
-    if (size() > 0) {
+    size = cells.rows();
+    if (size > 0) {
       index.ifPresent(this::requireSameOrdinals);
     }
   }
@@ -63,7 +65,7 @@ public final class CellScan implements FactSource {
 
   @Override
   public long size() {
-    return cells.rows();
+    return size;
   }
 
   /** Gives no labels, since a row without one would leave a gap. */

@@ -43,7 +43,7 @@ final class SenderCombiner implements AutoCloseable {
   private final int mostSlotBits;
   private final long[] hashes;
   private final int[] places;
- private final int[] words;
+  private final int[] words;
   private final long[] held;
   private final long[] differences;
   private final int[] chosen;
@@ -77,7 +77,7 @@ final class SenderCombiner implements AutoCloseable {
     mostSlotBits = ranking == null ? 0 : bitsFor((int) mostBytes / Long.BYTES);
     hashes = new long[vectorRows];
     places = new int[vectorRows];
- words = new int[vectorRows];
+    words = new int[vectorRows];
     held = new long[vectorRows];
     differences = new long[vectorRows];
     chosen = new int[vectorRows];

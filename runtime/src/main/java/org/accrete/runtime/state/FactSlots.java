@@ -1,8 +1,8 @@
 package org.accrete.runtime.state;
 
-import org.accrete.core.columns.SelectionVectors;
 import java.util.Optional;
 import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
 import org.jspecify.annotations.Nullable;
@@ -147,7 +147,7 @@ final class FactSlots implements AutoCloseable {
     }
   }
 
-/** Overlaps the cache misses of these keys' slots. */
+  /** Overlaps the cache misses of these keys' slots. */
   void prefetch(int[] wanted, int count) {
     if (cache == null && dense && !shared && slots.isSpilled()) {
       cache = new SlotCache(slots, capacity, cacheMemory);
@@ -294,7 +294,7 @@ final class FactSlots implements AutoCloseable {
     slots.markFree(fromSlot, count, out);
   }
 
-/** Appends the keys of the used slots in a range to {@code out}, and returns where they end. */
+  /** Appends the keys of the used slots in a range to {@code out}, and returns where they end. */
   int list(int fromSlot, int toSlot, int[] out, int start) {
     if (cache != null) {
       cache.writeBack(fromSlot, toSlot);

@@ -1,8 +1,8 @@
 package org.accrete.runtime.state;
 
-import org.accrete.core.columns.SelectionVectors;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
+import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.RowList;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +106,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     }
   }
 
-/** Gives the fact a better value than its old one, though perhaps of the same rank. */
+  /** Gives the fact a better value than its old one, though perhaps of the same rank. */
   void supersede(int fact, long oldValue, long value) {
     int stamp = facts.replace(fact, value, PENDING);
     long oldRank = rankOf(oldValue);
@@ -173,10 +173,10 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     }
     queue.add(byAge ? facts.age(fact) : rank, fact);
     dropStaleEntries();
-}
+  }
 
-private void dropStaleEntries() {
-if (!byAge && queue.size() > 4 * pending + scratch.vectorRows) {
+  private void dropStaleEntries() {
+    if (!byAge && queue.size() > 4 * pending + scratch.vectorRows) {
       queue.removeStale(this::isStale);
     }
   }

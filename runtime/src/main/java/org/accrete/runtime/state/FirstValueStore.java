@@ -41,6 +41,7 @@ public final class FirstValueStore extends KeyedStore {
       List<Type> types, Optional<IndexKeys> index, RowList.Sink contacts, ScratchBuffers scratch) {
     super(types, types.size() - 1, null, true, index, scratch);
     this.index = index;
+    index.ifPresent(IndexKeys::expectAll);
     this.contacts = contacts;
     offers = new HashOrderedBuffer(types, facts.keyWidth(), facts.indexedKeys(), scratch);
     pending = new PendingOffers(this, offers, firingQueue);
@@ -152,7 +153,8 @@ public final class FirstValueStore extends KeyedStore {
   }
 
   /**
-   * Lists the places, in a range of the index's keys, of those that are not known to have a cell, and says how many they are. The range is at most a vector long.
+   * Lists the places, in a range of the index's keys, of those that are not known to have a cell,
+   * and says how many they are. The range is at most a vector long.
    */
   int listWithoutCells(int from, int count, int[] out) {
     long[] isFree = scratch.values;

@@ -1,6 +1,5 @@
 package org.accrete.runtime.state;
 
-
 import java.util.List;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.NativeArray;
@@ -12,7 +11,8 @@ import org.accrete.core.table.KeyColumns;
  * turn. In arrival order every row would miss the processor's table of pages several times.
  *
  * <p>A row is written once, to the <em>bin</em> for its range of hashes. A bin is a stack of small
- * chunks, of which only the top one may have room. The bins are emptied in turn, round and round, and a pass lasts for as many rows as there were when it began.
+ * chunks, of which only the top one may have room. The bins are emptied in turn, round and round,
+ * and a pass lasts for as many rows as there were when it began.
  */
 final class HashOrderedBuffer implements AutoCloseable {
   /** Order within a vector gains nothing, and more bins' tops would not stay in the cache. */
@@ -42,7 +42,7 @@ final class HashOrderedBuffer implements AutoCloseable {
   /** The bin that the pass has reached. */
   private int position;
 
- private int leftInPass;
+  private int leftInPass;
 
   private long leastHash = Long.MAX_VALUE;
   private long greatestHash;

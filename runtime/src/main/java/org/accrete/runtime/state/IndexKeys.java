@@ -49,6 +49,11 @@ public final class IndexKeys {
     return index.runs().size() == 1 && probe.storeColumns().equals(key);
   }
 
+  /** See {@link TableFile#expectAllKeys}. */
+  void expectAll() {
+    index.runs().forEach(TableFile::expectAllKeys);
+  }
+
   /** The same keys, for another thread. */
   IndexKeys reopen() {
     return new IndexKeys(index.reopen(), probe);

@@ -27,8 +27,8 @@ public final class ScratchBuffers {
   final long[] mismatches;
   final int[] rows;
   final int[] chosen;
- final int[] addedFacts;
- final SlotVector located;
+  final int[] addedFacts;
+  final SlotVector located;
   private long[][] columns = new long[0][];
 
   public ScratchBuffers(Memory memory, SymbolDictionary symbols, int vectorRows) {
@@ -42,8 +42,8 @@ public final class ScratchBuffers {
     mismatches = new long[vectorRows];
     rows = new int[vectorRows];
     chosen = new int[vectorRows];
- addedFacts = new int[vectorRows];
- located = new SlotVector(vectorRows);
+    addedFacts = new int[vectorRows];
+    located = new SlotVector(vectorRows);
   }
 
   /** The same arrays, for one partition's stores. */
@@ -63,8 +63,8 @@ public final class ScratchBuffers {
     mismatches = shared.mismatches;
     rows = shared.rows;
     chosen = shared.chosen;
- addedFacts = shared.addedFacts;
- located = shared.located;
+    addedFacts = shared.addedFacts;
+    located = shared.located;
   }
 
   ScratchBuffers forMemtables() {

@@ -171,7 +171,7 @@ final class SlotArrays implements AutoCloseable {
     }
   }
 
-/** Gives the number, value and saved stamp of each used slot in a range, and says how many. */
+  /** Gives the number, value and saved stamp of each used slot in a range, and says how many. */
   int readRange(int fromSlot, int count, long[][] rows) {
     long[] words = new long[count];
     long[] pairs = new long[(fromSlot + count + 1) / 2 - fromSlot / 2];
@@ -211,10 +211,10 @@ final class SlotArrays implements AutoCloseable {
   }
 
   private static int highHalfOf(long value) {
- return (int) ((value ^ (int) value) >>> Integer.SIZE);
-}
+    return (int) ((value ^ (int) value) >>> Integer.SIZE);
+  }
 
-private static int hasStamp(long word) {
+  private static int hasStamp(long word) {
     return (int) (-(word >>> Integer.SIZE) >>> 63);
   }
 

@@ -112,7 +112,7 @@ final class SlotCache implements AutoCloseable {
     return entries;
   }
 
-private boolean has(int slot) {
+  private boolean has(int slot) {
     return Math.abs(tags.getInt(slot & mask)) == slot + 1;
   }
 

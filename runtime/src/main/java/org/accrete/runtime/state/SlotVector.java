@@ -29,11 +29,12 @@ final class SlotVector {
     strayCount = count;
   }
 
-void listStrays(int count, int spareSlot) {
+  void listStrays(int count, int spareSlot) {
     int listed = 0;
     for (int i = 0; i < count; i++) {
-      strays[listed] = i;
-      listed += (spareSlot - 1 - slots[i]) >>> 31;
+      if (slots[i] == spareSlot) {
+        strays[listed++] = i;
+      }
     }
     strayCount = listed;
   }

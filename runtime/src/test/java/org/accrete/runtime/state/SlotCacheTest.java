@@ -15,6 +15,7 @@ final class SlotCacheTest {
 
   private final Memory plain = new NativeMemory();
   private final Memory spilling = new SpilledMemory();
+  private final SlotVector located = new SlotVector(8);
 
   @Test
   void spilledSlotsReadAsThoseInMemoryDo() {
@@ -27,9 +28,12 @@ final class SlotCacheTest {
       long value = round < 500 ? random.nextInt() : random.nextLong() >> random.nextInt(64);
       for (FactSlots slots : List.of(expected, cached)) {
         slots.prefetch(keys, loads ? keys.length : 0);
-        slots.addAll(keys, 2, new int[3], 0);
+        slots.addAll(keys, 2, new int[3], 0, located);
         slots.setValue(keys[0], value);
         slots.setStamp(keys[1], round + 1);
+        if (round % 3 == 0) {
+          replaceAsVector(slots, keys[1], ~value, round + 2);
+        }
         if (round == 2_500) {
           slots.share();
         }
@@ -45,6 +49,15 @@ final class SlotCacheTest {
         assertArrayEquals(listOf(expected), listOf(cached));
       }
     }
+  }
+
+  private void replaceAsVector(FactSlots slots, int key, long value, int stamp) {
+    slots.locate(new int[] {key}, 1, true, located).replace(located, 1, new long[] {value}, stamp);
+    if (located.strayCount > 0) {
+      slots.setValue(key, value);
+      slots.setStamp(key, stamp);
+    }
+    assertEquals(value, slots.value(key));
   }
 
   private static int[] listOf(FactSlots slots) {
