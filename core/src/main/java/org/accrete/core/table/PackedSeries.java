@@ -199,6 +199,9 @@ final class PackedSeries implements Series {
       int some = Math.min(ReadBuffer.MOST_STRETCHES, count - from);
       if (readStretches(positions, from, from + some, out)) {
         continue;
+      } else if (readSpan(positions, from, some, 1, buffer)) {
+        pickFromSpan(positions, from, some, 0, buffer, out);
+        continue;
       } else if (all.hasRuns) {
         locateMarks(all.words, positions, from, some, buffer);
         body.fetchEach(some, buffer);
@@ -231,12 +234,45 @@ final class PackedSeries implements Series {
     return true;
   }
 
+  /**
+   * Reads all that lies between some positions, with so many {@code values} at each, if they rise
+   * in small steps, as those of a sweep or a seal do. Otherwise it says false.
+   */
+  private boolean readSpan(int[] positions, int from, int count, int values, ReadBuffer buffer) {
+    int span = positions[from + count - 1] - positions[from];
+    if (span < GATHERED_PER_READ
+        || span > (count - 1) * ReadBuffer.SPANNED_PER_STRETCH
+        || isReadByPage()) {
+      return false;
+    }
+    int steps = 0;
+    for (int i = from + 1; i < from + count; i++) {
+      steps |= positions[i] - positions[i - 1];
+    }
+    if (steps >= 0) {
+      read(positions[from], span + values, buffer.span, 0);
+    }
+    return steps >= 0;
+  }
+
+  private static void pickFromSpan(
+      int[] positions, int from, int count, int offset, ReadBuffer buffer, long[] out) {
+    for (int i = from, first = positions[from] - offset; i < from + count; i++) {
+      out[i] = buffer.span[positions[i] - first];
+    }
+  }
+
   @Override
   public void gatherPairs(int[] positions, int count, long[] firsts, long[] seconds) {
     long[] words = blocks().words;
     ReadBuffer buffer = ReadBuffer.ofThread();
     for (int from = 0; from < count; from += ReadBuffer.MOST_STRETCHES) {
       int some = Math.min(ReadBuffer.MOST_STRETCHES, count - from);
+      if (readSpan(positions, from, some, 2, buffer)) {
+        pickFromSpan(positions, from, some, 0, buffer, firsts);
+        pickFromSpan(positions, from, some, 1, buffer, seconds);
+        continue;
+      }
       locate(words, positions, from, some, 2, buffer);
       body.fetchEach(some, buffer);
       decodePairs(words, positions, from, some, buffer, firsts, seconds);

@@ -11,6 +11,9 @@ final class ReadBuffer {
   /** None is longer than a line, so each lies in at most two. */
   static final int MOST_STRETCHES = MOST_LINES / 2;
 
+  /** Reading so many consecutive values takes as long as reading one by itself. */
+  static final int SPANNED_PER_STRETCH = 7;
+
   private static final ThreadLocal<ReadBuffer> OF_THREAD = ThreadLocal.withInitial(ReadBuffer::new);
 
   /** For each stretch: its first bit in the body, its length, and its first bit in the copy. */
@@ -24,6 +27,8 @@ final class ReadBuffer {
   final long[] lines = new long[MOST_LINES + 1];
 
   final int[] continuations = new int[MOST_STRETCHES + 1];
+
+  final long[] span = new long[MOST_STRETCHES * SPANNED_PER_STRETCH];
 
   /** Holds the result of reads that only warm the cache, so that they are not elided. */
   long touched;

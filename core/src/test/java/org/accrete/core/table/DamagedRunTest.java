@@ -143,8 +143,8 @@ class DamagedRunTest {
     file.gather(1, firstRow, 1, values);
     assertEquals(0, pager.loans.bytes());
     file.gather(1, firstRow, firstRow.length, values);
- file.gather(1, firstRow, firstRow.length, values);
- flip(image.bytes(), file.bytes() * 4);
+    file.gather(1, firstRow, firstRow.length, values);
+    flip(image.bytes(), file.bytes() * 4);
     assertEquals(image.statistics().digest(), Digest.of(file.read(0, file.rows())));
 
     pager.loans.recallOne();

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class SenderCombiner implements AutoCloseable {
   private static final int WORDS_PER_ROW_AWAITED = 128;
   private static final int GROWTH_BITS = 2;
+
+  /** Keys that differ only in so many low bits lie side by side, and so share cache lines. */
+  private static final int NEIGHBOUR_BITS = 6;
+
   private static final int MEMORY_DIVISOR = 32;
   private static final int TRIAL_ROWS = 1 << 17;
   private static final int WORTHWHILE_ONE_IN = 8;
@@ -191,7 +195,11 @@ final class SenderCombiner implements AutoCloseable {
   private void findPlaces(long[][] columns, int count) {
     if (keyWidth == 1 && slotBits > 0) {
       for (int i = 0; i < count; i++) {
-        places[i] = Hashing.slot(columns[0][i], slotBits) * width;
+        long value = columns[0][i];
+        int slot =
+            Hashing.slot(value >> NEIGHBOUR_BITS, slotBits)
+                + ((int) value & ((1 << NEIGHBOUR_BITS) - 1));
+        places[i] = (slot & ((1 << slotBits) - 1)) * width;
       }
       return;
     }

@@ -5,6 +5,7 @@ import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
+import org.accrete.core.memory.RowList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,19 +84,23 @@ final class FactSlots implements AutoCloseable {
       copy.owners.reserveInts(copy.dense ? 0 : copy.capacity);
 
       copy.lastAge = lastAge;
-      for (int slot = 0; slot < capacity; slot++) {
-        if (isUsed(slot)) {
-          int key = keyOf(slot);
-          copy.add(key);
-          int moved = copy.slotOf(key);
-          slots.copy(slot, copy.slots, moved);
-        }
+      int[] moving = new int[Math.min(capacity, RowList.BLOCK_ROWS) + 1];
+      for (int from = 0; from < capacity; from += RowList.BLOCK_ROWS) {
+        moveTo(copy, moving, list(from, Math.min(capacity, from + RowList.BLOCK_ROWS), moving, 0));
       }
     } catch (RuntimeException e) {
       copy.close();
       throw e;
     }
     return copy;
+  }
+
+  private void moveTo(FactSlots copy, int[] moving, int count) {
+    copy.touch(moving, count);
+    for (int i = 0; i < count; i++) {
+      copy.add(moving[i]);
+      slots.copy(slotOf(moving[i]), copy.slots, copy.slotOf(moving[i]));
+    }
   }
 
   /** The slot that the key has, or would get. */
@@ -154,8 +159,12 @@ final class FactSlots implements AutoCloseable {
     }
     if (cache != null) {
       cache.load(wanted, count);
-      return;
+    } else {
+      touch(wanted, count);
     }
+  }
+
+  private void touch(int[] wanted, int count) {
     int sum = dense && capacity > 0 ? slots.touch(wanted, count) : 0;
     for (int i = 0; !dense && i < count; i++) {
       int slot = home(wanted[i]);
