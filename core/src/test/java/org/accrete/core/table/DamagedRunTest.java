@@ -138,11 +138,10 @@ class DamagedRunTest {
     TableFile file = image.open(symbols);
     LendingPager pager = new LendingPager();
     file.cacheIn(pager);
-    int[] firstRow = new int[file.rows()];
-    long[] values = new long[file.rows()];
+    int[] firstRow = new int[2 * file.rows()];
+    long[] values = new long[firstRow.length];
     file.gather(1, firstRow, 1, values);
     assertEquals(0, pager.loans.bytes());
-    file.gather(1, firstRow, firstRow.length, values);
     file.gather(1, firstRow, firstRow.length, values);
     flip(image.bytes(), file.bytes() * 4);
     assertEquals(image.statistics().digest(), Digest.of(file.read(0, file.rows())));

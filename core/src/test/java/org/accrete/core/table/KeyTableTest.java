@@ -28,7 +28,8 @@ class KeyTableTest {
       long span = 1L << bits;
       for (long first : List.of(0L, -span, Long.MAX_VALUE - span / 2, 1L << 60)) {
         LongStream hubs = random.longs(20);
-        expectFound(LongStream.concat(random.longs(KEYS, 0, span).map(at -> first + at), hubs));
+        expectFound(
+            LongStream.concat(random.longs(KEYS, 0, span).map(at -> first + at), hubs), bits <= 58);
       }
     }
   }
@@ -40,7 +41,7 @@ class KeyTableTest {
     for (long i = 0; i < 200; i++) {
       hashes.add((1L << 55) + i).add((1L << 54) + (i << 16)).add((i & ~1) << 48);
     }
-    expectFound(hashes.build());
+    expectFound(hashes.build(), true);
   }
 
   @Test
@@ -57,7 +58,7 @@ class KeyTableTest {
   }
 
   /** Seeks the hashes and some that differ in a bit, before and after the memory is recalled. */
-  private void expectFound(LongStream hashes) {
+  private void expectFound(LongStream hashes, boolean lieClosely) {
     long[] sorted = hashes.map(hash -> hash ^ Long.MIN_VALUE).distinct().sorted().toArray();
     long[] present = Arrays.stream(sorted).map(hash -> hash ^ Long.MIN_VALUE).toArray();
     long[] sought =
@@ -76,6 +77,9 @@ class KeyTableTest {
             .toArray();
     TableFile file = runOf(present);
     for (int round = 0; round < 2; round++) {
+      file.expectAllKeys();
+      find(file, Arrays.copyOf(sought, 1));
+      assertEquals(lieClosely, pager.loans.recallOne(), "a table is begun, and recalled half made");
       file.expectAllKeys();
       assertArrayEquals(expected, find(file, sought));
       while (pager.loans.bytes() > 0) {
