@@ -146,7 +146,7 @@ In the first three rows, the figure with a loss on 8 machines is the worst of tw
 quarter shorter or longer. The runs on 200 machines were made with an earlier build. Release 0.1.0 takes [297 s for lineage](#on-200-machines) after a clustered load.
 
 With half the memory, components on 8 machines took 539 s, and with a quarter 958 s, which nearly filled the disks. Other recursions
-[all but stop](../known-issues.md#valid-work-fails-or-is-slow) once their index no longer fits in memory.
+[all but stop](../../docs/known-issues.md#valid-work-fails-or-is-slow) once their index no longer fits in memory.
 
 Queries of this size run one at a time, and the others wait in the queue. A cancelled one stops within a second.
 
