@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class SymbolDictionary {
   static final long CONTENT_BITS = 0xFFFFFFFF00000000L;
   private static final long NONE = 0;
+  private static final ThreadLocal<long[]> ADDED_BYTES = ThreadLocal.withInitial(() -> new long[1]);
 
   private final SymbolPages pages;
   private final LongConsumer beforeGrowth;
@@ -168,6 +169,14 @@ public final class SymbolDictionary {
     return longest;
   }
 
+  /**
+   * The least heap that all the symbols take which this thread was the first to intern, in any
+   * dictionary. Each has its bytes, its length and two slots.
+   */
+  public static long bytesAddedByThisThread() {
+    return ADDED_BYTES.get()[0];
+  }
+
   private long find(long hash, byte[] source, int from, int to) {
     AtomicLongArray table = entries;
     for (int slot = home(hash, table); ; slot = next(slot, table)) {
@@ -197,6 +206,7 @@ public final class SymbolDictionary {
                 ? pages.internOffHeap(hash, source, from, to)
                 : pages.add(source, from, to));
     longest = Math.max(longest, to - from);
+    ADDED_BYTES.get()[0] += Integer.BYTES + to - from + 2L * Long.BYTES;
     if (!hasLeftHeap) {
       size++;
       place(entry, entries);

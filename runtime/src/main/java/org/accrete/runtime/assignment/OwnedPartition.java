@@ -146,7 +146,8 @@ public final class OwnedPartition implements AutoCloseable {
                 Optional.of(assignment.broadcast),
                 scratch,
                 memory,
-                assignment.symbols);
+                assignment.symbols,
+                assignment.symbolAccountOf(number));
           } catch (RuntimeException e) {
             assignment.broadcast.release();
             throw e;

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.SymbolDictionary;
@@ -87,8 +88,7 @@ public final class StageAssignment {
 
     stageSymbols =
         before == null || (before.epoch() != orders.epoch() && before.stageSymbols.isDamaged())
-            ? new StageSymbols(
-                heapBudget, order.analyst(), memory, orders.members().size(), order.plan())
+            ? new StageSymbols(heapBudget, memory, orders, order)
             : before.stageSymbols;
     heap = stageSymbols.heap;
     symbols = stageSymbols.dictionary;
@@ -158,6 +158,10 @@ public final class StageAssignment {
                 broadcast,
                 new RunContext(memory, symbols, limits)))
         .findFirst();
+  }
+
+  LongConsumer symbolAccountOf(int partition) {
+    return stageSymbols.accountOf(partition);
   }
 
   public long epoch() {

@@ -199,6 +199,7 @@ public final class OperatorChain {
     PartitionContext here = partition;
     int work = 0;
     long startNanos = counters.clock.getAsLong();
+    long symbolBytesBefore = SymbolDictionary.bytesAddedByThisThread();
     while (here != null
         && !isDone()
         && work < budgetRows
@@ -222,6 +223,10 @@ public final class OperatorChain {
       }
     }
     counters.nanos[fragment.number()] += counters.clock.getAsLong() - startNanos;
+    long symbolBytes = SymbolDictionary.bytesAddedByThisThread() - symbolBytesBefore;
+    if (symbolBytes > 0) {
+      requireNonNull(here).chargeSymbols(symbolBytes);
+    }
     return work;
   }
 

@@ -22,4 +22,7 @@ public interface PartitionContext {
   NativeArray newWorkArray();
 
   void record(EvaluationError error);
+
+  /** Its rules have made new symbols of this size. Throws if they have now made too many. */
+  default void chargeSymbols(long bytes) {}
 }

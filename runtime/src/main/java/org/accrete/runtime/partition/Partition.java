@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -73,6 +74,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private final Set<Hub> reportedHubs = new LinkedHashSet<>();
   private final List<NativeArray> arrays = new ArrayList<>();
   private final Memory memory;
+  private final LongConsumer onNewSymbols;
   private final ProbedTables probedTables;
   private final boolean uniqueFixpoint;
   private PartitionState state = PartitionState.RESTORING;
@@ -89,7 +91,8 @@ public final class Partition implements PartitionContext, AutoCloseable {
       ScratchBuffers scratch,
       Memory backlogMemory,
       SymbolDictionary symbols) {
-    this(number, fragmentedPlan, inputs, Optional.empty(), scratch, backlogMemory, symbols);
+    this(
+        number, fragmentedPlan, inputs, Optional.empty(), scratch, backlogMemory, symbols, _ -> {});
   }
 
   /**
@@ -103,8 +106,10 @@ public final class Partition implements PartitionContext, AutoCloseable {
       Optional<BroadcastTables> broadcast,
       ScratchBuffers scratch,
       Memory backlogMemory,
-      SymbolDictionary symbols) {
+      SymbolDictionary symbols,
+      LongConsumer onNewSymbols) {
     this.number = number;
+    this.onNewSymbols = onNewSymbols;
     this.broadcast = broadcast;
     this.inputs = inputs;
     memory = scratch.memory;
@@ -307,6 +312,11 @@ public final class Partition implements PartitionContext, AutoCloseable {
   @Override
   public void record(EvaluationError error) {
     errors.add(error);
+  }
+
+  @Override
+  public void chargeSymbols(long bytes) {
+    onNewSymbols.accept(bytes);
   }
 
   public int covers() {

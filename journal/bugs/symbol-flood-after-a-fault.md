@@ -1,0 +1,25 @@
+# After a fault, a flood of symbols took minutes to fail
+
+**How it showed.** On eight separate machines, `bin/fault-run` (seed 9701, `--memory 2G`) broke `CrashesCostUnderAMinute` five times, all through two queries that make symbols of 128 KB until they fail.
+They reported 72.7 and 63.3 lost seconds, and were up to 237 s late by the client's clock. Lineage over 5 million rows took 107 to 137 s in the same run. The record was not kept.
+
+**A wrong guess.** We first suspected unbounded steps. But `TextCost` cuts that rule into slices of a few rows, each of which ends a step.
+
+**Cause.** [Any fault raised the limit on a node's symbols](inherited-symbols.md) to that of all heaps together, so that the node could inherit those of others. We ran the query alone on eight processes of 2 GB, once each way.
+
+| | fails at | fails after |
+| --- | --- | --- |
+| no fault | 179 MiB of heap | 4.3 s |
+| another node paused for 5 s | 1,881 MiB off the heap | 13.7 s |
+
+That is more than the node has, so it spills, and leaves other queries short of memory. The limit also grew with the cluster. We infer that a shared worker and a slower disk stretched this to minutes, but did not reproduce the minutes.
+
+**Fix.** New symbols are charged to the partition whose rules made them (`StageSymbols`). The partitions that one node began with share an allowance of one and a half times the heap's limit, wherever they move.
+Among nodes of equal heaps, a query that passes it would have failed with no fault too. Symbols that arrive in a batch or a checkpoint are not charged. The flood's limit is now 268 MiB.
+
+We did not build two simpler bounds. A fixed multiple of the heap could fail a sound query after several crashes. One in proportion to a node's partitions could fail a skewed one.
+
+**Still open.** A node that first hears of a stage after the fault does not know who would have owned each partition, so each has a whole allowance. A flood that is spread over all partitions then still
+takes up to a dozen heaps on each node.
+
+**Test.** Three cases in `SymbolLimitTest`, and a fourth that is expected to fail.
