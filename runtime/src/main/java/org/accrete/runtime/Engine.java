@@ -55,7 +55,10 @@ import org.accrete.runtime.worker.Worker;
  * carry heartbeats take too.
  */
 public final class Engine implements Network.Receiver {
-  /** Older early frames are dropped: they are for a stage that has ended, or will make it stuck. */
+  /**
+   * Older early frames are dropped, since their stage has ended. Those of a stage that has yet to
+   * begin here are kept, however late its orders come.
+   */
   private static final long EARLY_NANOS = 10_000_000_000L;
 
   /** The early frames may take this fraction of the heap. */
@@ -93,6 +96,7 @@ public final class Engine implements Network.Receiver {
 
   private volatile Map<Long, StageAssignment> assignments = Map.of();
   private long earlyBytes;
+  private long newestStage = Long.MIN_VALUE;
   private long epoch = Long.MIN_VALUE;
 
   /** Starts the engine's agents. They do nothing until the first {@link #update}. */
@@ -170,6 +174,7 @@ public final class Engine implements Network.Receiver {
     if (orders.members().contains(self)) {
       for (StageOrder stage : orders.stages()) {
         StageAssignment before = assignments.get(stage.id());
+        newestStage = Math.max(newestStage, stage.id());
         next.put(
             stage.id(),
             new StageAssignment(
@@ -279,10 +284,13 @@ public final class Engine implements Network.Receiver {
       earlyBytes += frame.bytes();
     }
     while (!earlyFrames.isEmpty()
-        && (earlyBytes + releasedBytes.get() > mostEarlyBytes
-            || scheduler.nanos() - earlyFrames.peek().arrivedNanos() > EARLY_NANOS)) {
+        && (earlyBytes + releasedBytes.get() > mostEarlyBytes || hasExpired(earlyFrames.peek()))) {
       earlyBytes -= earlyFrames.remove().bytes();
     }
+  }
+
+  private boolean hasExpired(EarlyFrame frame) {
+    return frame.stage() <= newestStage && scheduler.nanos() - frame.arrivedNanos() > EARLY_NANOS;
   }
 
   /** Facts are left to a worker, which may wait for the disk. */

@@ -58,6 +58,9 @@ final class EpochEvaluation implements AutoCloseable {
   /** A generation that takes this many of the shortest to drain is overdue. */
   private static final int OVERDUE_GENERATIONS = 20;
 
+  /** Far less than the leader waits for a stage in which nothing happens. */
+  private static final long LONG_WAIT_NANOS = 1_000_000_000L;
+
   private static final int ROWS_COPIED_PER_ROW_MERGED = 16;
 
   /** While no firing is wasted, arrivals gather for so many steps, for a denser pass. */
@@ -98,7 +101,8 @@ final class EpochEvaluation implements AutoCloseable {
   private long drainingSinceNanos;
   private boolean overdue;
   private boolean awaitsFlush;
-  private boolean steppedSinceWave;
+  private long steppedNanos;
+  private boolean awaitsTurn;
   private boolean waiting;
   private int stepsUntilMerge;
 
@@ -202,6 +206,7 @@ final class EpochEvaluation implements AutoCloseable {
                 byNumber[first.partition()].merge(first.channel(), columns, count));
     this.replay = replay;
     ranUntilNanos = context.scheduler().nanos();
+    steppedNanos = ranUntilNanos;
     outbox.enterGeneration(Generation.first(rewinds.size() - 1));
     deltaScheduler.setHorizon(Long.MIN_VALUE);
   }
@@ -230,7 +235,7 @@ final class EpochEvaluation implements AutoCloseable {
 
   /** Handles about so many rows at most: waves and other queries get their turn even mid-hub. */
   int step(int budgetRows, boolean mayFire, long nowNanos) {
-    steppedSinceWave = true;
+    steppedNanos = nowNanos;
 
     countHops();
     outbox.collectCredit(inbox);
@@ -397,8 +402,8 @@ final class EpochEvaluation implements AutoCloseable {
   /** Moves on to a wave's generation and horizon. */
   void apply(Wave wave, long nowNanos) {
     // Waiting for a turn behind other stages' slow steps must not look like a lost message.
-    counters.effort += steppedSinceWave || inbox.isEmpty() ? 0 : 1;
-    steppedSinceWave = false;
+    awaitsTurn = nowNanos - steppedNanos > LONG_WAIT_NANOS && !(waiting && inbox.isEmpty());
+    counters.effort += awaitsTurn ? 1 : 0;
     replay.ran(outbox.generation(), nowNanos - ranUntilNanos);
     ranUntilNanos = nowNanos;
     if (wave.generation() > outbox.generation()) {
@@ -430,6 +435,7 @@ final class EpochEvaluation implements AutoCloseable {
   EvaluationStatus status() {
     boolean holdsBatches =
         awaitsFlush
+            || awaitsTurn
             || spillScheduler.isFull()
             || exchangeReaders.stream().anyMatch(reader -> reader.batch != null);
     long circulating = outbox.rowsSentLessReceived() + deltaScheduler.dueInStores();

@@ -66,6 +66,21 @@ final class WaitingThreadsTest {
   }
 
   @Test
+  void earlyFramesAreKeptHoweverLateTheOrdersCome() {
+    EngineCluster cluster = new EngineCluster(2, 1, PARTITIONS, (_, _, _, _) -> List.of());
+    String orders = "orders " + Names.node(1);
+    cluster.inTransit.hold(orders);
+    startAPath(cluster);
+    for (int ticks = 0; ticks < 400; ticks++) {
+      cluster.tick();
+      cluster.delay(100 * MILLI_NANOS);
+    }
+    cluster.inTransit.release(orders);
+    requireTheWholePath(cluster);
+    assertEquals(1, cluster.coordinators.events.size(), cluster.coordinators.events::toString);
+  }
+
+  @Test
   void anOldEpochsSpilledRowsAreNotFreedUnderTheEnginesLock() {
     for (int lastTick = 0; lastTick < VERTICES / 2; lastTick++) {
       EngineCluster cluster = clusterWhoseInboxesOverflow();
