@@ -359,13 +359,15 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [a new leader evicted an index that a running query needed](bugs/new-leader-evicts.md) | fixed |
 | [a sealed table was dropped while its holders restarted](bugs/sealed-table-not-awaited.md) | fixed |
 | [two disks that are lost at once cost the whole stage](bugs/two-disks-lost-at-once.md) | impossible with two copies |
-| [two restarts at once among three queries can cost just over a minute](bugs/both-holders-among-queries.md) | open; cause not yet measured |
+| [two restarts at once among three queries could cost just over a minute](bugs/both-holders-among-queries.md) | fixed |
+| [after a fault, a flood of symbols took minutes to fail](bugs/symbol-flood-after-a-fault.md) | partly fixed |
+| [on busy cores, "a message was lost" with no fault](bugs/delay-taken-for-a-lost-message.md) | fixed |
 | [a run of crashes costs over a minute each when state is spilled](bugs/crashes-with-spilled-state.md) | partly fixed |
 | [crashes cost over a minute when memory or processors are short](bugs/crashes-under-overload.md) | partly fixed; each case has its own entry |
 | [a crash could fail a query that holds many symbols](bugs/inherited-symbols.md) | fixed |
 | [a checkpoint that had lost a few seconds cost the whole stage](bugs/discarded-rows.md) | fixed |
 | [vectors that were given up made a query 96 seconds late](bugs/node-away-for-minutes.md) | fixed |
-| [a few ambushed seeds miss the deadline](bugs/slow-ambushed-seeds.md) | traced to heavy programs, and not to recovery; the known seeds now pass |
+| [a few ambushed seeds miss the deadline](bugs/slow-ambushed-seeds.md) | traced to heavy programs, and not to recovery; all known seeds but 408 now pass |
 | [a crash costs over a minute on starved processors](bugs/starved-processors.md), where small queries once lost 84 s | partly fixed |
 | [two drills miss promise 4 by a second](bugs/handovers-between-crashes.md) | fixed |
 | **Backups and the nodes' files** | |

@@ -18,3 +18,6 @@ Each of the others needs a new optimisation of its own, and the next heavy progr
 Adding a query's fault-free time to the deadline would be sound, but it has twice been taken out as an excuse, so the deadline stays.
 
 **Test.** `SlowSeedsTest`. All four seeds pass at `9c862af9`, after the data path was rebuilt. We did not trace why, or search for new ones.
+
+**Seed 408 is the same, and no hang.** At `697a3d57` its program takes a mean over a join of 3.3 million tuples, on nodes that handle under 2,000 rows a second. Its counts rise steadily, at the same pace
+with its faults and without them. With no fault and ten times the deadline, it is exact after 1,248 s. It has no test, since it takes minutes and shows no defect of the system.

@@ -171,10 +171,20 @@ final class DiskCheckpoints implements CheckpointStorage {
   private void found(Matcher name) {
     Stream stream = parse(name);
     long term = name.group(4) == null ? 0 : Long.parseLong(name.group(4));
-    if (storedTerms.computeIfAbsent(stream.stage(), _ -> term) == term) {
+    if (holdsAChunk(name.group())
+        && storedTerms.computeIfAbsent(stream.stage(), _ -> term) == term) {
       ends.put(stream, CLOSED);
     } else {
       backgroundSync.deleteLater(List.of(name.group()));
+    }
+  }
+
+  /** A restore reads the oldest stream, so one that was superseded must not be listed again. */
+  private boolean holdsAChunk(String name) {
+    try {
+      return disk.size(name) >= HEADER_BYTES;
+    } catch (IOException unknown) {
+      return true;
     }
   }
 

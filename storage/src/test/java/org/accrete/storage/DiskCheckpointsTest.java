@@ -1,6 +1,8 @@
 package org.accrete.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -15,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.CheckpointStorage.Stream;
 import org.accrete.storage.files.BackgroundSync;
@@ -112,6 +115,27 @@ class DiskCheckpointsTest {
         List.of(later),
         new DiskCheckpoints(disk, disk::write, () -> false, backgroundSync, "this").streams(5, 3));
     assertFalse(disk.unsynced.contains(disk.list("checkpoints").getFirst()));
+  }
+
+  @Test
+  void aSupersededStreamStaysAwayIfAPowerCutUndoesItsDeletion() throws IOException {
+    Path file = folder.resolve(disk.list("checkpoints").getFirst());
+    AtomicReference<byte[]> durable = new AtomicReference<>(Files.readAllBytes(file));
+    disk.afterSync =
+        name -> {
+          if (folder.resolve(name).equals(file)) {
+            durable.set(assertDoesNotThrow(() -> Files.readAllBytes(file)));
+          }
+        };
+    Stream later = new Stream(5, 3, 11);
+    checkpoints.append(later, new byte[1]);
+    checkpoints.supersedeEarlier(later);
+    background.forEach(Runnable::run);
+    assertFalse(Files.exists(file));
+    Files.write(file, requireNonNull(durable.get()));
+    assertEquals(
+        List.of(later),
+        new DiskCheckpoints(disk, disk::write, () -> false, backgroundSync, "this").streams(5, 3));
   }
 
   @Test

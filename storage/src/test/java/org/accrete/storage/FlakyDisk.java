@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.accrete.core.env.Disk;
 import org.accrete.core.table.Part;
 import org.accrete.storage.files.PartFiles;
@@ -24,6 +25,7 @@ final class FlakyDisk implements Disk {
   final Set<String> unsynced = new TreeSet<>();
   final Path root;
   boolean full;
+  Consumer<String> afterSync = _ -> {};
 
   /** What it claims to have free, if not the truth. */
   Optional<Long> free = Optional.empty();
@@ -63,6 +65,7 @@ final class FlakyDisk implements Disk {
   public void sync(String name) throws IOException {
     change();
     unsynced.remove(name);
+    afterSync.accept(name);
   }
 
   @Override

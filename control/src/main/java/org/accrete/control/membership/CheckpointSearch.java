@@ -28,6 +28,9 @@ import org.accrete.core.env.NodeId;
  * <p>Each of the partition's present and former holders is made its owner in turn, and so says what
  * it covers. One that is away is waited for, in proportion to the stage's age. Any checkpoint is
  * sound, so only time depends on this. No process is tried twice, except to go back to the best.
+ *
+ * <p>Each move costs every stage a restore. So younger stages follow an older one's search, which
+ * will usually find their checkpoints too.
  */
 final class CheckpointSearch {
   private static final int AGE_PER_WAIT = 4;
@@ -85,12 +88,15 @@ final class CheckpointSearch {
           now + Math.min(LONGEST_WAIT_MILLIS, (now - stage.startedAtMillis()) / AGE_PER_WAIT);
     }
     Map<Integer, NodeId> moves = new TreeMap<>();
-    boolean waits = false;
+    boolean follows = now < search.waitUntilMillis && isOlderStageSearching(stage);
+    boolean waits = follows && !staleCovers.isEmpty();
     for (Map.Entry<Integer, Integer> stale : staleCovers.entrySet()) {
       Trials trials = search.byPartition.computeIfAbsent(stale.getKey(), _ -> new Trials());
       note(trials, state.view().placement().get(stale.getKey()), stale.getValue());
-      Optional<NodeIdentity> next =
-          present(trials).filter(node -> !trials.covers.containsKey(node)).findFirst();
+      if (follows) {
+        continue;
+      }
+      Optional<NodeIdentity> next = nextUntried(trials, stale.getKey());
       boolean awaited =
           now < search.waitUntilMillis
               && !trials.candidates.stream().allMatch(state.view()::isLive);
@@ -105,6 +111,22 @@ final class CheckpointSearch {
     search.endedAtMillis =
         goesOn ? OptionalLong.empty() : OptionalLong.of(search.endedAtMillis.orElse(now));
     return goesOn;
+  }
+
+  private boolean isOlderStageSearching(RunningStage stage) {
+    return byStage.entrySet().stream()
+        .anyMatch(other -> other.getKey() < stage.id() && other.getValue().endedAtMillis.isEmpty());
+  }
+
+  /**
+   * The usual owner seldom has a checkpoint, and so answers at once. Were it tried after its
+   * backup, the backup might have to restore the same checkpoint twice.
+   */
+  private Optional<NodeIdentity> nextUntried(Trials trials, int partition) {
+    NodeId intended = intendedOwner.apply(partition);
+    return present(trials)
+        .filter(node -> !trials.covers.containsKey(node))
+        .min(Comparator.comparing(node -> !node.id().equals(intended)));
   }
 
   private void note(Trials trials, ReplicaSet replicas, int ownerCovers) {

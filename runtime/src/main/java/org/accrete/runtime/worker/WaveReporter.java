@@ -59,7 +59,7 @@ final class WaveReporter {
               partition.covers(rewinds),
               owned.takenOver,
               partition.earliestRewind(rewinds),
-              owned.savedHistory.longSaved(rewinds));
+              owned.savedHistory.leastExpected(rewinds));
       report = report.plus(WaveReport.of(counts, StageOutput.NONE));
     }
     return report;

@@ -1,6 +1,7 @@
 package org.accrete.storage.files;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -47,11 +48,14 @@ public final class BackgroundSync {
     unsynced.add(name);
   }
 
-  /** The file takes the place of others, which are deleted once it would survive a power cut. */
+  /**
+   * The file takes the place of others, which are deleted once it would survive a power cut. If a
+   * power cut undoes that, they have only one byte.
+   */
   public void replace(List<String> others, String name) {
     blocking.execute(() -> {
       sync(name);
-      others.forEach(this::delete);
+      others.forEach(this::erase);
     });
   }
 
@@ -97,6 +101,18 @@ public final class BackgroundSync {
     } catch (IOException deletedOrRefused) {
       // Checksums will tell what is left of it.
     }
+  }
+
+  /** A deletion cannot be synced, but a file's contents can. */
+  private void erase(String name) {
+    delete(name);
+    try {
+      disk.write(name, 0, MemorySegment.ofArray(new byte[1]));
+      disk.sync(name);
+    } catch (IOException refused) {
+      // Its return would only cost time.
+    }
+    delete(name);
   }
 
   private void delete(String name) {
