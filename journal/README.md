@@ -362,7 +362,7 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [two restarts at once among three queries could cost just over a minute](bugs/both-holders-among-queries.md) | fixed |
 | [after a fault, a flood of symbols took minutes to fail](bugs/symbol-flood-after-a-fault.md) | partly fixed |
 | [on busy cores, "a message was lost" with no fault](bugs/delay-taken-for-a-lost-message.md) | fixed |
-| [a run of crashes costs over a minute each when state is spilled](bugs/crashes-with-spilled-state.md) | partly fixed |
+| [a run of crashes costs over a minute each when state is spilled](bugs/crashes-with-spilled-state.md) | fixed in the simulator; not measured again on machines |
 | [crashes cost over a minute when memory or processors are short](bugs/crashes-under-overload.md) | partly fixed; each case has its own entry |
 | [a crash could fail a query that holds many symbols](bugs/inherited-symbols.md) | fixed |
 | [a checkpoint that had lost a few seconds cost the whole stage](bugs/discarded-rows.md) | fixed |

@@ -27,6 +27,8 @@ A full checkpoint of spilled slots is now a list of runs (`163ada36`). The worke
 **At `107737af` two of its four seeds fail again.** Their eight crashes cost 224 and 255 s in all, where about 190 are allowed. Restores and full checkpoints stay cheap, and the time goes on evaluating again.
 On seed 2, partitions move back under a second after their node returns, and only two crashes meet the flood. The changes to handovers up to `c9f7e954` are suspected, but were not bisected.
 
+**At `697a3d57` all of 16 seeds pass,** with the limits unchanged. The checker put 16 delays down to the other crashes of the run. The known issue stays, because only real machines can settle it.
+
 The simulator flatters this: it charges nothing for packing or sending a run, and its sections of four rows are mostly headers. **The run on real machines has not been repeated.**
 The drill also needs the broadcast graph of cells (`6809f987`), before which its query took 1,013 s with no crash.
 

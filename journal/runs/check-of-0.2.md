@@ -36,6 +36,7 @@ They include 9 moves, 98 refreshes, 33 changes to snapshots, 266 readings of tag
 - **The list.** `GET /queries` showed a complete step of a refresh with no outputs, while its own status had them. That breaks P30. `3827f02d` fixed it, and the last run agrees.
 - **A slow refresh.** One had not ended 240 s after the faults stopped, which breaks P43. The same program's earlier refreshes took 12 to 66 s. Six more clusters had just started on the same cores, and a trivial query slowed from 0.8 s to 7 s.
   Starvation is the likely cause, but the record did not have the step's progress, so a hang is not ruled out. It now has that, and all 21 refreshes of the next run ended.
+  Seeds 20,000 to 20,091 of the drill `FAULTS_IN_REFRESHES` later found no hang in 552 refreshes, each with a fault. Starved stages [could begin one epoch after another](../bugs/delay-taken-for-a-lost-message.md), which may or may not have been the cause.
 - **The checker's mistakes.** It named a version for a data set that did not exist yet. After a move, it looked for drained nodes under their old addresses, and left two commands with only those. It expected a cancelled refresh to skip nothing.
   The statuses show that the two drains that we examined took 30 and 47 s.
 - **One run went wrong.** `bin/fault-run`, seed 9810, had two cores at a load of 330. After every node was killed, they took 20 s to start and a minute to join, and the harness gave up. Its record was not checked.
