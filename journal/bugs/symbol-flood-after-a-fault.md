@@ -15,7 +15,8 @@ They reported 72.7 and 63.3 lost seconds, and were up to 237 s late by the clien
 That is more than the node has, so it spills, and leaves other queries short of memory. The limit also grew with the cluster. We infer that a shared worker and a slower disk stretched this to minutes, but did not reproduce the minutes.
 
 **Fix.** New symbols are charged to the partition whose rules made them (`StageSymbols`). The partitions that one node began with share an allowance of one and a half times the heap's limit, wherever they move.
-Among nodes of equal heaps, a query that passes it would have failed with no fault too. Symbols that arrive in a batch or a checkpoint are not charged. On those nodes that is 268 MiB. The run on machines has not been repeated.
+Among nodes of equal heaps, a query that passes it would have failed with no fault too. Symbols that arrive in a batch or a checkpoint are not charged. With the same pause, the flood now failed at 268 MiB, after 6.2, 4.7 and 3.8 s.
+All these runs shared four busy cores, and were not made in turns. The run on machines has not been repeated.
 
 We did not build two simpler bounds. A fixed multiple of the heap could fail a sound query after several crashes. One in proportion to a node's partitions could fail a skewed one.
 
