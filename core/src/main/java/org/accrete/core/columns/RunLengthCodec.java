@@ -24,19 +24,17 @@ public final class RunLengthCodec {
       return;
     }
     out.putByte(RUNS);
+    int bitmap = out.claim(Math.ceilDiv(rows, Byte.SIZE));
     int runs = 0;
     long last = ~values[0];
-    for (int first = 0; first < rows; first += Byte.SIZE) {
-      int starts = 0;
-      for (int row = first; row < Math.min(rows, first + Byte.SIZE); row++) {
-        long change = values[row] ^ last;
-        int begins = (int) ((change | -change) >>> 63);
-        last = values[row];
-        values[runs] = last;
-        runs += begins;
-        starts |= begins << (row - first);
+    for (int first = 0; first < rows; first += Long.SIZE) {
+      int end = Math.min(rows, first + Long.SIZE);
+      long starts = starts(values, first, end, last);
+      last = values[end - 1];
+      ColumnCodec.LONGS.set(out.array(), bitmap + first / Byte.SIZE, starts);
+      for (; starts != 0; starts &= starts - 1) {
+        values[runs++] = values[first + Long.numberOfTrailingZeros(starts)];
       }
-      out.putByte(starts);
     }
     ColumnCodec.write(out, type, values, runs, symbols);
   }
@@ -55,10 +53,33 @@ public final class RunLengthCodec {
       runs += Integer.bitCount(in.get() & 0xFF);
     }
     ColumnCodec.read(in, type, values, runs, symbols);
-    for (int row = rows - 1, run = runs - 1; row >= 0; row--) {
-      values[row] = values[run];
+    int run = runs - 1;
+    int row = rows;
+    while (row % Byte.SIZE != 0) {
+      values[--row] = values[run];
       run -= bytes[bitmap + row / Byte.SIZE] >> (row % Byte.SIZE) & 1;
     }
+    for (int at = row / Byte.SIZE - 1; at >= 0; at--) {
+      int starts = bytes[bitmap + at];
+      for (int bit = Byte.SIZE - 1; bit >= 0; bit--) {
+        values[at * Byte.SIZE + bit] = values[run];
+        run -= starts >> bit & 1;
+      }
+    }
+  }
+
+  /** A bit for each of up to 64 values that differs from the one before it. */
+  private static long starts(long[] values, int from, int to, long before) {
+    long starts = 0;
+    for (int row = to - 1; row > from; row--) {
+      starts = (starts | differ(values[row], values[row - 1])) << 1;
+    }
+    return starts | differ(values[from], before);
+  }
+
+  private static long differ(long one, long other) {
+    long change = one ^ other;
+    return (change | -change) >>> (Long.SIZE - 1);
   }
 
   /** A guess from a few pairs of neighbours. A constant column is left alone: it takes no bytes. */

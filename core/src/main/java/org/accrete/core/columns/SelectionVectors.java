@@ -21,14 +21,33 @@ public final class SelectionVectors {
    * {@code ends} where each key's places end.
    */
   public static void sort(int[] keys, int count, int[] order, int[] ends) {
-    Arrays.fill(ends, 0);
-    tally(keys, count, ends);
-    for (int key = 0, start = 0; key < ends.length; key++) {
-      int places = ends[key];
-      ends[key] = start;
+    findStarts(keys, count, ends);
+    scatter(keys, count, order, ends);
+  }
+
+  /** The inverse of {@link #sort}: replaces each key by its place in their order. */
+  public static void rank(int[] keys, int count, int[] ends) {
+    findStarts(keys, count, ends);
+    for (int i = 0; i < count; i++) {
+      keys[i] = ends[keys[i]]++;
+    }
+  }
+
+  /** Copies each value to the place that {@link #rank} gave it. */
+  public static void place(long[] from, int[] ranks, int count, long[] to) {
+    for (int i = 0; i < count; i++) {
+      to[ranks[i]] = from[i];
+    }
+  }
+
+  private static void findStarts(int[] keys, int count, int[] starts) {
+    Arrays.fill(starts, 0);
+    tally(keys, count, starts);
+    for (int key = 0, start = 0; key < starts.length; key++) {
+      int places = starts[key];
+      starts[key] = start;
       start += places;
     }
-    scatter(keys, count, order, ends);
   }
 
   private static void tally(int[] keys, int count, int[] tallies) {

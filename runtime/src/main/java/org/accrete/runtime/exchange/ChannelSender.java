@@ -44,7 +44,9 @@ final class ChannelSender implements AutoCloseable {
   /** For each buffered row, its partition. */
   private int[] partitions = new int[0];
 
-  private int[] order = new int[0];
+  /** A column is put in order here, and then changes places with it. */
+  private long[] spare = new long[0];
+
   private long[][] wantedRows = {};
   private int size;
   private int generation;
@@ -90,7 +92,7 @@ final class ChannelSender implements AutoCloseable {
     targets = new int[vectorRows];
   }
 
-  /** A buffered row's values, its partition and its place in the order. */
+  /** A buffered row's values, and about what putting them in order takes. */
   static long bytesPerRow(Channel channel) {
     return (channel.types().size() + 1L) * Long.BYTES;
   }
@@ -215,7 +217,7 @@ final class ChannelSender implements AutoCloseable {
 
       Arrays.setAll(buffer, column -> Arrays.copyOf(buffer[column], rows));
       partitions = Arrays.copyOf(partitions, rows);
-      order = new int[rows];
+      spare = new long[rows];
     }
   }
 
@@ -234,12 +236,18 @@ final class ChannelSender implements AutoCloseable {
     if (size == 0) {
       return;
     }
-    SelectionVectors.sort(partitions, size, order, ends);
+    // Gathering each batch from the whole buffer would fetch every cache line eight times.
+    SelectionVectors.rank(partitions, size, ends);
+    for (int column = 0; column < buffer.length; column++) {
+      long[] ordered = spare;
+      SelectionVectors.place(buffer[column], partitions, size, ordered);
+      spare = buffer[column];
+      buffer[column] = ordered;
+    }
     for (int partition = 0, start = 0; start < size; partition++) {
       while (start < ends[partition]) {
         int count = Math.min(vectorRows, ends[partition] - start);
-        System.arraycopy(order, start, chosen, 0, count);
-        frameWriter.writeBatch(partition, number, channel, generation, buffer, chosen, count);
+        frameWriter.writeBatch(partition, number, channel, generation, buffer, start, count);
         start += count;
       }
     }

@@ -6,11 +6,9 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.RunLengthCodec;
-import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.runtime.port.RuntimeLimits;
@@ -26,6 +24,9 @@ import org.accrete.runtime.progress.termination.BatchCounter;
 final class FrameWriter {
   private static final int LEAST_FRAME_BYTES = 1 << 10;
   private static final int MOST_FRAME_BYTES = 64 << 10;
+
+  /** Its buffer stays small enough for the collector to treat it as an ordinary object. */
+  private static final int MOST_BULK_FRAME_BYTES = 192 << 10;
 
   /**
    * One vector of long symbols can exceed its credit many times. A step writes this much of the
@@ -43,11 +44,12 @@ final class FrameWriter {
   private final BatchCounter batchCounter;
   final SymbolDictionary symbols;
   private final ByteSink[] frames;
-  private final int frameBytes;
+  private final long roomPerFrame;
   private final BitSet started = new BitSet();
   private final long[] column;
   private final long mostTextBytesPerStep;
   private final Map<Integer, Queue<Deferred>> deferredByLevel = new TreeMap<>();
+  private int frameBytes;
   private long bytesSent;
   private long textBytesInStep;
   int hops;
@@ -66,31 +68,39 @@ final class FrameWriter {
     this.batchCounter = batchCounter;
     this.symbols = symbols;
     frames = new ByteSink[routes.members()];
-    frameBytes = Math.clamp(shareBytes / routes.members(), LEAST_FRAME_BYTES, MOST_FRAME_BYTES);
+    roomPerFrame = shareBytes / routes.members();
+    frameBytes = Math.clamp(roomPerFrame, LEAST_FRAME_BYTES, MOST_FRAME_BYTES);
     column = new long[limits.vectorRows()];
     mostTextBytesPerStep = limits.heapBytes() / TEXT_PER_HEAP;
   }
 
-  /** Writes the first {@code count} of the rows that are chosen. */
+  /** Makes frames as long as there is room for, up to about this. Says how long they are. */
+  int sizeForBulk(int mostBytes) {
+    frameBytes =
+        Math.clamp(Math.min(roomPerFrame, mostBytes), LEAST_FRAME_BYTES, MOST_BULK_FRAME_BYTES);
+    return frameBytes;
+  }
+
+  /** Writes {@code count} of the rows, from the {@code first} on. */
   void writeBatch(
       int partition,
       int number,
       Channel channel,
       int generation,
       long[][] rows,
-      int[] chosen,
+      int first,
       int count) {
     batchCounter.sent(generation);
     rowsWritten += count;
     if (hasLongSymbols(channel)
         && (textBytesInStep > mostTextBytesPerStep || isDeferring(channel.level()))) {
-      long[][] copy = new long[rows.length][count];
-      SelectionVectors.gather(rows, chosen, count, copy);
+      long[][] copy = new long[rows.length][];
+      Arrays.setAll(copy, c -> Arrays.copyOfRange(rows[c], first, first + count));
       deferredByLevel
           .computeIfAbsent(channel.level(), _ -> new ArrayDeque<>())
           .add(new Deferred(partition, number, channel, generation, copy, count));
     } else {
-      encode(partition, number, channel, generation, rows, chosen, count);
+      encode(partition, number, channel, generation, rows, first, count);
     }
   }
 
@@ -105,14 +115,13 @@ final class FrameWriter {
       Queue<Deferred> queue = level.getValue();
       for (; !queue.isEmpty() && credits.available(level.getKey()); written++) {
         Deferred next = queue.remove();
-        int[] all = IntStream.range(0, next.count()).toArray();
         encode(
             next.partition(),
             next.number(),
             next.channel(),
             next.generation(),
             next.rows(),
-            all,
+            0,
             next.count());
       }
     }
@@ -131,13 +140,13 @@ final class FrameWriter {
       Channel channel,
       int generation,
       long[][] rows,
-      int[] chosen,
+      int first,
       int count) {
     int member = routes.owners()[partition];
     ByteSink frame = frameFor(member);
     int start = FrameCodec.beginBatch(frame, partition, number, generation, count);
     for (int c = 0; c < rows.length; c++) {
-      SelectionVectors.gather(rows[c], chosen, count, column);
+      System.arraycopy(rows[c], first, column, 0, count);
       RunLengthCodec.write(frame, channel.types().get(c), column, count, symbols);
     }
     textBytesInStep += hasLongSymbols(channel) ? frame.size() - start : 0;
