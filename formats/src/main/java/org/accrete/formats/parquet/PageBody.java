@@ -26,7 +26,7 @@ import org.apache.parquet.format.PageHeader;
  * page say. Here nothing is allocated but what {@link PageExtent} counts.
  *
  * @param count how many values it has. A null is an entry of the page, but has no value.
- * @param definitions each entry's definition level; none if the column has no nulls or lists
+ * @param definitions each entry's definition level; perhaps none if the page has no nulls or lists
  * @param repetitions each entry's repetition level, which is 0 where a row begins; none without
  *     lists
  */
@@ -77,7 +77,10 @@ record PageBody(
       repeats = take(values, listDepth > 0 ? values.order(ByteOrder.LITTLE_ENDIAN).getInt() : 0);
       levels = take(values, presentLevel > 0 ? values.order(ByteOrder.LITTLE_ENDIAN).getInt() : 0);
     }
-    int[] definitions = levels(levels, page.values(), presentLevel);
+    int[] definitions =
+        listDepth == 0 && presentLevel == 1 && isRunOfOnes(levels.slice(), page.values())
+            ? new int[0]
+            : levels(levels, page.values(), presentLevel);
     int present = page.values();
     for (int level : definitions) {
       present -= level == presentLevel ? 0 : 1;
@@ -211,6 +214,11 @@ record PageBody(
       }
     }
     throw new IOException("a page is damaged");
+  }
+
+  /** Most writers mark every column as optional, and then say in one run that no value is null. */
+  private static boolean isRunOfOnes(ByteBuffer encoded, int count) throws IOException {
+    return encoded.remaining() > 1 && varint(encoded) == 2L * count && encoded.get() == 1;
   }
 
   private static int[] levels(ByteBuffer encoded, int count, int greatest) throws IOException {
