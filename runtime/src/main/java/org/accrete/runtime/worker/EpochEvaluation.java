@@ -156,6 +156,9 @@ final class EpochEvaluation implements AutoCloseable {
     if (!assignment.order.lostParts().isEmpty()) {
       outbox.restrictToRebuilt(assignment.order.lostParts().stream().mapToInt(Part::partition));
     }
+    if (assignment.order.undisturbedLoad()) {
+      outbox.preferFullFrames();
+    }
     spillScheduler =
         new SpillScheduler(context, assignment.fragmentedPlan, ownedPartitions, outbox, counters);
     flushScheduler = new FlushScheduler(ownedPartitions, memory);
@@ -255,7 +258,9 @@ final class EpochEvaluation implements AutoCloseable {
     for (SliceAggregator aggregator : aggregators) {
       work += mayFire ? aggregator.run(budgetRows - work, spillScheduler.active(), outbox) : 0;
     }
-    if (flushPolicy.isDue(budgetRows, work == 0, outbox.rowsSinceFlush(), nowNanos)) {
+    boolean fillsFrames = outbox.mayFillFrames() && mayFire && deltaScheduler.pending() > 0;
+    if (!fillsFrames
+        && flushPolicy.isDue(budgetRows, work == 0, outbox.rowsSinceFlush(), nowNanos)) {
       work += outbox.flush();
     }
     work += paging;

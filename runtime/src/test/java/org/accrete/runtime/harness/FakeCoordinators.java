@@ -91,7 +91,8 @@ final class FakeCoordinators implements StageDecisions {
             Optional.empty(),
             false,
             false,
-            List.of());
+            List.of(),
+            false);
     rewinds.clear();
     rewinds.add(Rewind.start(epoch));
     commit();
@@ -239,7 +240,8 @@ final class FakeCoordinators implements StageDecisions {
                     snapshot,
                     suspended,
                     false,
-                    List.of()))
+                    List.of(),
+                    false))
             .toList();
     broadcast.accept(
         new ClusterOrders(epoch, members.first(), List.copyOf(members), placement, stages));

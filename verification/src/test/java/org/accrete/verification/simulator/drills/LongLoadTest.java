@@ -1,0 +1,70 @@
+package org.accrete.verification.simulator.drills;
+
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
+import org.accrete.verification.simulator.FaultType;
+import org.accrete.verification.simulator.ScenarioBatch;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A load whose clustering takes minutes. */
+class LongLoadTest {
+  @ParameterizedTest
+  @CsvSource({"KILL, 30", "KILL, 90", "EMPTY_DISK, 60", "PAUSE, 60", "BLACKOUT, 60"})
+  void takesCheckpointsOnlyOnceItHasMetAFault(FaultType fault, int percentDone) {
+    ScenarioBatch.silenceNodes();
+    new Drill("LONG_LOAD", DrillSettings.slow(6), cluster -> play(cluster, fault, percentDone))
+        .seeded(percentDone)
+        .run()
+        .failure()
+        .ifPresent(failure -> {
+          throw new AssertionError(failure);
+        });
+  }
+
+  private static void play(DrillCluster cluster, FaultType fault, int percentDone) {
+    Example job =
+        DrillPrograms.over(
+            DrillPrograms.tree(cluster.random(), 120_000, 20),
+            """
+            .decl total(ids: number) .output total
+            total(s) :- s = sum y : { edge(_, y, _) }.
+            """);
+    AtomicLong checkpointFrames = new AtomicLong();
+    AtomicLong factBytes = new AtomicLong();
+    AtomicLong faultAtBytes = new AtomicLong(Long.MAX_VALUE);
+    NodeId victim = cluster.random().pick(cluster.workers());
+    cluster
+        .network()
+        .watch(frame -> {
+          checkpointFrames.addAndGet(frame.traffic() == Traffic.CHECKPOINTS ? 1 : 0);
+          if (frame.traffic() == Traffic.FACTS
+              && factBytes.addAndGet(frame.bytes().length) > faultAtBytes.get()) {
+            faultAtBytes.set(Long.MAX_VALUE);
+            cluster.timeline().after(0, () -> cluster.inject(fault, victim, 20 * SECOND));
+          }
+        });
+    long startNanos = cluster.timeline().now();
+    long undisturbed = cluster.submitClustered(job, "from");
+    assertTrue(
+        cluster.timeline().now() - startNanos > 60 * SECOND, "the load is too short to tell");
+    assertEquals(0, checkpointFrames.get());
+    long bytesOfALoad = factBytes.get();
+    cluster.finish(undisturbed);
+    cluster.settle();
+
+    checkpointFrames.set(0);
+    faultAtBytes.set(factBytes.get() + bytesOfALoad * percentDone / 100);
+    long disturbed = cluster.submitClustered(job, "from");
+    assertTrue(checkpointFrames.get() > 0);
+    cluster.finish(disturbed);
+  }
+}
