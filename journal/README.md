@@ -28,6 +28,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [clustering](decisions/clustering.md) | A table that is its own index, with blocks staged once; an index with one copy lost to it |
 | [faster loads](decisions/faster-loads.md) | Sorting a load without temporary runs; its peak on disk; beside DuckDB |
 | [the edges of a load](decisions/edges-of-a-load.md) | Why a load cannot send less; uploads with one copy; files on each node; the start of a command |
+| [a load that meets no fault](decisions/undisturbed-loads.md) | Loads without checkpoints; what grows with the number of nodes; what a fault then costs |
 | [when to checkpoint](decisions/when-to-checkpoint.md) | By what the loss of a host would cost, and not by age alone |
 | [loads as indexes](decisions/loads-as-indexes.md) | Every load ends with an index stage; the choice of its key; tiny loads and many symbols |
 | [segments](decisions/segments.md) | Appends share immutable tables; when they are merged; conversion of older formats |

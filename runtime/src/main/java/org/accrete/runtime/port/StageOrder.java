@@ -20,9 +20,8 @@ import org.accrete.core.table.Part;
  * @param suspended whether it must fire nothing for now. Merges, checkpoints and snapshots go on
  * @param afterFault whether its query had met a fault before the stage began
  * @param lostParts if there are any, the stage has run before, and seals only these again
- * @param undisturbedLoad whether it clusters a large load, has met no fault, and no partition
- *     is about to move. Nothing then waits for any one of its rows, so it is run for throughput
- *     alone
+ * @param undisturbedLoad whether it clusters a large load, has met no fault, and no partition is
+ *     about to move. Nothing then waits for any one of its rows, so it is run for throughput alone
  */
 public record StageOrder(
     long id,
