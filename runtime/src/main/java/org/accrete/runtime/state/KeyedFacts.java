@@ -272,9 +272,12 @@ final class KeyedFacts implements AutoCloseable {
     SlotVector at = scratch.located;
     for (int stray = 0; stray < at.strayCount; stray++) {
       int i = at.strays[stray];
-      boolean hasIt = stamp(facts[i]) == expected;
+      int row = facts[i] - indexed;
+      boolean hasIt = (row >= 0 ? rowStamps.getInt(row) : stamp(facts[i])) == expected;
       at.words[i] = hasIt ? 1 : 0;
-      if (hasIt) {
+      if (hasIt && row >= 0) {
+        rowStamps.setInt(row, stamp);
+      } else if (hasIt) {
         setStamp(facts[i], stamp);
       }
     }
