@@ -141,7 +141,15 @@ final class StageKindDrills {
     double cost = waited - undisturbed.seconds();
     cluster.assertAtMost("stages run again", repeats(ended) - repeats(undisturbed), 0);
     cluster.assertAtMost("seconds that the crash cost", cost, MINUTE);
+    // The earlier stages ended before the crash, so it has no part in how long they took.
+    double laterStart =
+        ended.stages().get(stages.indexOf(longest)).atSeconds() - longest.atSeconds();
+    cluster.assertAtMost(
+        "seconds by which the crash came before its stage",
+        longest.atSeconds() + laterStart - crashSeconds,
+        0);
     return new Cost(
-        cost, ended.recoveries().stream().mapToDouble(QueryReport.Recovery::lostSeconds).sum());
+        cost - laterStart,
+        ended.recoveries().stream().mapToDouble(QueryReport.Recovery::lostSeconds).sum());
   }
 }
