@@ -22,7 +22,7 @@ An overlapped miss takes 15 ns there, so six take 90. A packed read costs about 
 - `BatchCoalescer` joins up to eight vectors for a partition, and orders them by hash.
 - While no value has improved for 32 vectors, as in a forest, arrivals gather for four steps. The queue then also keeps their order, and does not split them by rank.
 - An idle worker holds its rows for as long as making its share would have taken. A busy one flushes as soon as it has its share.
-- A column is unpacked once it has had a probe for every 20 bytes. Before, one for every 8 values sufficed.
+- A column is unpacked once it has had a probe for every 20 bytes ([later 6](fewer-misses.md)). Before, one for every 8 values sufficed.
 - The search among packed keys has no branch. Its share of a profile fell from 4.7 to 3.5%.
 
 ## On the machines
