@@ -18,7 +18,7 @@ final class StageKindDrills {
   private static final double MINUTE = 60;
 
   /** What a crash cost by the client's clock, and by the query's own report. */
-  private record Cost(double seconds, double reported) {}
+  private record Cost(double seconds, double reported, double secondsIntoStage) {}
 
   static final List<Drill> ALL =
       List.of(
@@ -97,6 +97,8 @@ final class StageKindDrills {
 
   static void inComponentsAndAllIsReported(DrillCluster cluster) {
     Cost cost = crashLate(cluster, DrillPrograms.component(cluster.random(), 70_000));
+    cluster.assertAtMost(
+        "seconds by which the crash came before its stage", -cost.secondsIntoStage(), 0);
     cluster.assertAtMost("seconds lost and not reported", cost.seconds() - cost.reported(), 0);
   }
 
@@ -144,12 +146,9 @@ final class StageKindDrills {
     // The earlier stages ended before the crash, so it has no part in how long they took.
     double laterStart =
         ended.stages().get(stages.indexOf(longest)).atSeconds() - longest.atSeconds();
-    cluster.assertAtMost(
-        "seconds by which the crash came before its stage",
-        longest.atSeconds() + laterStart - crashSeconds,
-        0);
     return new Cost(
         cost - laterStart,
-        ended.recoveries().stream().mapToDouble(QueryReport.Recovery::lostSeconds).sum());
+        ended.recoveries().stream().mapToDouble(QueryReport.Recovery::lostSeconds).sum(),
+        crashSeconds - longest.atSeconds() - laterStart);
   }
 }
