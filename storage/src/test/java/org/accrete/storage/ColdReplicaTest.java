@@ -1,11 +1,13 @@
 package org.accrete.storage;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +101,22 @@ class ColdReplicaTest {
     cluster.runFor(60);
 
     assertEquals(List.of(0, 1, 2), cluster.holders(loaded));
+  }
+
+  @Test
+  void aLostThirdCopyIsNotMadeBetweenTwoStages() {
+    Part loaded = markIrreplaceable(cluster.commit(3_000));
+    cluster.runFor(2);
+    cluster.node(2).kill();
+    cluster.node(3).storage.identifyStages(Map.of(1L, 1L));
+    cluster.placeWithCold(0, 1, 3);
+    cluster.runFor(5);
+
+    cluster.node(3).storage.identifyStages(Map.of());
+    cluster.runFor(2);
+    assertFalse(cluster.holders(loaded).contains(3));
+    cluster.runFor(3);
+    assertTrue(cluster.holders(loaded).contains(3));
   }
 
   @Test

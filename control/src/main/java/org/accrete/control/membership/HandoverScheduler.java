@@ -146,7 +146,7 @@ final class HandoverScheduler {
       return;
     }
     if (!targetsAreBackups) {
-      if (workingState.millis() - targetChosenAtMillis >= millisBeforeCopying(stages)) {
+      if (workingState.millis() - targetChosenAtMillis >= millisBeforeCopying()) {
         addTargetsAsBackups(state.view().placement());
       }
       return;
@@ -162,11 +162,12 @@ final class HandoverScheduler {
     handOverIfWorthwhile();
   }
 
-  private long millisBeforeCopying(List<RunningStage> stages) {
-    if (speedUp == 1 && !stages.isEmpty()) {
-      return MILLIS_BEFORE_MOVING_BACKUPS;
+  /** A query that is between two of its stages counts as running. */
+  private long millisBeforeCopying() {
+    if (state.count(SealedWork.class) == 0) {
+      return 0;
     }
-    return state.count(SealedWork.class) == 0 ? 0 : RunningStage.LONG_MILLIS;
+    return speedUp == 1 ? MILLIS_BEFORE_MOVING_BACKUPS : RunningStage.LONG_MILLIS;
   }
 
   /** What the other holders have reported stays true, so this needs no new report version. */

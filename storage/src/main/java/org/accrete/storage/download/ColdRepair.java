@@ -21,13 +21,16 @@ import org.accrete.storage.message.StorageIo;
  * the last of the disk to loads and queries.
  *
  * <p>Copying a lost node's share can take longer than the query that is recovering beside it. So
- * after one loss it waits, for a minute at most, until no stage is running.
+ * after one loss it waits, for a minute at most, until no stage has run for a few seconds.
  */
 final class ColdRepair {
   /** Further parts are fetched once their load lists them. */
   private static final int MAX_ANNOUNCED = 4096;
 
   private static final long LONGEST_WAIT_NANOS = 60 * StorageIo.SECOND;
+
+  /** Longer than a query takes between two stages. A download that has begun is not stopped. */
+  private static final long IDLE_NANOS = 3 * StorageIo.SECOND;
 
   private final ManifestView view;
   private final LocalParts local;
@@ -40,6 +43,7 @@ final class ColdRepair {
 
   private Set<NodeId> up = Set.of();
   private OptionalLong lossNanos = OptionalLong.empty();
+  private OptionalLong stageRanNanos = OptionalLong.empty();
 
   /** The tables that were committed before the loss. */
   private Set<Long> waiting = Set.of();
@@ -101,7 +105,9 @@ final class ColdRepair {
   }
 
   void advance(DiskUsage disk, boolean stagesAreRunning, long nowNanos) {
-    boolean yields = followsLoss(nowNanos) && stagesAreRunning;
+    stageRanNanos = stagesAreRunning ? OptionalLong.of(nowNanos) : stageRanNanos;
+    boolean isBusy = stageRanNanos.isPresent() && nowNanos - stageRanNanos.getAsLong() < IDLE_NANOS;
+    boolean yields = followsLoss(nowNanos) && isBusy;
     RepairSlots slots = new RepairSlots(fetcher);
     for (Part part : missing) {
       boolean mayFetch = disk.hasRoomToSpare() && !(yields && waiting.contains(part.table()));
