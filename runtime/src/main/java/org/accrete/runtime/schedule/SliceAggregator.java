@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.accrete.core.memory.Reservation;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.table.HashRange;
@@ -15,6 +16,7 @@ import org.accrete.runtime.operator.Accumulation;
 import org.accrete.runtime.operator.OperatorChain;
 import org.accrete.runtime.operator.PlanFragment;
 import org.accrete.runtime.operator.ScanWindow;
+import org.accrete.runtime.partition.Generation;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageOrder;
@@ -36,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * SliceLimits}, and its memory can be reserved. Keys come in order of their hashes, so the first
  * half foretells the second.
  *
- * <p>A slice outlasts an epoch, since it depends only on the table. What was sent of it is sent
- * again.
+ * <p>A slice outlasts an epoch, since it depends only on the table. It is also kept after it has
+ * been sent, until its memory is needed, so that a rewind seldom has it aggregated again.
  */
 public final class SliceAggregator implements AutoCloseable {
   /** Makes the operators of a fragment that reads a window. */
@@ -60,7 +62,16 @@ public final class SliceAggregator implements AutoCloseable {
   /** Partitions that were this worker's in the first epoch, and have been in no slice yet. */
   private final List<Partition> unitable = new ArrayList<>();
 
+  /** Oldest first. Their bytes are reserved. */
+  private final List<CompleteSlice> kept = new ArrayList<>();
+
   private @Nullable Progress slice;
+  private @Nullable CompleteSlice sending;
+  private int rewindsUndergone;
+
+  /** If so, only the restored partitions take any more rows. */
+  private boolean othersAreFinished;
+
   private long fired;
 
   /** Whether the stage only makes the lost parts of its tables again. */
@@ -98,9 +109,6 @@ public final class SliceAggregator implements AutoCloseable {
 
     /** Since the window last ended with a group. */
     long groupWork;
-
-    /** If so, its partial aggregates are being sent. */
-    boolean complete;
 
     long end() {
       return Math.min(start + length, positionsOf(members.getLast()).size());
@@ -169,14 +177,28 @@ public final class SliceAggregator implements AutoCloseable {
     if (rewinds.size() == 1) {
       unitable.addAll(owned);
     }
-    Progress current = slice;
-    if (current != null
-        && (current.onlyForRestored
-            || positionsOf(current.members.getLast()).firstPending() != current.start)) {
+    othersAreFinished = rewinds.getLast().ahead() == Generation.EVERYTHING;
+    if (slice != null && slice.onlyForRestored) {
       chains.forEach(OperatorChain::abandon);
-      close();
-    } else if (current != null && current.complete) {
-      current.aggregates.beginReading();
+      abandonSlice();
+    }
+    sending = null;
+    release(each -> !each.hasAllGroups());
+    for (Rewind rewind : rewinds.subList(rewindsUndergone, rewinds.size())) {
+      kept.forEach(each -> each.undergo(rewind));
+    }
+    rewindsUndergone = rewinds.size();
+  }
+
+  /** What it keeps only for a rewind. That is a cache, and counts towards no quota. */
+  public long spareBytes() {
+    return kept.stream().filter(CompleteSlice::isStamped).mapToLong(CompleteSlice::bytes).sum();
+  }
+
+  /** Gives up the slices that it keeps only for a rewind, if others need their memory. */
+  public void makeRoom() {
+    if (!kept.isEmpty() && room.isFarOverShare()) {
+      release(CompleteSlice::isStamped);
     }
   }
 
@@ -184,15 +206,17 @@ public final class SliceAggregator implements AutoCloseable {
   public int run(int budgetRows, List<Partition> among, Outbox outbox) {
     int work = 0;
     while (work < budgetRows) {
-      Progress current = slice == null ? begin(among) : slice;
-      if (current == null || (current.complete && !outbox.hasCredit(0))) {
+      if (slice == null && sending == null) {
+        sending = kept.stream().filter(CompleteSlice::isDue).findFirst().orElse(null);
+        slice = sending == null ? begin(among) : null;
+      }
+      if (slice != null) {
+        work += 1 + aggregate(slice, budgetRows - work, among);
+      } else if (sending != null && outbox.hasCredit(0)) {
+        work += 1 + send(sending, outbox);
+      } else {
         break;
       }
-      work +=
-          1
-              + (current.complete
-                  ? send(current, outbox)
-                  : aggregate(current, budgetRows - work, among));
     }
     return work;
   }
@@ -201,15 +225,19 @@ public final class SliceAggregator implements AutoCloseable {
     for (Partition partition : among) {
       if (positionsOf(partition).pending().isDue()) {
         Progress fresh = new Progress();
-        slice = fresh;
         fresh.members.add(partition);
         fresh.start = positionsOf(partition).firstPending();
-        fresh.onlyForRestored = positionsOf(partition).take(1);
+        fresh.onlyForRestored = isOnlyForRestored(partition, 1);
         extend(fresh, 1);
         return fresh;
       }
     }
     return null;
+  }
+
+  /** Whether only the restored partitions lack what follows from so many pending positions. */
+  private boolean isOnlyForRestored(Partition partition, long positions) {
+    return othersAreFinished || positionsOf(partition).take((int) positions);
   }
 
   /** Starts to read what the slice gains if its range has this length. */
@@ -250,8 +278,7 @@ public final class SliceAggregator implements AutoCloseable {
     current.windowRows = window.next();
     if (current.windowRows == 0 && !grow(current, among)) {
       unitable.removeAll(current.members);
-      current.complete = true;
-      current.aggregates.beginReading();
+      complete(current);
     }
     return current.windowRows;
   }
@@ -273,9 +300,10 @@ public final class SliceAggregator implements AutoCloseable {
     if (more > 0) {
       boolean doubles =
           current.start % (2 * current.length) == 0
-              && hasRoom(current, more)
-              && (!current.onlyForRestored
-                  || positionsOf(last).take((int) (current.length + more)));
+              && kept.stream()
+                  .noneMatch(each -> each.startsWithin(last, current.end(), current.end() + more))
+              && (!current.onlyForRestored || isOnlyForRestored(last, current.length + more))
+              && hasRoom(current, more);
       if (doubles) {
         extend(current, 2 * current.length);
       }
@@ -310,42 +338,64 @@ public final class SliceAggregator implements AutoCloseable {
     boolean granted =
         current.positions + morePositions <= limits.rows()
             && (double) (clock.getAsLong() - current.startNanos) * factor <= limits.nanos()
-            && room.tryAddBeforeSiblings(more);
+            && current.reservedBytes + more <= SliceLimits.MOST_BYTES
+            && reserve(more);
     current.reservedBytes += granted ? more : 0;
     return granted;
   }
 
-  private int send(Progress current, Outbox outbox) {
+  /** A larger slice saves more than the kept ones are likely to. */
+  private boolean reserve(long bytes) {
+    if (room.tryAddBeforeSiblings(bytes)) {
+      return true;
+    }
+    release(CompleteSlice::isStamped);
+    return room.tryAddBeforeSiblings(bytes);
+  }
+
+  private void complete(Progress current) {
     List<Partition> members = current.members;
-    Partition last = members.getLast();
     long name =
         members.size() == 1
-            ? Slice.ofRange(last.number(), current.start, current.length)
+            ? Slice.ofRange(members.getLast().number(), current.start, current.length)
             : Slice.ofPartitions(members.stream().map(Partition::number).toList(), partitions);
-    int count = current.aggregates.read(name, outgoing);
-    if (count == 0) {
-      for (Partition member : members) {
-        SlicePositions positions = positionsOf(member);
-        positions.fired(member == last ? current.end() : positions.size(), outbox.generation());
-      }
-      fired += current.positions;
-      close();
-      return 0;
-    }
-    outbox.restrictToRestored(current.onlyForRestored);
-    outbox.send(accumulation.number(), outgoing, count, outbox.generation(), last.number());
-    outbox.restrictToRestored(false);
+    CompleteSlice.Extent extent =
+        new CompleteSlice.Extent(accumulation.number(), members, current.start, current.end());
+    kept.add(new CompleteSlice(name, extent, current.aggregates, current.onlyForRestored));
+    room.add(kept.getLast().bytes() - current.reservedBytes);
+    slice = null;
+  }
 
+  private int send(CompleteSlice current, Outbox outbox) {
+    int count = current.send(outbox, outgoing);
+    if (count == 0) {
+      fired += current.positions();
+      sending = null;
+      release(each -> !each.hasAllGroups());
+    }
     return count;
+  }
+
+  private void release(Predicate<CompleteSlice> unwanted) {
+    for (CompleteSlice each : kept.stream().filter(unwanted).toList()) {
+      kept.remove(each);
+      room.add(-each.bytes());
+      each.close();
+    }
   }
 
   private SlicePositions positionsOf(Partition partition) {
     return partition.slicePositions(accumulation.number());
   }
 
-  /** Gives up the slice that is under way. */
   @Override
   public void close() {
+    abandonSlice();
+    sending = null;
+    release(_ -> true);
+  }
+
+  private void abandonSlice() {
     if (slice != null) {
       slice.aggregates.close();
       room.add(-slice.reservedBytes);

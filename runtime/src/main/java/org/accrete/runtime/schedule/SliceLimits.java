@@ -11,6 +11,11 @@ import org.accrete.runtime.port.RuntimeLimits;
  *     worth, but is not timed, or a pause would have a stage given up
  */
 public record SliceLimits(long rows, long nanos, long hubWork) {
+  /**
+   * The clock limits only aggregating. Among hundreds of nodes, sending this takes half a minute.
+   */
+  static final long MOST_BYTES = 1L << 30;
+
   /** As long as a young stage goes without checkpoints, so a crash costs no more than there. */
   private static final int GENERATIONS = 200;
 

@@ -37,6 +37,7 @@ final class GroupTotals implements AutoCloseable {
   private final int[] chosen;
   private final int[] looked;
   private final int[] found;
+  private boolean isIndexed = true;
   private long rowsToSkip;
   private int tried;
   private int lookups;
@@ -180,7 +181,13 @@ final class GroupTotals implements AutoCloseable {
 
   /** With the hash table a third full. */
   long bytes() {
-    return totals.bytes() + 3L * Integer.BYTES * totals.size();
+    return totals.bytes() + (isIndexed ? 3L * Integer.BYTES * totals.size() : 0);
+  }
+
+  /** Frees the hash table. Nothing may be added afterwards. */
+  void dropIndex() {
+    isIndexed = false;
+    index.close();
   }
 
   @Override

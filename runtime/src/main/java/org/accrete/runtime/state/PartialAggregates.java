@@ -96,8 +96,10 @@ public final class PartialAggregates implements AutoCloseable {
     return counts.bytes() + (sums == null ? 0 : sums.bytes());
   }
 
-  /** Begins to read, from the first row. */
+  /** Begins to read, from the first row. No rows may be added afterwards. */
   public void beginReading() {
+    recent.close();
+    counts.dropIndex();
     rowsRead = 0;
     if (sums != null) {
       sums.beginReading();

@@ -293,6 +293,7 @@ final class EpochEvaluation implements AutoCloseable {
   }
 
   private void makeRoom() {
+    aggregators.forEach(SliceAggregator::makeRoom);
     awaitsFlush = !flushScheduler.makeRoom();
     if (firesInAnyOrder && flushScheduler.hasFlushed()) {
       deltaScheduler.fireStoresFirst();

@@ -57,6 +57,10 @@ final class SliceAggregators implements AutoCloseable {
     return List.copyOf(aggregators);
   }
 
+  long spareBytes() {
+    return aggregators.stream().mapToLong(SliceAggregator::spareBytes).sum();
+  }
+
   private SliceAggregator open(Accumulation accumulation, StageAssignment assignment) {
     SliceAggregator aggregator =
         new SliceAggregator(

@@ -84,7 +84,10 @@ final class StageTask implements AutoCloseable {
     waveHandler = new WaveHandler(context, partitions.values(), diagnoser);
     waveReporter =
         new WaveReporter(
-            context, partitions.values(), counters, () -> memory.bytes() - standbys.bytes());
+            context,
+            partitions.values(),
+            counters,
+            () -> memory.bytes() - standbys.bytes() - slices.spareBytes());
   }
 
   StageAssignment assignment() {

@@ -5,7 +5,9 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.accrete.control.api.QueryReport;
 import org.accrete.control.state.RunningStage;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Step;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.ExampleSize;
@@ -60,9 +62,17 @@ final class AggregateDrills {
               DrillSettings.slow(5).withVectorsOf(16),
               AggregateDrills::slicesCutAfresh),
           new Drill(
+              "SLICES_GIVEN_UP",
+              DrillSettings.slow(5).withVectorsOf(16),
+              AggregateDrills::slicesGivenUp),
+          new Drill(
               "UNITED_PARTITIONS_PART",
               DrillSettings.slow(5).withVectorsOf(16),
               AggregateDrills::unitedPartitionsPart),
+          new Drill(
+              "SENT_SLICES_ARE_KEPT",
+              DrillSettings.slow(8).withVectorsOf(16),
+              AggregateDrills::sentSlicesAreKept),
           new Drill(
               "HOST_LOST_AMONG_SLICES",
               DrillSettings.slow(8).withTwoNodesPerHost(),
@@ -90,10 +100,40 @@ final class AggregateDrills {
     cluster.finish(query);
   }
 
+  /** Memory is too short to keep the slices that were sent, so survivors aggregate them again. */
+  static void slicesGivenUp(DrillCluster cluster) {
+    SeededRandom random = cluster.random();
+    long query = submitAndAwaitSlices(cluster, job(random.pick(AGGREGATES), members(random, 400)));
+    cluster.nodes().forEach(node -> cluster.spillAt(node, random.logUniform(4 << 10, 64 << 10)));
+    cluster.advance(random.between(3, 8) * SECOND);
+    for (NodeId victim : random.shuffled(cluster.nodes()).subList(0, 3)) {
+      cluster.inject(FaultType.KILL, victim, SECOND);
+      cluster.advance(random.between(10, 30) * SECOND / 10);
+    }
+    cluster.finish(query);
+  }
+
   /** Each worker's partitions are one slice at first, and after the crash a slice each. */
   static void unitedPartitionsPart(DrillCluster cluster) {
     SeededRandom random = cluster.random();
     crashEarly(cluster, job(random.pick(AGGREGATES), members(random, 80)));
+  }
+
+  /** Only the lost node's share of the rows is joined again. */
+  static void sentSlicesAreKept(DrillCluster cluster) {
+    SeededRandom random = cluster.random();
+    long first = submitAndAwaitSlices(cluster, job(AGGREGATES.getFirst(), members(random, 700)));
+    QueryReport calm = cluster.finish(first);
+    cluster.dropViewsUnder(first);
+    long query = cluster.submitAgain(first);
+    cluster.advance(((long) (calm.seconds() * SECOND)) * random.between(60, 90) / 100);
+    cluster.destroy(List.of(random.pick(cluster.workers())));
+    QueryReport ended = cluster.finish(query);
+    cluster.assertAtMost("recoveries too few", 1 - ended.recoveries().size(), 0);
+    cluster.assertAtMost(
+        "percent of the rows joined without a crash",
+        100.0 * ended.tuplesJoined() / calm.tuplesJoined(),
+        120);
   }
 
   /** An index without the particles is built from each slice's distinct rows. */

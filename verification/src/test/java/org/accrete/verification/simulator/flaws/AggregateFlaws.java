@@ -33,19 +33,35 @@ final class AggregateFlaws {
               edit("SlicePositions", "== count &&", "> 0 &&")),
           new Flaw(
               "A_SLICE_OUTLASTS_A_DEEPER_REWIND",
-              drill("SLICES_CUT_AFRESH"),
-              edit("SliceAggregator", "firstPending() != current.start", "firstPending() < 0")),
+              drill("SLICES_GIVEN_UP"),
+              edit(
+                  "CompleteSlice",
+                  "firstPending() == extent.start()",
+                  "firstPending() <= extent.start()")),
           new Flaw(
               "A_FILTERED_SLICE_OUTLASTS_ITS_EPOCH",
-              drill("SLICES_CUT_AFRESH"),
-              edit(
-                  "SliceAggregator",
-                  "(current.onlyForRestored || positionsOf(current",
-                  "(positionsOf(current")),
+              drill("SLICES_GIVEN_UP"),
+              edit("SliceAggregator", "slice != null && slice.onlyForRestored", "false")),
           new Flaw(
               "A_HALF_SENT_SLICE_IS_NOT_SENT_AGAIN",
               drill("UNITED_PARTITIONS_PART"),
-              edit("SliceAggregator", "current != null && current.complete", "false")),
+              edit("SliceAggregator", "kept.forEach(each -> each.undergo(rewind));", "")),
+          new Flaw(
+              "A_FILTERED_SLICE_IS_KEPT",
+              drill("SLICES_GIVEN_UP"),
+              edit("CompleteSlice", "return !onlyForRestored;", "return true;")),
+          new Flaw(
+              "COUNTS_IN_TRANSIT_GO_ONLY_TO_THE_RESTORED",
+              drill("SLICES_CUT_AFRESH"),
+              edit("CompleteSlice", "rewind.ahead()", "Integer.MAX_VALUE")),
+          new Flaw(
+              "SURVIVORS_PASS_FOR_FINISHED",
+              drill("SLICES_CUT_AFRESH"),
+              edit("SliceAggregator", "== Generation.EVERYTHING", "> Rewind.NOTHING")),
+          new Flaw(
+              "NO_SENT_SLICE_IS_KEPT",
+              drill("SENT_SLICES_ARE_KEPT"),
+              edit("SliceAggregator", "room.isFarOverShare()", "true")),
           new Flaw(
               "A_WINDOW_ENDS_WITHIN_A_KEY",
               drill("UNITED_PARTITIONS_PART"),
