@@ -22,6 +22,9 @@ import org.accrete.runtime.port.TakeoverCost;
  *       busy, since the rest may have gone on one large group.
  * </ul>
  *
+ * <p>A query reports as lost all the time that a rewind undoes, unless the stage ends sooner. That
+ * figure is held to the same limit.
+ *
  * <p>One pass and a deep recursion bear a few faults without checkpoints. Any other stage bears
  * none.
  */
@@ -69,7 +72,9 @@ final class CheckpointPolicy {
     this.startNanos = startNanos;
   }
 
-  /** The stage began under another leader, and may have used up its time without checkpoints. */
+  /**
+   * This leader did not see the stage begin, so it may have used up its time without checkpoints.
+   */
   void assumeUnknownAge() {
     checkpoints = true;
   }
@@ -89,8 +94,11 @@ final class CheckpointPolicy {
     mostPending = Math.max(mostPending, progress.pending());
 
     double exposed = age + Math.min(FIRST_CHECKPOINT, timeLeft(progress, age));
+    double cost = exposed * lostPerAge(progress, age);
+    double reported = Math.min(exposed, cost + timeLeft(progress, age));
     checkpoints |=
-        generations(takeover.rebuildNanos()) + exposed * lostPerAge(progress, age) > MOST_LOST
+        generations(takeover.rebuildNanos()) + cost > MOST_LOST
+            || reported > MOST_LOST
             || recoveries > (isOnePass || sweeps ? MOST_RECOMPUTATIONS : 0)
             || (isOnePass && age > YOUNG_PASS && chunksPerNode < CHEAP_CHUNKS * age);
   }

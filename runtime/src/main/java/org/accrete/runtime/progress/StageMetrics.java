@@ -55,7 +55,7 @@ final class StageMetrics {
 
   StageProgress record(
       long epoch, StageProgress.Phase phase, WaveReport report, long generationNanos) {
-    firstEpoch = Math.min(firstEpoch, epoch);
+    watched(epoch);
     if (!report.usage().isEmpty()) {
       report.usage().forEach(this::note);
       changed = true;
@@ -87,6 +87,10 @@ final class StageMetrics {
         total.hubs(),
         workload.copyingPercent() / Math.max(1, workload.busyWorkers()),
         generationNanos);
+  }
+
+  void watched(long epoch) {
+    firstEpoch = Math.min(firstEpoch, epoch);
   }
 
   boolean hasWatchedSince(long epoch) {

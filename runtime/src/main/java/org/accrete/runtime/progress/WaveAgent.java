@@ -14,6 +14,7 @@ import org.accrete.core.env.Agent;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.usage.UsageMeter;
 import org.accrete.runtime.output.SmallResultCollector;
+import org.accrete.runtime.partition.Generation;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageDecisions;
@@ -55,6 +56,10 @@ public final class WaveAgent implements Agent {
   private final Map<Long, StageCoordinator> coordinators = new LinkedHashMap<>();
   private final Map<Long, StageMetrics> metricsByStage = new LinkedHashMap<>();
   private final Map<Long, Map<NodeId, WaveReport.NodeUsage>> inheritedUsage = new LinkedHashMap<>();
+
+  /** When each stage's very first wave came, so that a new leader knows the stage's age. */
+  private final Map<Long, Long> beganNanos = new LinkedHashMap<>();
+
   private final Map<Long, StageProgress> progress = new ConcurrentHashMap<>();
   private volatile @Nullable ClusterOrders latest;
   private @Nullable ClusterOrders orders;
@@ -139,6 +144,7 @@ public final class WaveAgent implements Agent {
     List<Long> running = stages.stream().map(StageOrder::id).toList();
     openWaves.keySet().retainAll(running);
     inheritedUsage.keySet().retainAll(running);
+    beganNanos.keySet().retainAll(running);
     List<Long> coordinated = current.leader().equals(self) ? running : List.of();
     coordinators.keySet().retainAll(coordinated);
     metricsByStage.keySet().retainAll(coordinated);
@@ -159,14 +165,23 @@ public final class WaveAgent implements Agent {
       return;
     }
     StageMetrics metrics =
-        metricsByStage.computeIfAbsent(
-            stage.id(),
-            _ -> new StageMetrics(nowNanos, inheritedUsage.getOrDefault(stage.id(), Map.of())));
+        metricsByStage.computeIfAbsent(stage.id(), _ -> newMetrics(stage, nowNanos));
     Consumer<StageProgress> publish = seen -> progress.put(stage.id(), seen);
     coordinators.put(
         stage.id(),
         new StageCoordinator(
             current, stage, limits, decisions, collector, metrics, publish, nowNanos));
+  }
+
+  private StageMetrics newMetrics(StageOrder stage, long nowNanos) {
+    StageMetrics metrics =
+        new StageMetrics(
+            beganNanos.getOrDefault(stage.id(), nowNanos),
+            inheritedUsage.getOrDefault(stage.id(), Map.of()));
+    if (beganNanos.containsKey(stage.id())) {
+      metrics.watched(stage.rewinds().getFirst().epoch());
+    }
+    return metrics;
   }
 
   private void broadcast(Wave wave) {
@@ -175,6 +190,11 @@ public final class WaveAgent implements Agent {
         && last.wave.id().epoch() == wave.id().epoch()
         && last.wave.id().number() >= wave.id().number()) {
       return;
+    }
+    if (wave.id().number() == 1
+        && wave.phase() == StageProgress.Phase.RUNNING
+        && wave.generation() == Generation.first(0)) {
+      beganNanos.putIfAbsent(wave.id().stage(), clock.getAsLong());
     }
     if (!wave.usageForNextLeader().isEmpty()) {
       inheritedUsage.put(wave.id().stage(), wave.usageForNextLeader());

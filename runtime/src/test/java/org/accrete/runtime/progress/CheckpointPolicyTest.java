@@ -106,6 +106,15 @@ class CheckpointPolicyTest {
   }
 
   @Test
+  void aPassThatIsCheapToRepeatIsStillSavedIfItHasLongToGo() {
+    long busyNanos = SECOND * WORKERS * 46;
+    assertTrue(
+        checkpoints(PASS, 46, 0, SHARED, new Progress(MUCH_STATE, INPUT_ROWS / 2, busyNanos, 0.1)));
+    assertFalse(
+        checkpoints(PASS, 46, 0, SHARED, new Progress(MUCH_STATE, INPUT_ROWS / 4, busyNanos, 0.1)));
+  }
+
+  @Test
   void tablesWithoutCopiesCountTowardsTheLoss() {
     assertTrue(checkpoints(26, SHARED.withRebuildsOf(20 * SECOND), WORKERS, INPUT_ROWS / 2));
   }
