@@ -168,9 +168,17 @@ final class PackedSeries implements Series {
 
   private static void expandRuns(
       long[] marksAndRuns, int first, int runZero, int count, long[] out, int at) {
-    for (int i = 0; i < count; i++) {
-      long mark = marksAndRuns[(first + i) / VALUES_PER_MARK];
-      out[at + i] = marksAndRuns[runZero + BlockDescriptor.run(mark, first + i)];
+    for (int from = 0, to; from < count; from = to) {
+      to = Math.min(count, from + VALUES_PER_MARK - (first + from) % VALUES_PER_MARK);
+      long mark = marksAndRuns[(first + from) / VALUES_PER_MARK];
+      int lastRun = BlockDescriptor.run(mark, first + to - 1);
+      if (lastRun == BlockDescriptor.run(mark, first + from)) {
+        Arrays.fill(out, at + from, at + to, marksAndRuns[runZero + lastRun]);
+        continue;
+      }
+      for (int i = from; i < to; i++) {
+        out[at + i] = marksAndRuns[runZero + BlockDescriptor.run(mark, first + i)];
+      }
     }
   }
 

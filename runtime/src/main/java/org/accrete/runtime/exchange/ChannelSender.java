@@ -32,6 +32,7 @@ final class ChannelSender implements AutoCloseable {
   private final FrameWriter frameWriter;
   private final Partitioner partitioner;
   private final @Nullable SenderCombiner combiner;
+  private final SentRange sentRange = new SentRange();
   private final @Nullable AdjacentRowCombiner runs;
   private final @Nullable TopRows top;
   private final int vectorRows;
@@ -151,7 +152,12 @@ final class ChannelSender implements AutoCloseable {
 
   private void combine(long[][] columns, int count, boolean combinable, int from) {
     if (combinable && combiner != null && combiner.wants(count)) {
-      add(combiner.survivors(), combiner.filter(columns, count), from);
+      if (buffer.length != 1) {
+        add(combiner.survivors(), combiner.filter(columns, count), from);
+      } else if (!sentRange.containsAll(columns[0], count)) {
+        add(combiner.survivors(), combiner.filter(columns, count), from);
+        sentRange.extend(columns[0], count);
+      }
     } else {
       add(columns, count, from);
     }
