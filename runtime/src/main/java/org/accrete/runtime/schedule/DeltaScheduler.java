@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Source;
+import org.accrete.core.plan.Step;
 import org.accrete.runtime.exchange.Outbox;
 import org.accrete.runtime.operator.ComputedValues;
 import org.accrete.runtime.operator.FragmentedPlan;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Parked rows go first, so that few more join them; then input, since facts derived from part of
  * it tend to be overtaken. Then the stores take turns, each in the partition that has its best
  * facts. A firing takes about as many facts as make one step's work, so facts with many
- * consequences are fired a few at a time, in good order.
+ * consequences are fired a few at a time, in good order. A scan that feeds no recursion takes turns
+ * with all that, so that it fills the time in which a deep recursion waits for its hops.
  *
  * <p>Facts are stamped only when their firing ends, so a new epoch repeats all of it. A firing of
  * several facts that goes on and on is therefore given up, and they fire one at a time. The firing
@@ -121,6 +123,9 @@ public final class DeltaScheduler {
   /** The one being read comes first. There is one for each append, so there may be thousands. */
   private final Deque<SourceState> inputs = new ArrayDeque<>();
 
+  /** The same for scans beside a recursion, whose rows will not fire. */
+  private final Deque<SourceState> sideScans = new ArrayDeque<>();
+
   private final List<SourceState> stores = new ArrayList<>();
   private final List<PendingCentres> centres = new ArrayList<>();
   private final List<FiringQueue> windowedQueues = new ArrayList<>();
@@ -130,6 +135,7 @@ public final class DeltaScheduler {
 
   private int turn;
   private boolean storesGoFirst;
+  private boolean sideScanGoesFirst;
   private @Nullable Firing firing;
   private long fired;
 
@@ -153,7 +159,7 @@ public final class DeltaScheduler {
     this.clock = clock;
     for (FragmentedPlan.FiringSource firingSource : fragmentedPlan.firingSources()) {
       Source source = firingSource.source();
-      int number = parkedRows.size() + inputs.size() + stores.size();
+      int number = parkedRows.size() + inputs.size() + sideScans.size() + stores.size();
       List<PlanFragment> started = firingSource.fragments();
       if (source instanceof Source.Fired parked && fragmentedPlan.isIntermediate(parked.store())) {
         parkedRows.addFirst(new SourceState(number, started, vectors(parked.bindings().size())));
@@ -174,13 +180,22 @@ public final class DeltaScheduler {
         }
       } else {
         int width = source.bindings().stream().mapToInt(Binding::column).max().orElse(-1) + 1;
-        inputs.add(new SourceState(number, started, vectors(width)));
+        (isSideScan(firingSource, fragmentedPlan) ? sideScans : inputs)
+            .add(new SourceState(number, started, vectors(width)));
         if (source instanceof Source.Centres) {
           partitions.forEach(
               each -> centres.add((PendingCentres) each.firingSources().get(number)));
         }
       }
     }
+  }
+
+  private static boolean isSideScan(FragmentedPlan.FiringSource source, FragmentedPlan plan) {
+    return source.source() instanceof Source.Scan
+        && plan.plan().recursive()
+        && plan.plan().hasUniqueFixpoint()
+        && source.fragments().getFirst().pipeline().steps().stream()
+            .noneMatch(step -> step instanceof Step.Emit emit && plan.fires(emit.store()));
   }
 
   private Stream<FiringQueue> queuesOf(int source) {
@@ -274,19 +289,26 @@ public final class DeltaScheduler {
         return true;
       }
     }
-    return storesGoFirst
-        ? beginStore(among) || beginInput(among)
-        : beginInput(among) || beginStore(among);
+    sideScanGoesFirst = !sideScanGoesFirst;
+    return sideScanGoesFirst
+        ? beginScan(sideScans, among) || beginInputOrStore(among)
+        : beginInputOrStore(among) || beginScan(sideScans, among);
   }
 
-  private boolean beginInput(List<Partition> among) {
-    for (int tried = 0; tried < inputs.size(); tried++) {
-      if (begin(inputs.getFirst(), among)) {
+  private boolean beginInputOrStore(List<Partition> among) {
+    return storesGoFirst
+        ? beginStore(among) || beginScan(inputs, among)
+        : beginScan(inputs, among) || beginStore(among);
+  }
+
+  private boolean beginScan(Deque<SourceState> scans, List<Partition> among) {
+    for (int tried = 0; tried < scans.size(); tried++) {
+      if (begin(scans.getFirst(), among)) {
         return true;
       }
-      SourceState idle = inputs.removeFirst();
-      inputs.addLast(idle);
-      if (inputs.size() > MOST_INPUTS_KEPT) {
+      SourceState idle = scans.removeFirst();
+      scans.addLast(idle);
+      if (inputs.size() + sideScans.size() > MOST_INPUTS_KEPT) {
         idle.chains.forEach(OperatorChain::release);
         idle.chains.clear();
       }

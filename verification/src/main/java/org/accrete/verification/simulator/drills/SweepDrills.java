@@ -80,6 +80,8 @@ final class SweepDrills {
       List.of(
           new Drill("SWEEPS", DrillSettings.slow(6).withVectorsOf(4), SweepDrills::amongFaults),
           new Drill("SWEEP_OF_A_DEEP_TREE", withHopsOf(25), SweepDrills::ofADeepTree),
+          new Drill("SWEEP_UNDER_A_NEW_LEADER", withHopsOf(25), SweepDrills::underANewLeader),
+          new Drill("SCAN_BESIDE_A_RECURSION", withHopsOf(25), SweepDrills::scanBesideARecursion),
           new Drill("CHECKPOINTS_BESIDE_AN_INDEX", DrillSettings.slow(5), SweepDrills::atAnyAge),
           new Drill(
               "PACKETS_OF_A_WIDE_FRONTIER",
@@ -154,6 +156,50 @@ final class SweepDrills {
         "percent of the time without a crash", 100 * ended.seconds() / calm.seconds(), 125);
     cluster.assertAtMost(
         "percent of the rows merged without a crash", 100.0 * merged(ended) / merged(calm), 140);
+  }
+
+  /** The new leader saw the stage begin, so it knows that checkpoints are not yet worth while. */
+  static void underANewLeader(DrillCluster cluster) {
+    long query =
+        cluster.submitClustered(
+            distances(DrillPrograms.tree(cluster.random(), 20_000, 120)), "from");
+    cluster.advance(2 * SECOND);
+    long[] checkpointFrames = {0};
+    cluster
+        .network()
+        .watch(frame -> checkpointFrames[0] += frame.traffic() == Traffic.CHECKPOINTS ? 1 : 0);
+    cluster.inject(FaultType.KILL, cluster.state().epoch().leader(), 600 * SECOND);
+    cluster.assertAtMost("recoveries too few", 1 - cluster.finish(query).recoveries().size(), 0);
+    cluster.assertAtMost("checkpoint frames", checkpointFrames[0], 0);
+  }
+
+  /** The scan of the loops keeps every worker busy for about as long as the path's hops take. */
+  static void scanBesideARecursion(DrillCluster cluster) {
+    Example path =
+        distances(
+            IntStream.range(1, 12_000)
+                .mapToObj(
+                    to -> List.of(Value.of(to < 150 ? to - 1 : to), Value.of(to), Value.of(1)))
+                .toList());
+    String text =
+        path.text()
+            + """
+            .decl odd(rest: number) .output odd
+            odd((w + 2 * k) % 2) :- edge(_, y, w), k = range(y, y + 40).
+            """;
+    Map<String, Set<List<Value>>> answer =
+        new HashMap<>(((Outcome.Fixpoint) path.expected()).relations());
+    answer.put("odd", Set.of(List.of(Value.of(1))));
+    Example both =
+        new Example(
+            text,
+            Compiler.compile(Example.FILE, text),
+            path.inputs(),
+            new Outcome.Fixpoint(answer));
+    long first = cluster.submitClustered(path, "from");
+    double alone = cluster.finish(first).seconds();
+    double seconds = cluster.finish(cluster.submitOver(first, both)).seconds();
+    cluster.assertAtMost("percent of the time without the scan", 100 * seconds / alone, 160);
   }
 
   /** The survivors have two copies of all input, so none is copied until the query has ended. */

@@ -95,13 +95,21 @@ final class StateFlaws {
               drill("PACKETS_OF_A_WIDE_FRONTIER"),
               edit("FlushPolicy", "SHARE_HELD = 0.5", "SHARE_HELD = 0")),
           new Flaw(
+              "A_RECURSION_WAITS_FOR_EVERY_SCAN",
+              drill("SCAN_BESIDE_A_RECURSION"),
+              edit("DeltaScheduler", "plan.plan().recursive()", "false")),
+          new Flaw(
+              "A_NEW_LEADER_KNOWS_NO_AGE",
+              drill("SWEEP_UNDER_A_NEW_LEADER"),
+              edit("WaveAgent", "beganNanos.containsKey(stage.id())", "false")),
+          new Flaw(
               "THIRD_COPIES_COMPETE_WITH_A_RECOVERY",
               drill("THIRD_COPIES_WAIT_FOR_A_SWEEP"),
-              edit("ColdRepair", "followsLoss(nowNanos) && stagesAreRunning", "false")),
+              edit("ColdRepair", "followsLoss(nowNanos) && isBusy", "false")),
           new Flaw(
               "THIRD_COPIES_WAIT_IN_AN_IDLE_CLUSTER",
               drill("THIRD_COPIES_WAIT_FOR_A_SWEEP"),
-              edit("ColdRepair", " && stagesAreRunning", "")),
+              edit("ColdRepair", " && isBusy", "")),
           new Flaw(
               "A_LATER_REWIND_ENDS_A_SWEEP",
               test("IndexedFactsTest", "aSweepThatWasCutShortGoesOnAfterARestoreAndALaterRewind"),
