@@ -58,6 +58,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [plans-without-cliffs](decisions/plans-without-cliffs.md) | Range joins, closures and helpers; planning a join again; and why DuckDB is still faster |
 | [lineage](decisions/lineage.md) | A particle's rows together, counts kept whole, and what a hop costs |
 | [counting in slices](decisions/counting-in-slices.md) | Partial counts that replay cannot add twice, the hash table behind them, and every other stage of lineage |
+| [the cost of a loss](decisions/cost-of-a-loss.md) | A timeline of lineage with a machine lost; sent slices are kept, and repair waits between stages |
 | [realistic lineage](decisions/realistic-lineage.md) | Its profile, the cliffs of wide and appended universes, and a hash table that read across cache lines |
 
 | the cluster | |

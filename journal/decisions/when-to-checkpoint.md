@@ -17,7 +17,7 @@ Twenty seconds assumes that one backup does all of a lost node's work again. On 
 
 - takes the worst *host* from the real placement, and counts the partitions that one *worker* would gain (`Takeovers`);
 - shares out only the time for which the average worker was busy. The rest may have gone on one group, and counts in full;
-- keeps the stage's clock across epochs. A new leader does not know the age, so it begins checkpoints at once.
+- keeps the stage's clock across epochs. A new leader [at first](cost-of-a-loss.md) did not know the age, and began checkpoints at once.
 
 To that it adds the survivors' repeated work, and the time that uncopied tables took to make, which the old rule left out. Checkpoints begin five seconds before the sum would reach 50 s.
 A single pass that is nearer to its end than five seconds may use that margin, but never passes the 50.
