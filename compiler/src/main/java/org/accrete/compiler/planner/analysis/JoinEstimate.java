@@ -9,7 +9,9 @@ import java.util.Optional;
 import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.table.Statistics;
 
 /**
  * How many bindings a conjunction has, by the textbook assumptions: columns are independent, and
@@ -17,6 +19,8 @@ import org.accrete.core.plan.Expression.Register;
  * with a constant are tried on its sample.
  */
 public final class JoinEstimate {
+  /** A unique value may be in the sample by chance, but not twice. */
+  private static final double LEAST_SAMPLED_SHARE = 2.0 / Statistics.SAMPLE_ROWS;
 
   private final ProgramStatistics statistics;
   private final List<Goal> body;
@@ -73,6 +77,25 @@ public final class JoinEstimate {
     rows = Math.min(rows * fanOut, Float.MAX_VALUE);
   }
 
+  /**
+   * How many times as common as the average value the key's constants are, where an input's sample
+   * has them. A value that stands for "none" may be in every hundredth row of a nearly unique
+   * column.
+   */
+  private double skewOfConstants(Goal match, Atom key) {
+    Cardinality relation = statistics.cardinality(key.relation());
+    double skew = 1;
+    for (Goal.Define constant : Lists.ofKind(Goal.Define.class, body)) {
+      if (constant.reads().isEmpty() && key.variables().contains(constant.variable())) {
+        double values = relation.distinct(key.columnsOf(constant.binds()));
+        double share =
+            SampledSelectivity.of(constant, List.of(match), statistics::input).orElse(0.0);
+        skew = Math.max(skew, share >= LEAST_SAMPLED_SHARE ? share * values : 1);
+      }
+    }
+    return key.variables().containsAll(match.binds()) ? 1 : skew;
+  }
+
   private double fanOut(Goal goal) {
     return switch (goal) {
       case Goal.Match(Atom atom) -> {
@@ -80,6 +103,7 @@ public final class JoinEstimate {
         Atom key = atom.only(distinct::containsKey);
         yield Math.min(relation.rows(), relation.distinct(atom.columns()))
             * SampledSelectivity.of(goal, body, statistics::input).orElse(1.0)
+            * skewOfConstants(goal, key)
             / Math.max(relation.distinct(key.columns()), distinct(key.variables()));
       }
       case Goal.Define(Register variable, _) ->

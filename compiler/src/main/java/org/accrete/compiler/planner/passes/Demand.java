@@ -60,10 +60,20 @@ record Demand(String relation, List<Integer> columns, Clause clause, double rows
       Optional<Demand> demand =
           from(chosen, use, read, statistics).filter(each -> each.rows() <= most);
       if (demand.isPresent()) {
-        return demand;
+        return from(withTests(chosen, candidates), use, read, statistics).or(() -> demand);
       }
     }
     return Optional.empty();
+  }
+
+  /** A test of values that are at hand costs nothing, and can only lessen the demand. */
+  private static List<Goal> withTests(List<Goal> chosen, List<Goal> others) {
+    List<Register> bound = Goal.boundBy(chosen);
+    return Lists.concat(
+        chosen,
+        others.stream()
+            .filter(goal -> goal instanceof Goal.Test && bound.containsAll(goal.reads()))
+            .toList());
   }
 
   /**
