@@ -115,6 +115,63 @@ final class PlannerTest {
   }
 
   @Test
+  void aLargeIndexIsNotBuiltBesideARecursion() {
+    load("a", 1_200_000, row -> row / 10);
+    cluster("b", load("b", LARGE, row -> row));
+    List<StagePlan> stages =
+        stages(
+            """
+            .decl up(x: number) .output up
+            up(7). up(y) :- up(x), b(x, y).
+            out(7, 7). out(x, z) :- out(x, y), a(y, z).
+            """);
+    assertEquals(
+        List.of(true, false, true), stages.stream().map(StagePlan::recursive).limit(3).toList());
+  }
+
+  @Test
+  void aSmallRelationIsProbedWhereItIsStoredUnlessTheExchangeCostsMoreThanAStage() {
+    cluster("b", load("b", 2_000, row -> row));
+    String rule = "out(x, y) :- a(x, y), !b(y, _).";
+    load("a", LARGE, row -> row);
+    assertEquals(1, stages(rule).size());
+
+    load("a", 10 * LARGE, row -> row);
+    assertEquals(List.of(), steps(stages(rule).getLast(), Step.Exchange.class));
+  }
+
+  @Test
+  void sumsAreMadeInPlaceUnlessTheirGroupsAreManyAndScattered() {
+    String sums = "out(g, t) :- a(_, g), t = sum x : { a(x, g) }.";
+    cluster("a", load("a", 4 * LARGE, row -> row, row -> row % 100));
+    assertTrue(accumulates(sums));
+
+    cluster("a", load("a", 4 * LARGE, row -> row, row -> row % LARGE));
+    assertFalse(accumulates(sums));
+    assertTrue(accumulates(sums.replace("sum x", "count")));
+  }
+
+  @Test
+  void rowsThatOnlyMeetATinyRelationStayWhereTheyAreStored() {
+    cluster("a", load("a", 12 * LARGE, row -> row, row -> row % 20));
+    load("b", 20, row -> row);
+    StagePlan last = stages("out(x, z) :- a(x, y), b(y, z).").getLast();
+    assertEquals(new Route.Hashed(List.of(0)), last.stores().getFirst().route());
+  }
+
+  private boolean accumulates(String rules) {
+    return stages(rules).stream().anyMatch(stage -> !steps(stage, Step.Accumulate.class).isEmpty());
+  }
+
+  private void cluster(String relation, Table table) {
+    List<Integer> key = List.of(0);
+    stored.put(
+        relation,
+        List.of(
+            new Table(table.id(), table.types(), new Route.Hashed(key), key, table.statistics())));
+  }
+
+  @Test
   void onlyAKeyWithManyRowsIsSliced() {
     load("a", LARGE, row -> row % 4 == 0 ? -5 : row);
     String rules = "out(0, 0). out(0, y) :- out(_, x), a(x, y).";

@@ -45,7 +45,11 @@ public record Atom(String relation, List<Integer> columns, List<Register> variab
   }
 
   public Atom only(Predicate<Register> wanted) {
-    List<Integer> kept = columns.stream().filter(column -> wanted.test(at(column))).toList();
+    return onlyColumns(column -> wanted.test(at(column)));
+  }
+
+  public Atom onlyColumns(Predicate<Integer> wanted) {
+    List<Integer> kept = columns.stream().filter(wanted).toList();
     return new Atom(relation, kept, at(kept));
   }
 

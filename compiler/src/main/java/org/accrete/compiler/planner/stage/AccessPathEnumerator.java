@@ -219,6 +219,8 @@ public final class AccessPathEnumerator {
     for (Index index : indexes.available(stats)) {
       if (serves(index, goal, atom, bound)) {
         partials.add(probe(partial, goal, atom, index, 0));
+      } else if (goal instanceof Goal.Match match) {
+        probeAndFetch(partial, match, index).ifPresent(partials::add);
       }
     }
     Stream.concat(indexes.available(stats).stream(), partial.indexes().stream())
@@ -257,6 +259,37 @@ public final class AccessPathEnumerator {
                       stats.rows() * BUILD_COST * partitions + STAGE_COST)));
     }
     return partials;
+  }
+
+  /**
+   * Finds rows by an index that lacks some of their columns, and fetches those by the relation's
+   * unique key. That spares a scan or a second index. A lookup or a recursion is better served by
+   * an index with all the columns, which later queries find too.
+   */
+  private Optional<PartialPlan> probeAndFetch(PartialPlan before, Goal.Match match, Index index) {
+    Atom atom = match.atom();
+    Atom found = atom.onlyColumns(index.columns()::contains);
+    List<Integer> key = index.stats().uniqueKey().orElse(List.of());
+    List<Integer> bound = atom.only(before::isBound).columns();
+    if (bound.containsAll(key)
+        || !found.columns().containsAll(key)
+        || index.key().isEmpty()
+        || !serves(index, match, found, bound)
+        || before.estimate().rows() <= indexes.thresholds().requiredRatio(Heuristics.LOOKUP_KEYS)
+        || !relations.keySet().containsAll(before.clause().relationsRead())) {
+      return Optional.empty();
+    }
+    Atom rest =
+        atom.onlyColumns(column -> key.contains(column) || !index.columns().contains(column));
+    return indexes.available(index.stats()).stream()
+        .filter(stored -> stored.key().equals(key) && serves(stored, match, rest, key))
+        .findFirst()
+        .map(stored -> {
+          PartialPlan keys = probe(before, new Goal.Match(found), found, index, 0);
+          PartialPlan rows = probe(keys, new Goal.Match(rest), rest, stored, 0);
+          rows.tested(match);
+          return rows;
+        });
   }
 
   /**
@@ -323,9 +356,11 @@ public final class AccessPathEnumerator {
 
   /**
    * A small table takes no time to index, but the stage that does it takes as long as a large scan.
+   * An index that is kept is worth that wait, unless it only spares the exchange to a stored key.
    */
   private double waitFor(Index index) {
-    return index.stats().isShared() ? 0 : (double) indexes.largeRows();
+    boolean onlyCopies = index.stats().storedKey().equals(Optional.of(index.key()));
+    return index.stats().isShared() && !onlyCopies ? 0 : (double) indexes.largeRows();
   }
 
   private boolean isIndexedOtherwise(RelationStats stats) {
@@ -486,7 +521,7 @@ public final class AccessPathEnumerator {
         : rows * (BUILD_COST + copies) + STAGE_COST;
   }
 
-  private RelationStats statsOf(Atom atom) {
+  RelationStats statsOf(Atom atom) {
     return Objects.requireNonNull(relations.get(atom.relation()));
   }
 }

@@ -31,8 +31,10 @@ final class JoinOrder {
   private record Progress(List<Goal> remaining, Optional<List<Register>> location) {}
 
   static PartialPlan cheapest(List<PartialPlan> starts, AccessPathEnumerator accessPaths) {
+    // Rows whose place is known may be stored where they are.
     Comparator<PartialPlan> cheaper =
-        Comparator.comparingDouble(partial -> partial.estimate().totalCost());
+        Comparator.<PartialPlan>comparingDouble(partial -> partial.estimate().totalCost())
+            .thenComparing(partial -> partial.location().isEmpty());
     TreeMap<Long, Map<Progress, PartialPlan>> byMovesLeft = new TreeMap<>();
     long length = movesLeft(starts.getFirst()) + 1;
     long effort =

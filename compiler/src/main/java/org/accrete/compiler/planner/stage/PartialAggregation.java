@@ -9,10 +9,13 @@ import java.util.Optional;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.RelationSource;
+import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 
@@ -22,6 +25,12 @@ import org.accrete.core.plan.Table;
  * the rows apart: see {@link Step.Accumulate}.
  */
 public final class PartialAggregation {
+  /** The sums of so many groups stay in the processor's cache. */
+  private static final int CACHED_GROUPS = 1 << 16;
+
+  /** A partial sum costs about as much to make and send as so many of its terms. */
+  private static final int ROWS_OF_A_SUM = 3;
+
   /** An index that is scanned, and the columns of the head that get its key. */
   private record Start(String index, long table, List<Integer> keyInHead) {}
 
@@ -55,6 +64,7 @@ public final class PartialAggregation {
     // The rows of one key cannot be saved half way, so a stage that met a hub was given up.
     if (rows.clauses().isEmpty()
         || accessPaths.growingRows() <= few
+        || sumsScatteredGroups(rows, accessPaths, context.partitions())
         || context.hubs().stream().anyMatch(hub -> hub.relation().equals(store))) {
       return Optional.empty();
     }
@@ -66,6 +76,44 @@ public final class PartialAggregation {
             options.stream().map(plans -> Objects.requireNonNull(plans.get(start))).toList())
         .min(Comparator.comparingDouble(PartialAggregation::cost))
         .filter(plans -> cost(plans) <= costOfSendingRows(rows, accessPaths));
+  }
+
+  /**
+   * A partition then has too few of a group's terms to pay for the several rows of an exact sum.
+   */
+  private static boolean sumsScatteredGroups(
+      Definition rows, AccessPathEnumerator accessPaths, int partitions) {
+    if (!(rows.form() instanceof Definition.Keyed keyed)
+        || keyed
+            .reduction()
+            .filter(each ->
+                each.function() != Reduction.Function.COUNT
+                    && each.groupColumns() == keyed.keyColumns())
+            .isEmpty()) {
+      return false;
+    }
+    return rows.clauses().stream()
+        .allMatch(clause -> {
+          List<Register> group = clause.head().variables().subList(0, keyed.keyColumns());
+          return Lists.ofKind(Goal.Match.class, clause.body()).stream()
+              .map(Goal.Match::atom)
+              .anyMatch(atom -> {
+                RelationStats stats = accessPaths.statsOf(atom);
+                List<Integer> columns = atom.only(group::contains).columns();
+                return stats.distinct(columns) > CACHED_GROUPS
+                    && stats.storedKey().filter(key -> !columns.containsAll(key)).isPresent()
+                    && termsOfGroup(stats, columns, accessPaths.estimate(clause))
+                        < ROWS_OF_A_SUM * partitions;
+              });
+        });
+  }
+
+  private static double termsOfGroup(
+      RelationStats stats, List<Integer> columns, ClauseEstimate terms) {
+    double share =
+        Math.max(
+            1 / stats.distinct(columns), stats.typicalGroupSize(columns) / (double) stats.rows());
+    return share * terms.rows();
   }
 
   private static Map<Start, PartialPlan> localPlans(

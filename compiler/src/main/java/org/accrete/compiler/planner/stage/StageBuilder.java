@@ -170,6 +170,10 @@ public final class StageBuilder {
         || state.plus(storeOf(index), index.ownRows()).memoryBytes() <= memoryBytes;
   }
 
+  public boolean isRecursive() {
+    return pipelines.stream().anyMatch(pipeline -> pipeline.source() instanceof Source.Fired);
+  }
+
   private static Store storeOf(Index index) {
     RelationStats stats = index.stats();
     Table table = index.table();

@@ -285,11 +285,16 @@ public final class Worklist {
     double memoryBytes = (double) context.thresholds().partitionBytes() * context.partitions();
     for (Index index : indexes.requested()) {
       // One that is left out is requested again for the next stage.
-      if (stage.hasRoomFor(index, memoryBytes)) {
+      if (stage.hasRoomFor(index, memoryBytes) && !isCheaperLater(index, stage)) {
         stage.build(index);
       }
     }
     return stage;
+  }
+
+  /** The tables of a stage with a recursion cannot be rebuilt in part, so they are all copied. */
+  private boolean isCheaperLater(Index index, StageBuilder stage) {
+    return stage.isRecursive() && index.ownRows() > context.thresholds().largeRows();
   }
 
   private Optional<RelationStats> find(String name) {
