@@ -38,6 +38,9 @@ final class CopyPolicy {
   /** Every node holds the plans, so they are few and small. */
   private static final int MOST_STAGES = 64;
 
+  /** The tables of a stage that scans no more are copied, which spares the log its plan. */
+  private static final long FEW_ROWS = 1 << 16;
+
   private final LeaderContext context;
   private final WorkingState workingState;
   private final Catalogue state;
@@ -67,7 +70,7 @@ final class CopyPolicy {
         && plan.hasUniqueFixpoint()
         && !plan.recursive()
         && !makesStoredRelations(run, stage)
-        && ServiceClass.scannedRows(plan) > context.thresholds().largeRows()
+        && ServiceClass.scannedRows(plan) > Math.min(FEW_ROWS, context.thresholds().largeRows())
         && state.bytesOf(stage) < 4 * WorkingState.SMALL_BYTES
         && !hasManyRecoveries(stage)) {
       workingState.put(UncopiedStage.of(stage, tables));
