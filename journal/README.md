@@ -101,6 +101,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [release 0.2 on machines](runs/release-0.2-on-machines.md) | The main job on 8 and 200 machines, 500 million rows a machine, and the promises under power cuts |
 | [ordered groups](decisions/ordered-groups.md) | Limits, ranks, quantiles and sorted outputs from one running total |
 | [aggregates and top-k](decisions/aggregates-and-top-k.md) | Best rows held by senders, sums beside their groups, merge joins and kept plans |
+| [the library, stage by stage](decisions/library-stage-by-stage.md), and [beside DuckDB](runs/library-beside-duckdb.md) | What a table and a row cost, eight mended plans, and the aims that are still missed |
 | [ordinary files](decisions/ordinary-files.md) | What other tools write, what stays ambiguous, and how a simulation's fields are keyed |
 | [formats](decisions/formats.md) | Fast text, and distrust of HDF5 and Parquet libraries |
 | [files as saved](decisions/files-as-saved.md) | Line ends, encodings, headers, masks and short files: what is read and what is refused |

@@ -14,7 +14,7 @@ give the same bytes, and the part gets its old name. Nothing else notices: the r
 ## Choices
 | question | chosen | why not otherwise |
 | --- | --- | --- |
-| which stages | those without recursion, over a million rows | A recursion must be run again whole. A small stage would put its plan in the log twice to save a few kilobytes |
+| which stages | those without recursion, over a million rows, and [later 65,536](library-stage-by-stage.md) | A recursion must be run again whole. A small stage would put its plan in the log twice to save a few kilobytes |
 | when to decide | at the start, and revoked as the stage ages | The owner must know before it seals |
 | a table far smaller than its input | copied in the background | Counts take many seconds to make, and a fraction of one to copy |
 | when to rebuild | once a stage reads the table | A query holds indexes that it will never read again |

@@ -23,8 +23,8 @@ Ratios at the last snapshot before the merger need no recursion, but a subhalo h
 So the rules of `mergers` moved to `parts/merger-ratios`, and run on every branch.
 
 On 6.1 million haloes in 100 snapshots, the first version was stopped at 100 s. The trees were derived by recursion from their roots, the optimiser seems to have taken them for small, and
-`magic-sets` walked forwards from every halo: over 400 million rows. With that pass off it took 28 s. With a rule that says that every halo is in a tree, it takes 36 s, with the same digest.
-The rule was kept, since a pragma would also bind any program that includes this one. The estimate itself is not mended.
+`magic-sets` walked forwards from every halo: over 400 million rows. With that pass off it took 28 s. With a rule that says that every halo is in a tree, it took 36 s, with the same digest.
+The rule was kept, since a pragma would also bind any program that includes this one, until [the estimate was mended](library-stage-by-stage.md#merger-rates).
 
 ## Accretion histories
 
