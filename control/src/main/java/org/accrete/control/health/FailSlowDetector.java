@@ -3,9 +3,11 @@ package org.accrete.control.health;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.accrete.control.api.Sickness;
@@ -45,6 +47,9 @@ public final class FailSlowDetector {
    */
   private static final int CONFIRMATIONS_OF_A_LINK = 4;
 
+  /** For each resource. Choosing a suspect's peers costs the leader a pass over all members. */
+  private static final int MOST_SUSPECTS_AT_ONCE = 25;
+
   private static final long SECOND = 1_000_000_000;
   private static final long BETWEEN_CHECKUPS_NANOS = 2 * SECOND;
 
@@ -77,6 +82,7 @@ public final class FailSlowDetector {
   private final Listener listener;
   private final long evidenceNanos;
   private final StrainReports strains = new StrainReports();
+  private final Map<Resource, Set<NodeId>> suspects = new EnumMap<>(Resource.class);
   private final Map<Subject, Inquiry> inquiries = new LinkedHashMap<>();
   private final Map<Subject, Long> clearedAt = new HashMap<>();
   private final Map<Resource, Baseline> baselines = new EnumMap<>(Resource.class);
@@ -146,13 +152,20 @@ public final class FailSlowDetector {
         Stream.concat(inquiries.keySet().stream(), clearedAt.keySet().stream())
             .filter(subject -> subject.resource() == resource && cluster.isWell(subject.node()))
             .count();
-    strains.suspects(resource, cluster, now).stream()
+    suspects.put(resource, new LinkedHashSet<>(strains.suspects(resource, cluster, now)));
+    suspects(resource).stream()
         .map(node -> new Subject(node, resource))
         .filter(subject -> !clearedAt.containsKey(subject) && !inquiries.containsKey(subject))
-        .limit(Math.max(0, Math.max(2, cluster.live().size() / 8) - recent))
+        .limit(
+            Math.max(0, Math.clamp(cluster.live().size() / 8, 2, MOST_SUSPECTS_AT_ONCE) - recent))
         .flatMap(subject -> cluster.findLive(subject.node()).stream())
         .toList()
         .forEach(member -> open(member, resource, now));
+  }
+
+  /** As of the last look, the slowest first. */
+  private Set<NodeId> suspects(Resource resource) {
+    return suspects.getOrDefault(resource, Set.of());
   }
 
   private void open(Member member, Resource resource, long now) {
@@ -211,17 +224,12 @@ public final class FailSlowDetector {
     private void beginRound(Member member, long now) {
       Resource resource = subject.resource();
       Optional<NodeId> partner =
-          strains
-              .worstPeer(member.id())
-              .filter(_ -> resource == Resource.LINK && confirmations == 0);
+          resource == Resource.LINK && confirmations == 0
+              ? strains.worstPeer(member.id())
+              : Optional.empty();
       List<NodeId> peers =
           TestRound.choosePeers(
-              view.get(),
-              member,
-              resource,
-              partner,
-              strains.suspects(resource, view.get(), now),
-              ++nextTest);
+              view.get(), member, resource, partner, suspects(resource), ++nextTest);
       if (!peers.isEmpty()) {
         boolean testsPeers = ailment.isPresent() ? baseline(now).isEmpty() : hasFailed;
         round = Optional.of(new TestRound(nextTest, member.id(), resource, peers, testsPeers, now));

@@ -69,7 +69,7 @@ final class TestRound {
       Member subject,
       Resource resource,
       Optional<NodeId> first,
-      List<NodeId> suspects,
+      Set<NodeId> suspects,
       long turn) {
     List<Member> candidates = new ArrayList<>(view.live());
     Collections.rotate(candidates, Math.floorMod(turn * MOST_PEERS, candidates.size()));

@@ -82,6 +82,16 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
   }
 
   @Test
+  void fewOfHundredsOfSuspectsAreTestedAtOnce() {
+    members.clear();
+    members.addAll(Members.of(1000, 1, 1));
+    Strain strain = new Strain(Map.of(Resource.DISK, 50.0), Map.of());
+    members.subList(0, 400).forEach(member -> strains.put(member.id(), strain));
+    pass(2);
+    assertEquals(25, tests);
+  }
+
+  @Test
   void aHubOnStarvedProcessorsIsNotBlamed() {
     members.forEach(member -> speeds.put(member.id(), 0.1));
     slowDown(SLOW, 0.1);
