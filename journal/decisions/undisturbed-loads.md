@@ -55,6 +55,8 @@ All changes together, with [a larger heap](#a-larger-heap) that was then left ou
 | universe, 300 million rows, 56 fresh nodes | 30.2, 29.2, 27.1 | 890, 788, 725 | 25.7, 26.5, 26.6 | 716, 664, 651 |
 
 **The forest was slower in all three pairs, and we did not find out why.** The processors were half idle, and the eight nodes wrote over 1 GB/s to one disk.
+That run was not repeated without the larger heap. On four nodes that shared five busy cores, a second load of 50 million forest rows took 9.0, 12.4 and 12.9 s without it, against 14.2, 13.8 and 13.8 at `684b5c23`.
+A first load took 16.0, 18.0 and 18.1 s, against 16.8, 17.5 and 18.3.
 
 ## A larger heap
 On the machines the heap had shrunk to about 130 MB, and the scatter ran 90 young collections and 30 marking cycles in 24 s. `dda10310`, on the branch `kept-heap`, keeps a third of the heap.
