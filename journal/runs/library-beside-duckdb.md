@@ -4,7 +4,7 @@
 Analysts' programs have 0.41 times its speed, where the aim was 1.5. Both are geometric means. The analysts' programs are no longer unseen, since they guided the tuning.
 
 All figures are from four nodes of two threads on eight cores of a 32-core AMD EPYC, and from DuckDB on the same eight. The only other load was the comparison of old and new below, on eight other cores.
-The build is `0a4c7779` with [these changes to plans](../decisions/library-stage-by-stage.md). It lacks the later tuning of loads, probes, lineage and components.
+The build is `0a4c7779` with [these changes to plans](../decisions/library-stage-by-stage.md). It lacks the later tuning of loads, probes, lineage and components. **Two hundred million rows were not measured.**
 
 ## Twenty million rows
 
