@@ -122,6 +122,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [strict checks](decisions/strict-checks.md) | Taking back every easing of a test, and mending what then failed |
 | [interrupted firings](runs/interrupted-firings.md) | A second attack on marks, cursors, spills and components |
 | [check of 0.2](runs/check-of-0.2.md), and [the verdicts before it](runs/verdicts-before-0.2.md) | Refreshes, tags, small queries and moves under faults, and whether the changed tests were as strict |
+| [sick nodes in 0.2](runs/sick-nodes-in-0.2.md) | Three runs of each sickness, of a lost rack and of a move, on eight nodes |
 | [check of the safe defaults](runs/check-of-the-safe-defaults.md) | Identities, versions and three copies under faults, and whether the changed tests are as strict |
 | [outside checks](runs/outside-checks.md), [and on one machine](runs/checks-on-one-machine.md) | Earlier runs on real machines, and the bugs that they found |
 | [workloads](decisions/workloads.md) | Synthetic data, and the opponents that run on it |
