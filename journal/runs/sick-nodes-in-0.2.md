@@ -37,3 +37,6 @@ The fault-free runs of this row are slow, probably because each follows a start 
 
 The first guess was that stopping and continuing every thread costs so much processor time that the node seems to get its fair share, and so reports no strain.
 A change that raised that share from 40% of the workers' cores to 40% of all cores did not help. The query took 77.9 s against 20.9, 103.1 against 16.5 and 72.2 against 15.3, again with no verdict.
+
+The second guess comes from reading, and was not measured. The speed test takes the geometric mean of its own thread's share and the process's, so the same cost may lift a share of a tenth to about a quarter.
+That is within four times the rate of busy peers, and one pass clears a node. No change for this was run in this scenario. The miss is open, and has no test that is expected to fail.
