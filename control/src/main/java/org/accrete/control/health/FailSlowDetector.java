@@ -19,6 +19,7 @@ import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.NodeIdentity;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
 
@@ -133,7 +134,9 @@ public final class FailSlowDetector {
   public void step() {
     long now = clock.nanos();
     if (now >= lookAt) {
-      lookAt = now + timings.heartbeatNanos();
+      // A look costs more with each node, and reports change less often.
+      long multiplier = ClusterSize.healthMultiplier(view.get().live().size());
+      lookAt = now + multiplier * multiplier * timings.heartbeatNanos();
       clearedAt.values().removeIf(at -> now - at > evidenceNanos);
       for (Member member : view.get().sick()) {
         member.sickness().ifPresent(sickness -> open(member, sickness.resource(), now));
@@ -156,11 +159,15 @@ public final class FailSlowDetector {
     suspects(resource).stream()
         .map(node -> new Subject(node, resource))
         .filter(subject -> !clearedAt.containsKey(subject) && !inquiries.containsKey(subject))
-        .limit(
-            Math.max(0, Math.clamp(cluster.live().size() / 8, 2, MOST_SUSPECTS_AT_ONCE) - recent))
+        .limit(Math.max(0, mostSuspects(cluster.live().size()) - recent))
         .flatMap(subject -> cluster.findLive(subject.node()).stream())
         .toList()
         .forEach(member -> open(member, resource, now));
+  }
+
+  private static int mostSuspects(int nodes) {
+    int affordable = MOST_SUSPECTS_AT_ONCE / ClusterSize.healthMultiplier(nodes);
+    return Math.max(2, Math.min(nodes / 8, affordable));
   }
 
   /** As of the last look, the slowest first. */

@@ -13,6 +13,7 @@ import org.accrete.control.message.HealthMessage.TestResult;
 import org.accrete.control.port.Hardware;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.ClusterView;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.Disk;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
@@ -25,7 +26,7 @@ import org.accrete.core.wire.Codec;
  * speed tests that the leader asks for. It judges nothing, and is silent while all is well.
  */
 public final class HealthMonitor {
-  static final long SAMPLE_NANOS = 500_000_000;
+  private static final long SAMPLE_NANOS = 500_000_000;
 
   /** Anything less is not worth a report. */
   static final int LEAST_SLOWDOWN = 3;
@@ -79,6 +80,10 @@ public final class HealthMonitor {
     sampledAt = scheduler.nanos();
   }
 
+  static long sampleNanos(ClusterView view) {
+    return SAMPLE_NANOS * ClusterSize.healthMultiplier(view.live().size());
+  }
+
   /** Notes a frame that this node sends. Safe for any thread. */
   public void sent(NodeId to, Traffic traffic, int bytes) {
     if (!traffic.urgent() && !to.equals(self)) {
@@ -116,7 +121,7 @@ public final class HealthMonitor {
         each.askers.forEach((id, asker) -> answer(asker, id, each));
       }
     }
-    if (now - sampledAt >= SAMPLE_NANOS) {
+    if (now - sampledAt >= sampleNanos(view)) {
       Map<Resource, Double> slowdowns = sampleSlowdowns(now - sampledAt);
       Map<NodeId, Double> slowLinks = delays.sampleSlowdowns(view::isWell, now);
       sampledAt = now;

@@ -12,7 +12,7 @@ import org.accrete.core.env.NodeId;
 
 /** What the nodes have lately been waiting for. It only says whom to test. */
 final class StrainReports {
-  private static final long KEPT_NANOS = 3 * HealthMonitor.SAMPLE_NANOS;
+  private static final int KEPT_SAMPLES = 3;
 
   /** How many times the median slowdown makes a suspect. */
   private static final double LEAST_EXCESS = 2;
@@ -30,7 +30,8 @@ final class StrainReports {
 
   /** The healthy nodes that seem slower than most, the slowest first. */
   List<NodeId> suspects(Resource resource, ClusterView view, long now) {
-    latest.values().removeIf(report -> now - report.atNanos() > KEPT_NANOS);
+    long keptNanos = KEPT_SAMPLES * HealthMonitor.sampleNanos(view);
+    latest.values().removeIf(report -> now - report.atNanos() > keptNanos);
     Map<NodeId, Double> slowdowns = resource == Resource.LINK ? ofLinks(view) : own(resource, view);
     // Starved processors make every disk seem as slow as they are.
     double least =

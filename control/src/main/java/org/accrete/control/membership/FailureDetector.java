@@ -17,6 +17,8 @@ import org.accrete.control.tree.ControlTree;
 import org.accrete.control.tree.PauseFreeClock;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
+import org.accrete.core.routing.SpanningTree;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which members are lost. Being wrong costs time and never an answer, so it is quick.
@@ -79,6 +81,8 @@ final class FailureDetector {
   private final ProbeRateLimiter parties;
   private final ProbeRateLimiter bystanders;
   private long probeAt;
+  private @Nullable SpanningTree tree;
+  private @Nullable ClusterView viewOfTree;
 
   FailureDetector(
       Supplier<ClusterView> view,
@@ -134,7 +138,15 @@ final class FailureDetector {
           .flatMap(mate -> bystander(mate).stream())
           .forEach(mate -> mate.silentSince = Math.min(mate.silentSince, since));
     }
-    ControlTree.of(view.get(), timings.fanOut()).children(node).forEach(this::bystander);
+    tree().children(node).forEach(this::bystander);
+  }
+
+  private SpanningTree tree() {
+    if (tree == null || !view.get().equals(viewOfTree)) {
+      viewOfTree = view.get();
+      tree = ControlTree.of(viewOfTree, timings.fanOut());
+    }
+    return tree;
   }
 
   /** Asks every member, in turn, to show that it is alive. Those that never do are lost. */

@@ -60,9 +60,10 @@ record ClusterSpace(
         least.usedBytes() == 0 ? 0 : Math.max(0, least.usedBytes() - lastingBytes(state, node));
     int nodes = Math.max(1, staying.size());
     long memoryBytes = staying.stream().mapToLong(member -> member.identity().memoryBytes()).sum();
+    Set<Member> present = new HashSet<>(staying);
     long awayBytes =
         state.all(Member.class).stream()
-            .filter(member -> !member.draining() && !staying.contains(member))
+            .filter(member -> !member.draining() && !present.contains(member))
             .mapToLong(member -> member.identity().memoryBytes())
             .sum();
     return new ClusterSpace(

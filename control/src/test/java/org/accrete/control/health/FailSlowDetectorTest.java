@@ -88,7 +88,7 @@ class FailSlowDetectorTest implements FailSlowDetector.Listener {
     Strain strain = new Strain(Map.of(Resource.DISK, 50.0), Map.of());
     members.subList(0, 400).forEach(member -> strains.put(member.id(), strain));
     pass(2);
-    assertEquals(25, tests);
+    assertEquals(5, tests);
   }
 
   @Test

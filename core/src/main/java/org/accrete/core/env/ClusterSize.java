@@ -2,7 +2,7 @@ package org.accrete.core.env;
 
 /**
  * Everything that depends on how many nodes there are. Behaviour switches at three sizes of cluster
- * and one of host, and two intervals stretch gradually.
+ * and one of host, and three intervals stretch gradually.
  */
 public final class ClusterSize {
   /** Among more nodes than this, rows travel by relays and not by a link to each node. */
@@ -47,6 +47,11 @@ public final class ClusterSize {
    */
   public static int timeoutMultiplier(int nodes) {
     return Math.clamp(Math.ceilDiv(nodes, 200), 1, 4);
+  }
+
+  /** By how much less often health is sampled, so that reports and tests do not swamp a leader. */
+  public static int healthMultiplier(int nodes) {
+    return Math.max(1, Math.ceilDiv(nodes, 200));
   }
 
   /** By how much less often requests are repeated, so that a slow leader is not made slower. */
