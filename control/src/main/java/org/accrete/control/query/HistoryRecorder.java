@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.accrete.compiler.program.Rule;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.Profile;
@@ -133,7 +134,8 @@ final class HistoryRecorder {
 
   /** Parts may be rebuilt long after the fault that took them, and still count towards its cost. */
   void rebuilt(ActiveQuery run, RunningStage rebuild) {
-    QueryHistoryEntry history = including(run, rebuild, true, false);
+    // Another query may have made the plan, which then numbers the rules of another program.
+    QueryHistoryEntry history = including(run, rebuild, true, false, _ -> Optional.empty());
     workingState.put(history);
     if (history.openRecovery().isEmpty()) {
       addToLastRecovery(run, workingState.millis() - rebuild.startedAtMillis());
@@ -216,12 +218,21 @@ final class HistoryRecorder {
   /** The history as it would be if the running stage ended now. */
   QueryHistoryEntry including(
       ActiveQuery run, RunningStage stage, boolean sealed, boolean withProgress) {
+    return including(run, stage, sealed, withProgress, run::rule);
+  }
+
+  private QueryHistoryEntry including(
+      ActiveQuery run,
+      RunningStage stage,
+      boolean sealed,
+      boolean withProgress,
+      IntFunction<Optional<Rule>> rules) {
     Optional<StageProgress> progress = progress(stage);
     StagePlan plan = stage.plan();
     Map<String, Long> joined = new LinkedHashMap<>();
     Map<String, Long> rows = new LinkedHashMap<>();
     List<PipelineStats> pipelines = progress.map(StageProgress::pipelines).orElse(List.of());
-    List<Profile.RuleCost> costs = costsOf(run, plan, pipelines);
+    List<Profile.RuleCost> costs = costsOf(rules, plan, pipelines);
     costs.forEach(cost -> joined.merge(cost.rule(), cost.joined(), Long::sum));
     long busyNanos =
         progress.stream()
@@ -272,7 +283,7 @@ final class HistoryRecorder {
     FusedOutcome.Answered outcome = written.outcome();
     long fromMillis = written.evaluatedFromMillis();
     run.scanCounts.observeFused(run, plan, outcome.pipelines());
-    List<Profile.RuleCost> costs = costsOf(run, plan.stage(), outcome.pipelines());
+    List<Profile.RuleCost> costs = costsOf(run::rule, plan.stage(), outcome.pipelines());
 
     QueryHistoryEntry history = state.get(QueryHistoryEntry.class, run.id());
     StageUsage usage = outcome.usage();
@@ -309,10 +320,10 @@ final class HistoryRecorder {
   }
 
   private static List<Profile.RuleCost> costsOf(
-      ActiveQuery run, StagePlan plan, List<PipelineStats> pipelines) {
+      IntFunction<Optional<Rule>> rules, StagePlan plan, List<PipelineStats> pipelines) {
     List<Profile.RuleCost> costs = new ArrayList<>();
     for (int i = 0; i < pipelines.size(); i++) {
-      Optional<Rule> rule = run.rule(plan.pipelines().get(i).rule());
+      Optional<Rule> rule = rules.apply(plan.pipelines().get(i).rule());
       PipelineStats stats = pipelines.get(i);
       costs.add(
           new Profile.RuleCost(
