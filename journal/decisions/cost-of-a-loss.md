@@ -42,11 +42,26 @@ Local figures are from 240 million rows on 8 nodes that shared four busy cores, 
 | change | by itself |
 | --- | --- |
 | Third copies wait until no stage has run for three seconds, and backups until no query is unfinished. | The recursion after a loss sent 105 MB for 1,031, and wrote 94 MB for 892. |
-| A complete slice is kept, and each vector of it is stamped (`CompleteSlice`). | With a loss while the counts were sealed or sent, the query joined 275 million rows for 485. Without a loss it joins 245, so that is the roofline. |
+| A complete slice is kept, and each vector of it is stamped (`CompleteSlice`). | With a loss while the counts were sealed or sent, the query joined 275 million rows in both of two runs, for 290 and 485. Without a loss it joins 245, so that is the roofline. |
 | If the survivors have reached the fixpoint, a lost partition is counted only for the lost partitions. | Not measured apart. |
 | A new leader knows the stage's age from its first wave. It used to begin checkpoints at once. | No checkpoint in `SWEEP_UNDER_A_NEW_LEADER`. It concerns one loss in eight, and was not timed. |
 | A scan that feeds no recursion takes turns with it. | In `SCAN_BESIDE_A_RECURSION`, the scan adds 26% to the time of the hops. On paper it saves 2 s on those machines. |
 | A sender drops a vector that lies within the consecutive values that it has sent (`SentRange`), and long runs are decoded by filling. | The two loops that these replace had 95 of the about 120 samples of listing the snapshots. Not timed apart. |
+
+## The result
+
+600 million rows of `universe`, seed 8113, on 8 nodes of 2 threads with TLS, on 16 quiet cores. The builds took three turns each. A worker was stopped at about two thirds of the counts, and no view was cached. All 18 answers had the same digests.
+
+| | `876fb6c3` | `7fbe3457` |
+| --- | --- | --- |
+| seconds with the loss | 20.1, 18.2, 17.5 | 13.5, 13.0, 12.7 |
+| its processor seconds | 237, 214, 195 | 163, 157, 155 |
+| its GB sent | 6.6, 6.5, 5.7 | 3.4, 3.2, 3.4 |
+| seconds with no loss, which sends 2.5 GB | 10.8, 10.4, 10.1 | 10.4, 9.9, 9.7 |
+| seconds for a new cluster's first query | 16.9, 15.9, 15.7 | 16.9, 16.2, 13.6 |
+
+The loss now costs 3.0 s for about 7.9, where a seventh of the run and the detector come to 2.9. Without a loss, the last two changes gain about 4%, which is within the runs' spread.
+**Neither separate machines nor the realistic universe have been timed with these changes.**
 
 ## Keeping what was sent
 
