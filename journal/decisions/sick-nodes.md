@@ -82,3 +82,13 @@ That names no node. We do not know whether a batch was dropped or the stage's ti
 - One unreadable page of a mapped file, on a disk that otherwise works, passes the test. The watchdog ends that node after ten minutes.
 - The correction for the clock rate, and hung reads through a mapping, have never met a real fault.
 - A link that is slow only between two nodes blames neither, since [a verdict must be confirmed against other partners](../bugs/congestion-looks-like-sick-links.md).
+
+## Short pauses
+
+A node that is stopped for 9 ms in every 10 is not named. We printed what such a node measures, among four nodes on busy cores. Its workers got 0.1 of a core, but its process 0.25 to 0.3, presumably because stopping and continuing
+every thread costs that much. The speed test takes the geometric mean of the two, which came within four times of busy peers.
+
+| option, on the branch `short-pauses` | result |
+| --- | --- |
+| Report strain unless the process has 40% of all its cores, and not just of its workers' (`ac4adfc2`) | Our first guess, and not enough: 77.9 s against 20.9, 103.1 against 16.5, and 72.2 against 15.3, with no verdict. |
+| Also cap the process's share by the time that the kernel counts as runnable (`b2cb6322`) | Built, but never run. Neither is in the release. |
