@@ -331,6 +331,8 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 | [A stage was given up although the holders of its input were back in two seconds](bugs/stage-given-up-at-once.md) | fixed |
 | **Recovery** | |
 | [on 200 machines, congestion looked like sick links](bugs/congestion-looks-like-sick-links.md) | fixed |
+| [among 1,000 nodes, health checks swamped the leader](bugs/health-checks-swamp-the-leader.md) | fixed |
+| [a rebuild looked up its rules in another program](bugs/rebuild-names-another-programs-rules.md) | fixed |
 | [a healthy node was called sick after another machine died](bugs/link-to-a-dead-node.md) | fixed |
 | [a crash repeated all of a long firing](bugs/long-firing-redone.md) | fixed |
 | [`lost_seconds` left out an interrupted firing](bugs/lost-seconds-understated.md) | fixed |

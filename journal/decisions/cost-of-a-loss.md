@@ -61,7 +61,7 @@ Local figures are from 240 million rows on 8 nodes that shared four busy cores, 
 | seconds for a new cluster's first query | 16.9, 15.9, 15.7 | 16.9, 16.2, 13.6 |
 
 The loss now costs 3.0 s for about 7.9, where a seventh of the run and the detector come to 2.9. Without a loss, the last two changes gain about 4%, which is within the runs' spread.
-**Neither separate machines nor the realistic universe have been timed with these changes.**
+[On eight separate machines](../runs/release-0.2-on-machines.md#eight-machines-the-second-sitting), lineage with a loss then took 28 to 38 s.
 
 ## Keeping what was sent
 

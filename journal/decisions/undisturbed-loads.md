@@ -2,7 +2,7 @@
 
 **Outcome.** A load that is long enough to have been checkpointed now sends and writes 11 to 29% less in simulation. A shorter one gains a few per cent of processor time and no time on eight nodes, where one case got slower, and a tenth among 56.
 So the aim of a load as fast as the old plain one is still missed, and so are both targets for Parquet. The price is that a long load's first fault costs more than it did.
-None of this has been run on separate machines.
+[On separate machines](../runs/release-0.2-on-machines.md#200-machines), no gain could be told from the differences between sittings.
 
 ## The problem
 At `684b5c23`, 1.2 billion rows on 8 machines of 2 cores took 72 to 105 s for the universe, and 99 to 150 s for the forest. On 200 machines, a row of the universe cost 1,320 ns, 43 bytes sent and 59 written, against 440 ns, 28 and 36 on eight.

@@ -141,3 +141,11 @@ That is 5 billion rows of membership on each of 200 machines, or 33 times the ru
 | the catalogue, once loaded | under 2 MB for each 1,200 partitions | [100 bytes for each partition and segment](../decisions/segments.md). A partition must fit in memory, so machines of 8 GB need about 5,000 |
 | the leader during the load | a million staged blocks: 100 MB of catalogue, and 20 minutes of its control thread | 100 bytes and 1.2 ms a block. So such data should be appended snapshot by snapshot, which also bounds what a fault costs a load |
 | repair after a loss | 1 to 22 minutes | 132 GB at 100 MB/s, over 18 links or one |
+
+## 1,000 nodes
+
+The 200 machines ran five nodes each, with one thread and 1,200 MB. The data was `generate graph --seed 1 --rows 2000M --hub 50000000`. **Two attempts failed** in the load, because [health checks swamped the leader](../bugs/health-checks-swamp-the-leader.md).
+
+The third had the code of `0c6f5561`. The cluster formed in about 40 s. Two machines then vanished during the load, unplanned, and seven links broke. The load was committed after 167 s.
+On the remaining 990 nodes, shortest paths took **44.4 s** with one more host lost at 26 s, which cost 18.1 s. The answer had the 75,754,369 rows and the digest `b46a9f432daa77cd` of the single-machine program.
+Release 0.1.0 took 60 s on other such machines. Components were not run.
