@@ -96,3 +96,10 @@ queries and 459,410 partial snapshots with rows in them.
 
 With `--nodes`, 100 seeds of 40 nodes passed, and one seed each of 100, 300 and 1,000 nodes. The last lost
 its leader mid-query, and took 35 seconds and 5.4 GB.
+
+## Enough of each fault
+
+`SimulationTest` demands that each kind of fault is injected 20 times. How often a rare kind is drawn shifts with every change of timing, and at `9fabd94e` the 2,000 seeds had `REPEATED_PAUSES` only 18 times. Every seed kept every promise.
+
+We first ran 3,000 seeds. A second reader rejected that, since the test's other counts would then demand a third less of each seed, and we stopped the run unfinished.
+The 2,000 seeds and those counts are now unchanged. Another 250 seeds take each kind in turn (`--each`), are held to every promise, and count only towards the 20.

@@ -72,6 +72,11 @@ public enum FaultType {
    * fault several times running, and any other would tidy up after it.
    */
   static List<FaultType> drawMix(SeededRandom random, RandomScenario scenario) {
+    if (scenario.mode() == RandomScenario.Mode.EACH) {
+      List<FaultType> kinds = WEIGHTED.stream().distinct().toList();
+      FaultType kind = kinds.get(Math.floorMod(scenario.seed(), kinds.size()));
+      return List.of(KILL, kind, kind, kind); // A kill stands in for what would not be survived.
+    }
     if (scenario.isStorm()) {
       return List.of(
           KILL,

@@ -18,11 +18,18 @@ public record RandomScenario(long seed, Mode mode, int nodes) implements Scenari
     AMBUSH,
 
     /** Queries are tried as small ones first. In the other series they all run in stages. */
-    SMALL
+    SMALL,
+
+    /** Most of a seed's faults are of one kind, and the kinds take turns. */
+    EACH
   }
 
   public static RandomScenario withFaults(long seed) {
     return new RandomScenario(seed, Mode.FAULTS, 0);
+  }
+
+  public static RandomScenario withEachFault(long seed) {
+    return new RandomScenario(seed, Mode.EACH, 0);
   }
 
   public static RandomScenario calm(long seed) {
@@ -55,7 +62,7 @@ public record RandomScenario(long seed, Mode mode, int nodes) implements Scenari
    * while it recovers. The subtlest rules of recovery matter nowhere else.
    */
   public boolean isStorm() {
-    return !calm() && seed % 4 == 0;
+    return !calm() && mode != Mode.EACH && seed % 4 == 0;
   }
 
   /** In every eighth, facts make several hops during one wave, which tests how waves count. */

@@ -41,6 +41,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--small", description = "Queries are first tried as small ones.")
   private boolean small;
 
+  @Option(names = "--each", description = "Each kind of fault in turn.")
+  private boolean eachKind;
+
   @Option(names = "--wide", description = "Awkward graphs, long stages, shared views and spills.")
   private boolean wide;
 
@@ -87,7 +90,9 @@ public final class SimulateCommand implements Callable<Integer> {
         ? drill.seeded(number)
         : new RandomScenario(
             number,
-            calm ? Mode.CALM : ambush ? Mode.AMBUSH : small ? Mode.SMALL : Mode.FAULTS,
+            calm
+                ? Mode.CALM
+                : ambush ? Mode.AMBUSH : small ? Mode.SMALL : eachKind ? Mode.EACH : Mode.FAULTS,
             nodes);
   }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -33,9 +34,12 @@ final class SimulationTest {
     assertAtLeast(10_000, counters, "blocks paged in");
     assertAtLeast(10_000, counters, "blocks paged out");
     assertAtLeast(500, counters, "queries submitted beside another");
+    Map<String, Long> together = new TreeMap<>(counters);
+    run(250, RandomScenario::withEachFault)
+        .forEach((what, count) -> together.merge(what, count, Long::sum));
     for (FaultType faultType : FaultType.values()) {
       if (faultType.isDrawn()) {
-        assertAtLeast(20, counters, "faults: " + faultType);
+        assertAtLeast(20, together, "faults: " + faultType);
       }
     }
   }
