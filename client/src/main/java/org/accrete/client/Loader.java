@@ -2,6 +2,7 @@ package org.accrete.client;
 
 import static org.accrete.client.ClusterConnection.escape;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,11 +15,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
@@ -90,8 +91,11 @@ public final class Loader {
             upload.send(load, split, (request, turn) -> store(new Task(connection, request), turn));
     return finish(
         load,
-        List.of(new Jobs(upload.splits(), ParallelJobs.threads(), send)),
-        status -> upload.sendAgain(load, status.lostBlockNumbers(), connection::call));
+        () ->
+            storeAll(
+                load,
+                List.of(new Jobs(upload.splits(), ParallelJobs.threads(), send)),
+                status -> upload.sendAgain(load, status.lostBlockNumbers(), connection::call)));
   }
 
   /** Has the nodes make synthetic rows. */
@@ -109,33 +113,29 @@ public final class Loader {
 
   /** Has each node read its own files. The load fails rather than leave out a node's. */
   public DatasetInfo readOnEachNode(LoadApi.ServerFiles files, Consumer<String> leftOut) {
-    List<ClusterStatus.Member> nodes = connection.discoverNodes().nodes();
-    for (ClusterStatus.Member node : nodes) {
-      if (node.state() != ClusterStatus.State.UP) {
-        throw new ClusterError(
-            ErrorResponse.Kind.UNAVAILABLE,
-            "node " + node.id() + " is not up, so its files cannot be read.");
-      }
+    EachNodeSources found = EachNodeSources.find(connection, files);
+    // A new cluster's first load waits here for the nodes that it expects.
+    String load = begin(found.relations(), true);
+    if (abandoningOnFailure(load, () -> storeFromEveryNode(load, found))) {
+      found.leftOut().forEach(leftOut);
+      return commit(load);
     }
-    LoadApi.Source[] sources = new LoadApi.Source[nodes.size()];
-    Share[] shares = new Share[nodes.size()];
-    ParallelJobs.forEach(
-        nodes.size(),
-        ParallelJobs.threads(),
-        index -> {
-          ClusterConnection node = connection.onlyTo(nodes.get(index).id());
-          var share = new LoadApi.Share(index, nodes.size());
-          var own = new LoadApi.ServerFiles(files.schema(), files.folder(), null, share);
-          sources[index] =
-              node.call(ApiRequest.post("sources/files", own).asCostly(), LoadApi.Source.class);
-          shares[index] = new Share(node, sources[index].tasks(), nodes.get(index).threads());
-        });
-    sources[0].leftOut().stream()
-        .filter(name -> Stream.of(sources).allMatch(source -> source.leftOut().contains(name)))
-        .forEach(leftOut);
-    return run(
-        Stream.of(sources).flatMap(source -> source.relations().stream()).distinct().toList(),
-        List.of(shares));
+    abort(load);
+    return new Loader(connection, target, clusterBy, progress).readOnEachNode(files, leftOut);
+  }
+
+  /** False if a node has joined whose files the load would lack. */
+  private boolean storeFromEveryNode(String load, EachNodeSources found) {
+    if (!found.newcomers().isEmpty()) {
+      return false;
+    }
+    List<Share> shares = new ArrayList<>();
+    for (ClusterStatus.Member node : found.nodes()) {
+      List<LoadApi.Task> tasks = found.sources().get(shares.size()).tasks();
+      shares.add(new Share(connection.onlyTo(node.id()), tasks, node.threads()));
+    }
+    storeShares(load, shares);
+    return found.newcomers().stream().noneMatch(found::hasFiles);
   }
 
   /**
@@ -165,10 +165,9 @@ public final class Loader {
   DatasetInfo dropSnapshots(String snapshots) {
     connection.discoverNodes();
     var drop = new LoadApi.SnapshotDrop(UUID.randomUUID().toString(), snapshots);
-    return finish(
-        begin(ApiRequest.post("datasets/" + escape(target.dataset()) + "/snapshot-drops", drop)),
-        List.of(),
-        _ -> {});
+    String load =
+        begin(ApiRequest.post("datasets/" + escape(target.dataset()) + "/snapshot-drops", drop));
+    return finish(load, () -> storeAll(load, List.of(), _ -> {}));
   }
 
   private DatasetInfo readOnNodes(
@@ -196,14 +195,15 @@ public final class Loader {
             .filter(node -> node.state() == ClusterStatus.State.UP)
             .mapToInt(ClusterStatus.Member::threads)
             .sum();
-    return run(source.relations(), List.of(new Share(connection, source.tasks(), workers)));
+    String load = begin(source.relations(), true);
+    return finish(
+        load, () -> storeShares(load, List.of(new Share(connection, source.tasks(), workers))));
   }
 
-  private DatasetInfo run(List<Schema> relations, List<Share> shares) {
-    String load = begin(relations, true);
+  private void storeShares(String load, List<Share> shares) {
     List<Jobs> groups = shares.stream().map(share -> jobsOf(load, share)).toList();
     int threads = groups.stream().mapToInt(Jobs::threads).sum();
-    return finish(load, groups, status -> runAgain(status.lostSplits(), threads));
+    storeAll(load, groups, status -> runAgain(status.lostSplits(), threads));
   }
 
   private Jobs jobsOf(String load, Share share) {
@@ -247,40 +247,55 @@ public final class Loader {
                 .id());
   }
 
-  private DatasetInfo finish(
-      String load, List<Jobs> groups, Consumer<LoadApi.Clustering> replaceLost) {
-    int total = groups.stream().mapToInt(Jobs::count).sum();
-    AtomicInteger done = new AtomicInteger();
-    AtomicBoolean failed = new AtomicBoolean();
+  private DatasetInfo finish(String load, Runnable store) {
+    abandoningOnFailure(
+        load,
+        () -> {
+          store.run();
+          return true;
+        });
+    return commit(load);
+  }
+
+  private boolean abandoningOnFailure(String load, BooleanSupplier work) {
     try {
-      ParallelJobs.forEach(
-          groups.size(),
-          groups.size(),
-          group -> {
-            Jobs jobs = groups.get(group);
-            try {
-              ParallelJobs.forEach(
-                  jobs.count(),
-                  jobs.threads(),
-                  number -> {
-                    if (!failed.get()) {
-                      runJob(load, jobs.job(), number);
-                      progress.update(rows.get(), (double) done.incrementAndGet() / total);
-                    }
-                  });
-            } catch (RuntimeException failure) {
-              failed.set(true);
-              throw failure;
-            }
-          });
-      awaitClustering(load, replaceLost);
+      return work.getAsBoolean();
     } catch (RuntimeException failure) {
       if (abortedFor.get() == null) {
         abandon(load, failure);
       }
       throw failure;
     }
+  }
 
+  private void storeAll(String load, List<Jobs> groups, Consumer<LoadApi.Clustering> replaceLost) {
+    int total = groups.stream().mapToInt(Jobs::count).sum();
+    AtomicInteger done = new AtomicInteger();
+    AtomicBoolean failed = new AtomicBoolean();
+    ParallelJobs.forEach(
+        groups.size(),
+        groups.size(),
+        group -> {
+          Jobs jobs = groups.get(group);
+          try {
+            ParallelJobs.forEach(
+                jobs.count(),
+                jobs.threads(),
+                number -> {
+                  if (!failed.get()) {
+                    runJob(load, jobs.job(), number);
+                    progress.update(rows.get(), (double) done.incrementAndGet() / total);
+                  }
+                });
+          } catch (RuntimeException failure) {
+            failed.set(true);
+            throw failure;
+          }
+        });
+    awaitClustering(load, replaceLost);
+  }
+
+  private DatasetInfo commit(String load) {
     ApiRequest commit = ApiRequest.post(load + "/commit", new LoadApi.Commit(blocks.get()));
     return connection.call(commit.withNewId().asCostly(), DatasetInfo.class);
   }
@@ -339,9 +354,13 @@ public final class Loader {
       return;
     }
     try {
-      connection.call(ApiRequest.delete(load).withNewId(), 0);
+      abort(load);
     } catch (ClusterError alsoFailed) {
       cause.addSuppressed(alsoFailed);
     }
+  }
+
+  private void abort(String load) {
+    connection.call(ApiRequest.delete(load).withNewId(), 0);
   }
 }

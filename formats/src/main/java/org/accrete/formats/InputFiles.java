@@ -103,6 +103,19 @@ public final class InputFiles {
     return versions.guard(new SplitRows(schema, splits));
   }
 
+  /** Whether none of the files has any of the columns, as chunks of HDF5 with no rows have none. */
+  public static boolean areEmptyChunks(
+      List<Path> files, RelationSchema schema, Map<String, String> options) {
+    FileDirective stored = new ComputedColumns(new FileDirective(schema, options)).storedColumns();
+    return files.stream()
+        .allMatch(file -> FileFormat.ofInput(file, stored).lacksEveryColumn(file, stored));
+  }
+
+  /** The parts of a file's path that its rows can depend on: its name and its partition folders. */
+  public static String label(Path file) {
+    return PartitionFolders.of(file) + "/" + file.getFileName();
+  }
+
   private static List<FileSplit> cut(List<Path> files, FileDirective directive, long inputBytes) {
     ComputedColumns computed =
         new ComputedColumns(

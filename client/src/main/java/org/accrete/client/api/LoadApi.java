@@ -218,8 +218,19 @@ public record LoadApi(String id) {
    * /api/v1/sources/generated}.
    *
    * @param leftOut the program's inputs that have no file
+   * @param withoutColumns for a {@link Share}, the numbers of the directives whose columns are in
+   *     none of this node's files. Each has the error to report if that holds on every node, which
+   *     is empty where there are no files.
    */
-  public record Source(List<Schema> relations, List<Task> tasks, List<String> leftOut) {
+  public record Source(
+      List<Schema> relations,
+      List<Task> tasks,
+      List<String> leftOut,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, String> withoutColumns) {
+    public Source(List<Schema> relations, List<Task> tasks, List<String> leftOut) {
+      this(relations, tasks, leftOut, null);
+    }
+
     /** The same tasks, as a load of these relations and of this origin. */
     public Source of(List<RelationSchema> schemas, Optional<SimulationLoad> origin) {
       return new Source(Schema.of(schemas, origin), tasks, leftOut);

@@ -1,5 +1,7 @@
 package org.accrete.server.routes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.Hashing;
+import org.accrete.formats.InputFiles;
 import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.FileVersion;
 import org.accrete.formats.common.InputVersions;
@@ -21,7 +24,7 @@ import org.accrete.formats.common.InputVersions;
  * samples are read, and they are trusted only if both nodes see the very same files, as on a shared
  * file system.
  *
- * @param sizes a hash of each file's name and size, in order
+ * @param sizes a hash of each file's name, partition folders and size, in order
  * @param samples a checksum of evenly spaced stretches of the files, laid end to end
  * @param versions a hash of each file's {@link FileVersion}; 0 if the samples leave no gaps
  */
@@ -49,7 +52,7 @@ record FileFingerprint(long sizes, long samples, long versions) {
       try (FileChannel channel = InputVersions.open(file)) {
         FileVersion version = input.of(file);
         long size = version.size();
-        sizes = Hashing.extend(sizes, String.valueOf(file.getFileName()).hashCode());
+        sizes = Hashing.extend(sizes, Hashing.bytes(InputFiles.label(file).getBytes(UTF_8)));
         sizes = Hashing.extend(sizes, size);
         versions = Hashing.extend(versions, version.inode());
         versions = Hashing.extend(versions, version.modifiedNanos());

@@ -3,11 +3,13 @@ package org.accrete.server.routes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.InputFiles;
 import org.accrete.formats.common.InputVersions;
+import org.accrete.formats.common.SplitRows;
 import org.accrete.server.backup.BackupReader;
 import org.accrete.server.routes.LoadTask.Backup;
 import org.accrete.server.routes.LoadTask.Generator;
@@ -28,9 +30,23 @@ final class LoadSources {
 
   private static final long MOST_GENERATOR_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
-  /** {@code name} says which files these are, for an error. */
+  /**
+   * An origin's relations.
+   *
+   * @param name says which files these are, for an error
+   * @param lackOfColumns what is wrong with a share of empty chunks, if all shares are like it
+   */
   record Opened(
-      List<RowSource> sources, String name, InputVersions versions, FileFingerprint fingerprint) {
+      List<RowSource> sources,
+      String name,
+      InputVersions versions,
+      FileFingerprint fingerprint,
+      Optional<InputError> lackOfColumns) {
+    Opened(
+        List<RowSource> sources, String name, InputVersions versions, FileFingerprint fingerprint) {
+      this(sources, name, versions, fingerprint, Optional.empty());
+    }
+
     boolean isEmpty() {
       return sources.stream().allMatch(source -> source.splits() == 0);
     }
@@ -106,13 +122,28 @@ final class LoadSources {
       // A pattern can lead through a link, and what it matches there must not be named.
       throw input.options().containsKey("filename") ? allowed.outside(pattern) : refusal;
     }
+    List<RowSource> sources;
+    Optional<InputError> lackOfColumns = Optional.empty();
+    try {
+      sources =
+          files.isEmpty()
+              ? List.of()
+              : List.of(InputFiles.open(files, input.schema(), input.options(), versions));
+    } catch (InputError error) {
+      if (!input.isShare()
+          || !versions.call(
+              () -> InputFiles.areEmptyChunks(files, input.schema(), input.options()))) {
+        throw error;
+      }
+      sources = List.of(new SplitRows(input.schema(), List.of()));
+      lackOfColumns = Optional.of(error);
+    }
     return new Opened(
-        files.isEmpty()
-            ? List.of()
-            : List.of(InputFiles.open(files, input.schema(), input.options(), versions)),
+        sources,
         input.schema().relation() + " in " + input.folder(),
         versions,
-        FileFingerprint.of(files, versions, SAMPLES_PER_INPUT, input.compareEveryByte()));
+        FileFingerprint.of(files, versions, SAMPLES_PER_INPUT, input.compareEveryByte()),
+        lackOfColumns);
   }
 
   /** A pattern can lead through a link, and an error must not name what is there. */

@@ -42,12 +42,18 @@ record LoadTask(
   /** A generator's relations. */
   record Generator(GeneratorSpec spec) implements Origin {}
 
-  /** One {@code .input} directive. {@code opening} keeps two loads from sharing a file listing. */
+  /**
+   * One {@code .input} directive.
+   *
+   * @param isShare whether other nodes have more of its files
+   * @param opening keeps two loads from sharing a file listing
+   */
   record Input(
       String folder,
       RelationSchema schema,
       Map<String, String> options,
       boolean compareEveryByte,
+      boolean isShare,
       String opening)
       implements Origin {}
 
@@ -73,12 +79,12 @@ record LoadTask(
   }
 
   /** Inputs that have no rows. What they share is said once, so that very many fit in a task. */
-  record EmptyInputs(String folder, List<Directive> directives, String opening) {
+  record EmptyInputs(String folder, List<Directive> directives, boolean isShare, String opening) {
     record Directive(RelationSchema schema, Map<String, String> options) {}
 
     List<Input> inputs() {
       return directives.stream()
-          .map(each -> new Input(folder, each.schema(), each.options(), false, opening))
+          .map(each -> new Input(folder, each.schema(), each.options(), false, isShare, opening))
           .toList();
     }
   }

@@ -20,6 +20,7 @@ import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.IoDirective;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
@@ -133,19 +134,37 @@ final class LoadTaskPlanner {
                 schema,
                 directive.parameters(),
                 Boolean.TRUE.equals(files.compareEveryByte()),
+                files.share() != null,
                 opening));
       }
     }
     LoadApi.Source source =
         plan(origins, Objects.requireNonNullElse(files.share(), LoadApi.Share.WHOLE));
     if (source.relations().isEmpty()) {
-      String where = files.folder() + (files.share() == null ? "" : " on node " + self);
-      throw Refusal.badRequest(where + " holds none of the program's .input relations");
+      String problem = " holds none of the program's .input relations";
+      throw files.share() == null
+          ? Refusal.badRequest(files.folder() + problem)
+          : new Refusal(Refusal.Kind.NOT_FOUND, files.folder() + " on node " + self + problem);
     }
     List<String> found = source.relations().stream().map(Schema::name).toList();
     List<String> leftOut =
         inputs.stream().map(Relation::name).filter(name -> !found.contains(name)).toList();
-    return new LoadApi.Source(source.relations(), source.tasks(), leftOut);
+    return new LoadApi.Source(
+        source.relations(),
+        source.tasks(),
+        leftOut,
+        files.share() == null ? null : withoutColumns(origins));
+  }
+
+  private Map<Integer, String> withoutColumns(List<Origin> origins) {
+    Map<Integer, String> errors = new HashMap<>();
+    for (int origin = 0; origin < origins.size(); origin++) {
+      Opened found = sources.open(origins.get(origin));
+      if (found.sources().isEmpty() || found.lackOfColumns().isPresent()) {
+        errors.put(origin, found.lackOfColumns().map(InputError::getMessage).orElse(""));
+      }
+    }
+    return errors;
   }
 
   LoadApi.Source plan(BackupApi.Restore restore) {
@@ -241,6 +260,7 @@ final class LoadTaskPlanner {
             inputs.stream()
                 .map(each -> new EmptyInputs.Directive(each.schema(), each.options()))
                 .toList(),
+            inputs.getFirst().isShare(),
             inputs.getFirst().opening());
     if (Codec.encode(EmptyInputs.class, empty).length > OMISSIONS_BYTES) {
       throw Refusal.badRequest(

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.jhdf.HdfFile;
+import io.jhdf.WritableHdfFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.client.api.BackupApi;
@@ -137,6 +140,34 @@ class LoadTaskPlannerTest {
     assertEquals(firstBlocks.stream().distinct().toList(), firstBlocks);
     assertThrows(Refusal.class, () -> node("node:1").plan(share(3, 3)));
     assertThrows(Refusal.class, () -> node("node:1").plan(share(-1, 0)));
+  }
+
+  @Test
+  void aShareMayHaveOnlyEmptyChunks() throws IOException {
+    try (WritableHdfFile chunk = HdfFile.write(folder.resolve("r.hdf5"))) {
+      chunk.putDataset("gas", new int[1]);
+    }
+    ProgramText schema = new ProgramText("r.dl", ".decl r(stars: number) .input r");
+    LoadTaskPlanner node = node("first:1");
+    LoadApi.Source own =
+        node.plan(
+            new LoadApi.ServerFiles(schema, folder.toString(), null, new LoadApi.Share(1, 3)));
+    assertEquals(0, run(own.tasks()));
+    InputError ofWholeLoad =
+        assertThrows(
+            InputError.class, () -> node.plan(new LoadApi.ServerFiles(schema, folder.toString())));
+    assertEquals(Map.of(0, ofWholeLoad.getMessage()), own.withoutColumns());
+  }
+
+  @Test
+  void partitionFoldersAreCompared() throws IOException {
+    Files.createDirectory(folder.resolve("snapshot=3"));
+    write("snapshot=3/a", ROW, 0);
+    ProgramText schema = new ProgramText("r.dl", ".decl r(x: number) .input r(filename=\"*/*\")");
+    List<LoadApi.Task> tasks =
+        node("first:1").plan(new LoadApi.ServerFiles(schema, folder.toString())).tasks();
+    Files.move(folder.resolve("snapshot=3"), folder.resolve("snapshot=4"));
+    assertRefused(tasks, "or in name");
   }
 
   private LoadApi.ServerFiles share(int index, int count) {
