@@ -30,10 +30,12 @@ final class LoadRegistry {
   void add(LoadEntry load) {
     workingState.put(load);
     touchedAtMillis.put(load.id(), workingState.millis());
+    workingState.attempts().onUndo(() -> touchedAtMillis.remove(load.id()));
   }
 
   void remove(LoadEntry load) {
-    touchedAtMillis.remove(load.id());
+    Long touched = touchedAtMillis.remove(load.id());
+    workingState.attempts().onUndo(() -> touchedAtMillis.compute(load.id(), (_, _) -> touched));
     workingState.remove(load);
   }
 

@@ -108,7 +108,9 @@ public final class RewriteManager {
 
   public void step() {
     if (workingState.millis() >= lookAtMillis) {
-      state.all(Rewrite.class).forEach(this::advance);
+      for (Rewrite rewrite : state.all(Rewrite.class)) {
+        workingState.attempts().run(() -> advance(rewrite), reason -> giveUp(rewrite, reason));
+      }
       mergingTables.keySet().removeIf(id -> state.find(Rewrite.class, id).isEmpty());
       Map<Long, Watch> earlier = watches;
       watches = new HashMap<>();
@@ -118,12 +120,12 @@ public final class RewriteManager {
         for (DatasetEntry.StoredRelation relation : dataset.allRelations()) {
           if (!RewritePolicy.isFinal(relation, state)) {
             long id = state.sourceOf(relation.tables().getFirst());
-            consider(
-                dataset,
-                relation,
-                boundaries,
-                tagEnds,
-                watches.computeIfAbsent(id, _ -> earlier.getOrDefault(id, new Watch())));
+            Watch watch = watches.computeIfAbsent(id, _ -> earlier.getOrDefault(id, new Watch()));
+            workingState
+                .attempts()
+                .run(
+                    () -> consider(dataset, relation, boundaries, tagEnds, watch),
+                    _ -> postpone(watch));
           }
         }
       }
@@ -320,11 +322,14 @@ public final class RewriteManager {
     workingState.logAfterCommit(
         "%s in data set %s will be rewritten later: %s"
             .formatted(rewrite.relation(), rewrite.dataset(), reason));
-    Watch watch =
-        watches.computeIfAbsent(state.sourceOf(rewrite.segments().getFirst()), _ -> new Watch());
+    postpone(
+        watches.computeIfAbsent(state.sourceOf(rewrite.segments().getFirst()), _ -> new Watch()));
+    end(rewrite);
+  }
+
+  private void postpone(Watch watch) {
     watch.retryAtMillis = workingState.millis() + watch.retryMillis;
     watch.retryMillis = Math.min(LAST_RETRY_MILLIS, 2 * watch.retryMillis);
-    end(rewrite);
   }
 
   private void end(Rewrite rewrite) {

@@ -66,7 +66,7 @@ final class PendingRequests {
     } else {
       unanswered.add(key);
       try {
-        waiting.put(key, begin.get());
+        waiting.put(key, workingState.attempts().call(begin));
       } catch (Refusal refusal) {
         answer(key, refused(refusal));
       }
@@ -83,9 +83,9 @@ final class PendingRequests {
         });
   }
 
-  private static Optional<LeaderReply> poll(DeferredReply deferred) {
+  private Optional<LeaderReply> poll(DeferredReply deferred) {
     try {
-      return deferred.poll();
+      return workingState.attempts().call(deferred::poll);
     } catch (Refusal refusal) {
       return Optional.of(refused(refusal));
     }

@@ -84,7 +84,7 @@ final class RequestLedger {
       acts = true;
       underWay.add(change.receipt());
       try {
-        reply = begin.get();
+        reply = workingState.attempts().call(begin);
       } catch (Refusal refusal) {
         throw refuse(change, refusal);
       }
@@ -98,7 +98,7 @@ final class RequestLedger {
       }
       Optional<LeaderReply> outcome;
       try {
-        outcome = reply.poll();
+        outcome = workingState.attempts().call(reply::poll);
       } catch (Refusal refusal) {
         throw refuse(change, refusal);
       }

@@ -2,13 +2,13 @@ package org.accrete.control.leadership;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -76,7 +76,8 @@ public final class WorkingState {
   private final long inheritedMillis;
   private final ClusterClock time;
   private final Map<EntryKey, Optional<CatalogueEntry>> unsent = new LinkedHashMap<>();
-  private final Queue<Runnable> waiting = new ArrayDeque<>();
+  private final Deque<Runnable> waiting = new ArrayDeque<>();
+  private final Attempts attempts;
   private long version;
   private long published = ControlMessage.Update.ANY;
   private long editCount;
@@ -100,6 +101,7 @@ public final class WorkingState {
     this.publisher = publisher;
     this.log = context.log();
     this.author = author;
+    attempts = new Attempts(log, () -> failed = true);
     LogEntry whole = committedState.asLogEntry();
     state.apply(whole.edits());
     version = whole.version();
@@ -165,15 +167,29 @@ public final class WorkingState {
     return editCount;
   }
 
+  public Attempts attempts() {
+    return attempts;
+  }
+
   public void put(CatalogueEntry entry) {
-    state.put(entry);
-    unsent.put(entry.key(), Optional.of(entry));
-    editCount++;
+    edit(entry.key(), Optional.of(entry));
   }
 
   public void remove(CatalogueEntry entry) {
-    state.remove(entry.key());
-    unsent.put(entry.key(), Optional.empty());
+    edit(entry.key(), Optional.empty());
+  }
+
+  private void edit(EntryKey key, Optional<CatalogueEntry> entry) {
+    if (!(entry.orElse(null) instanceof IdCounters)) {
+      Optional<CatalogueEntry> before = state.find(CatalogueEntry.class, key);
+      attempts.onUndo(() -> set(key, before));
+    }
+    set(key, entry);
+  }
+
+  private void set(EntryKey key, Optional<CatalogueEntry> entry) {
+    entry.ifPresentOrElse(state::put, () -> state.remove(key));
+    unsent.put(key, entry);
     editCount++;
   }
 
@@ -226,6 +242,7 @@ public final class WorkingState {
    */
   public void afterCommit(Runnable action) {
     waiting.add(action);
+    attempts.onUndo(() -> waiting.removeLastOccurrence(action));
   }
 
   /**
@@ -250,7 +267,7 @@ public final class WorkingState {
       return false;
     }
     uncommittedBytes += bytes;
-    afterCommit(() -> uncommittedBytes -= bytes);
+    waiting.add(() -> uncommittedBytes -= bytes);
     return true;
   }
 

@@ -67,9 +67,9 @@ public final class Rebalancer {
       return false;
     }
     if (holdsNothing() && !placedFor.equals(fullDisks.eligible())) {
-      placeAfresh();
+      workingState.attempts().forAllItems(this::placeAfresh);
     } else if (Repartitioning.areTooFew(view.placement().size(), view.live())) {
-      repartition();
+      workingState.attempts().forAllItems(this::repartition);
     }
     return true;
   }

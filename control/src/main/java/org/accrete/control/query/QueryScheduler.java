@@ -145,6 +145,12 @@ final class QueryScheduler {
     workingState.put(SnapshotWatermark.nothing(query));
     ActiveQuery run = new ActiveQuery(submission, CompletableFuture.completedFuture(compiled));
     runs.put(query, run);
+    workingState
+        .attempts()
+        .onUndo(() -> {
+          runs.remove(query);
+          smallQueries.release(run);
+        });
     smallQueries.consider(run);
   }
 
@@ -152,7 +158,12 @@ final class QueryScheduler {
     finisher.stop(run, ending, reason);
     run.compiled.cancel(false);
     smallQueries.release(run);
+    remove(run);
+  }
+
+  private void remove(ActiveQuery run) {
     runs.remove(run.id());
+    workingState.attempts().onUndo(() -> runs.put(run.id(), run));
   }
 
   /** Whether the planner is about to answer, so that its stage could share a commit. */
@@ -178,35 +189,44 @@ final class QueryScheduler {
   void step() {
     space.step().ifPresent(verdict -> stop(verdict.run(), QueryState.FAILED, verdict.reason()));
     runs.values().forEach(run -> run.suspended = heavyStages.isSuspended(run));
-    smallQueries.step().forEach(complete -> runs.remove(complete.id()));
+    smallQueries.step(this::attempt).forEach(this::remove);
     List<ActiveQuery> queue = new ArrayList<>();
     for (ActiveQuery run : List.copyOf(runs.values())) {
-      Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
-      long limitMillis = QueryLimitPolicy.timeLimitMillis(run.submission, state.policy());
-      if (workingState.millis() - run.submission.atMillis() > limitMillis) {
-        stop(
-            run,
-            QueryState.FAILED,
-            "the time limit of "
-                + limitMillis / 1e3
-                + " s passed"
-                + run.adviceOnTimeLimit(stage.map(RunningStage::plan)));
-      } else if (stage.isPresent()) {
-        historyRecorder.observe(run, stage.get());
-        if (!heavyStages.waitsIfHeavy(run, stage.get()) && !replanIfSkewed(run, stage.get())) {
-          replanIfMisestimated(run, stage.get());
-        } else if (run.suspended) {
-          queue.add(run);
-        }
-      } else if (!smallQueries.handles(run)) {
-        if (run.admitted) {
-          advance(run);
-        } else {
-          queue.add(run);
-        }
-      }
+      attempt(run, () -> step(run, queue));
     }
     admitQueued(queue);
+  }
+
+  /** Takes a step of a query, which fails alone if that throws. */
+  void attempt(ActiveQuery run, Runnable step) {
+    workingState.attempts().run(step, reason -> stop(run, QueryState.FAILED, reason));
+  }
+
+  private void step(ActiveQuery run, List<ActiveQuery> queue) {
+    Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
+    long limitMillis = QueryLimitPolicy.timeLimitMillis(run.submission, state.policy());
+    if (workingState.millis() - run.submission.atMillis() > limitMillis) {
+      stop(
+          run,
+          QueryState.FAILED,
+          "the time limit of "
+              + limitMillis / 1e3
+              + " s passed"
+              + run.adviceOnTimeLimit(stage.map(RunningStage::plan)));
+    } else if (stage.isPresent()) {
+      historyRecorder.observe(run, stage.get());
+      if (!heavyStages.waitsIfHeavy(run, stage.get()) && !replanIfSkewed(run, stage.get())) {
+        replanIfMisestimated(run, stage.get());
+      } else if (run.suspended) {
+        queue.add(run);
+      }
+    } else if (!smallQueries.handles(run)) {
+      if (run.admitted) {
+        advance(run);
+      } else {
+        queue.add(run);
+      }
+    }
   }
 
   /** What the planner needs to know about a query with these inputs and tables of its own. */
@@ -300,7 +320,7 @@ final class QueryScheduler {
       if (next.suspended) {
         heavyStages.takeHeavyPlace(next, state.get(RunningStage.class, next.id()));
       } else {
-        advance(next);
+        attempt(next, () -> advance(next));
       }
       if (QueryAdmission.isRunning(next)) {
         queue.sort(QueryAdmission.fairOrder(runs.values()).reversed());
@@ -431,7 +451,7 @@ final class QueryScheduler {
     if (done.tables().stream().allMatch(table -> replicaTracker.isSafe(table.id()))) {
       smallQueries.learnFrom(run);
       finisher.complete(run, done);
-      runs.remove(run.id());
+      remove(run);
     } else {
       run.waitReason =
           replicaTracker.diskFault().orElse("the answer is being copied to a second host");

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -118,21 +119,25 @@ final class SmallQueries {
     demand.completedInStages(run.id());
   }
 
-  /** Returns the queries that are now complete. */
-  List<ActiveQuery> step() {
+  /** Returns the queries that are now complete. {@code attempt} takes a step of one query. */
+  List<ActiveQuery> step(BiConsumer<ActiveQuery, Runnable> attempt) {
     demand.step();
     List<ActiveQuery> complete = new ArrayList<>();
     List<SmallQuery> all = List.copyOf(queries.values());
     if (!all.isEmpty()) {
       SmallQueryPlaces places = new SmallQueryPlaces(state.view(), all);
-      all.forEach(query -> advance(query, places));
+      all.forEach(query -> attempt.accept(query.run, () -> advance(query, places)));
     }
     writer.step();
-    for (SmallQuery query : all) {
+    for (SmallQuery query : List.copyOf(queries.values())) {
       if (query.phase instanceof SmallQuery.Writing writing && writing.slices().isDone()) {
         if (!writing.slices().isCompletedExceptionally()) {
-          finisher.complete(query.run, writing);
-          complete.add(query.run);
+          attempt.accept(
+              query.run,
+              () -> {
+                finisher.complete(query.run, writing);
+                complete.add(query.run);
+              });
         }
         release(query.run);
         // Its place is free for the next step.
@@ -249,7 +254,7 @@ final class SmallQueries {
     evaluating.attempts().add(new SmallQuery.Attempt(node, outcome, workingState.millis()));
     query.triedOn.add(node.id());
     space.markUsed(copies.keySet());
-    writer.expectAnswer();
+    workingState.attempts().forAllItems(writer::expectAnswer);
   }
 
   private void follow(SmallQuery query, SmallQuery.Evaluating evaluating, SmallQueryPlaces places) {

@@ -3,6 +3,7 @@ package org.accrete.control.query;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.accrete.control.membership.MembershipManager;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.UncopiedStage;
@@ -44,19 +45,19 @@ record StageDecisionHandler(
   @Override
   public void sealed(
       long id, long epoch, Map<Integer, WrittenTable> stores, Set<EvaluationError> errors) {
-    stages.current(id, epoch).ifPresent(stage -> stages.seal(run(stage), stage, stores, errors));
+    attempt(id, epoch, stage -> stages.seal(run(stage), stage, stores, errors));
     rebuilder.current(id, epoch).ifPresent(rebuilder::finish);
   }
 
   @Override
   public void snapshotTaken(
       long id, long epoch, long firstTable, Map<Integer, WrittenTable> stores) {
-    stages.current(id, epoch).ifPresent(stage -> snapshots.taken(stage, firstTable, stores));
+    attempt(id, epoch, stage -> snapshots.taken(stage, firstTable, stores));
   }
 
   @Override
   public void snapshotRefused(long id, long epoch, long firstTable, String reason) {
-    stages.current(id, epoch).ifPresent(stage -> snapshots.refused(stage, firstTable, reason));
+    attempt(id, epoch, stage -> snapshots.refused(stage, firstTable, reason));
   }
 
   @Override
@@ -109,6 +110,12 @@ record StageDecisionHandler(
     if (stages.current(id, epoch).isPresent() || rebuilder.current(id, epoch).isPresent()) {
       membership.startEpoch("a message was lost");
     }
+  }
+
+  private void attempt(long id, long epoch, Consumer<RunningStage> decision) {
+    stages
+        .current(id, epoch)
+        .ifPresent(stage -> queryScheduler.attempt(run(stage), () -> decision.accept(stage)));
   }
 
   private ActiveQuery run(RunningStage stage) {

@@ -72,7 +72,7 @@ public final class Catalogue {
     return find(type, EntryKey.of(EntryKind.of(type), name));
   }
 
-  private <T extends CatalogueEntry> Optional<T> find(Class<T> type, EntryKey key) {
+  public <T extends CatalogueEntry> Optional<T> find(Class<T> type, EntryKey key) {
     return Optional.ofNullable(type.cast(ofKind(key.kind()).get(key)));
   }
 

@@ -64,6 +64,7 @@ import org.accrete.core.wire.Codec;
 import org.accrete.runtime.port.FusedQueries;
 import org.accrete.runtime.port.StageDecisions;
 import org.accrete.runtime.port.StageProgress;
+import org.junit.jupiter.api.Assertions;
 
 /**
  * A real {@link Leader}, with the test playing the log, the engine and four nodes on four hosts.
@@ -110,6 +111,9 @@ final class LeaderFixture implements Consensus {
 
   /** The nodes that say otherwise. */
   final Map<NodeId, DiskUsage> unusualDisks = new HashMap<>();
+
+  /** The relation that loads bring. */
+  RelationSchema loaded = EDGE;
 
   /** Of each part that is loaded or written. */
   long partBytes = 100;
@@ -162,7 +166,10 @@ final class LeaderFixture implements Consensus {
         }
       };
 
-  private final ManualClock clock = new ManualClock();
+  /** Is told of each exception that the leader survives. */
+  Consumer<String> onDefect = Assertions::fail;
+
+  final ManualClock clock = new ManualClock();
   final CommittedState committedState = new CommittedState(clock::nanos);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> rounds = new ArrayDeque<>();
@@ -212,7 +219,11 @@ final class LeaderFixture implements Consensus {
         new PlanningPool(clock, tasks::add),
         _ -> progress,
         fusedQueries,
-        _ -> {});
+        news -> {
+          if (news.startsWith("internal error")) {
+            onDefect.accept(news);
+          }
+        });
   }
 
   /** The committed state. */
@@ -364,7 +375,7 @@ final class LeaderFixture implements Consensus {
         new LoadRequest(
             "load" + ++serial,
             dataset,
-            List.of(EDGE),
+            List.of(loaded),
             append,
             List.of("to"),
             false,
@@ -381,7 +392,7 @@ final class LeaderFixture implements Consensus {
   void putBlock(long load, int block, Statistics statistics) {
     long rows = statistics.rows();
     LeaderRequest place =
-        new LeaderRequest.PlaceBlock(ADA, load, "edge", block, EDGE.types(), rows);
+        new LeaderRequest.PlaceBlock(ADA, load, loaded.relation(), block, loaded.types(), rows);
     if (ask(place, LeaderReply.class) instanceof LeaderReply.BlockPlacement placement) {
       Part part = new Part(placement.table(), placement.partition(), block, rows, partBytes, 0);
       List<NodeId> holders =

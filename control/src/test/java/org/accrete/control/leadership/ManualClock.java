@@ -5,6 +5,9 @@ import org.accrete.core.env.Scheduler;
 
 /** A scheduler whose clock moves when it is told to, and whose agents run when they are woken. */
 public final class ManualClock implements Scheduler {
+  /** Runs whenever the code under test reads the time. */
+  public Runnable onReading = () -> {};
+
   private long nanos;
 
   public void advance(long millis) {
@@ -17,6 +20,7 @@ public final class ManualClock implements Scheduler {
 
   @Override
   public long nanos() {
+    onReading.run();
     return nanos;
   }
 
