@@ -138,10 +138,18 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
             () -> new ResourceUsage(sentBytes, disk.writtenBytes(), 0),
             new SimulatedIdentity(disk),
             replica,
-            news -> cluster.timeline.log(id + ": " + news));
+            this::log);
     node.onDeparture(peer -> cluster.network.hangUp(id, peer));
     replica.drive(node.stateMachine());
     incarnation = new Incarnation(starts, process, memory, node);
+  }
+
+  /** The leader survives a defect, but the simulation must not pass one over. */
+  private void log(String news) {
+    cluster.timeline.log(id + ": " + news);
+    if (news.startsWith("internal error")) {
+      throw new AssertionError(id + ": " + news);
+    }
   }
 
   /** Does something to the node as soon as it runs, or never if it dies first. */
