@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.context.StoredNames;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Lists;
@@ -36,11 +37,6 @@ public final class ClusteringPlanner {
 
   private ClusteringPlanner() {}
 
-  /** The name under which a query is given those segments of a relation that it leaves alone. */
-  public static String restOf(String relation) {
-    return "\0" + relation;
-  }
-
   /**
    * {@code keys} gives the position of each stored relation's key, and {@code excluded} the rows
    * that its segments are to lose.
@@ -50,7 +46,8 @@ public final class ClusteringPlanner {
     Map<String, Index> indexes = new TreeMap<>();
     for (Map.Entry<String, Integer> each : keys.entrySet()) {
       String relation = each.getKey();
-      List<Table> rows = Objects.requireNonNull(context.stored().get(relation));
+      List<Table> rows =
+          Objects.requireNonNull(context.stored().get(StoredNames.toCluster(relation)));
       List<Table> removed = context.tombstonesOf(rows.getFirst());
       if (!removed.isEmpty()) {
         Worklist worklist = new Worklist(context);
@@ -66,7 +63,7 @@ public final class ClusteringPlanner {
           indexOf(
               relation,
               rows,
-              context.stored().getOrDefault(restOf(relation), List.of()),
+              context.stored().getOrDefault(StoredNames.rest(relation), List.of()),
               each.getValue(),
               context));
     }
@@ -102,7 +99,7 @@ public final class ClusteringPlanner {
             source ->
                 filters(
                     source,
-                    context.stored().getOrDefault(each.getKey(), List.of()),
+                    context.stored().getOrDefault(StoredNames.toCluster(each.getKey()), List.of()),
                     Optional.ofNullable(excluded.get(each.getKey()))));
         columns += 1 + index.columns().size();
       }

@@ -186,8 +186,8 @@ public final class QueryManager implements ClusteringQueries {
     Map<String, Integer> keys = new TreeMap<>();
     Map<String, ColumnRanges> excluded = new TreeMap<>();
     for (Job job : jobs) {
-      stored.put(job.relation(), job.tables());
-      stored.put(ClusteringPlanner.restOf(job.relation()), job.rest());
+      stored.put(StoredNames.toCluster(job.relation()), job.tables());
+      stored.put(StoredNames.rest(job.relation()), job.rest());
       if (!job.removed().isEmpty()) {
         stored.put(StoredNames.removed(state.sourceOf(job.tables().getFirst())), job.removed());
       }

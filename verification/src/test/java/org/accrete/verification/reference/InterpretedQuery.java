@@ -24,6 +24,7 @@ import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.context.Saving;
+import org.accrete.compiler.planner.context.StoredNames;
 import org.accrete.compiler.planner.worklist.SemijoinReduction;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
@@ -99,8 +100,9 @@ final class InterpretedQuery {
     InterpretedQuery clustering = new InterpretedQuery(partitions, thresholds, random);
     clustering.tables.putAll(tables);
     clustering.stored.put(
-        relation, List.of(Objects.requireNonNull(tables.get(blocks.id())).table()));
-    clustering.stored.put(ClusteringPlanner.restOf(relation), segments);
+        StoredNames.toCluster(relation),
+        List.of(Objects.requireNonNull(tables.get(blocks.id())).table()));
+    clustering.stored.put(StoredNames.rest(relation), segments);
     while (ClusteringPlanner.next(Map.of(relation, key), Map.of(), clustering.context())
         instanceof NextAction.Run run) {
       clustering.interpret(run.stage());

@@ -5,7 +5,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.accrete.core.plan.Table;
 
-/** The names in {@link PlanningContext#stored} that are not those of a program's inputs. */
+/**
+ * The names in {@link PlanningContext#stored} that are not those of a program's inputs.
+ *
+ * <p>Each begins with its role and a space, which no name in a program has. A stored relation may
+ * have any name, so its name only ever follows a role, and cannot be taken for one.
+ */
 public final class StoredNames {
   private static final String FORMER = "former ";
   private static final String TOMBSTONES = "tombstones of ";
@@ -15,6 +20,16 @@ public final class StoredNames {
   /** A relation as an earlier query derived it, by the identity that the planner gave it then. */
   public static String former(String identity) {
     return FORMER + identity;
+  }
+
+  /** The tables of a stored relation that a clustering makes one segment of. */
+  public static String toCluster(String relation) {
+    return "the new rows of " + relation;
+  }
+
+  /** The segments of a stored relation that a clustering leaves alone. */
+  public static String rest(String relation) {
+    return "the other rows of " + relation;
   }
 
   /** The tombstones of a stored relation, which is named as by its segments' spans. */
