@@ -87,7 +87,7 @@ class DerivedBoundsTest {
   }
 
   /** Says whether the example has rows to check. */
-  private static boolean check(Example example) {
+  static boolean check(Example example) {
     if (!(example.expected() instanceof Outcome.Fixpoint(var relations))) {
       return false;
     }

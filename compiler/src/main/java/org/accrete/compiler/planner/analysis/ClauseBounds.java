@@ -167,7 +167,10 @@ public final class ClauseBounds {
 
   private Interval apply(Expression.Apply apply) {
     List<Interval> operands = apply.operands().stream().map(this::evaluate).toList();
-    if (operands.stream().anyMatch(Interval::isEmpty)) {
+    if (apply.operator() == ScalarOperator.IF) {
+      return operands.get(1).union(operands.get(2));
+    } else if (operands.stream().anyMatch(Interval::isEmpty)) {
+      // Every other operator needs a value of each operand.
       return Interval.EMPTY;
     }
     Interval left = operands.getFirst();

@@ -31,7 +31,13 @@ public record Interval(double low, double high, boolean excludesZero) {
 
   /** From one value to another, both given as a column holds them. */
   public static Interval of(Type type, long least, long greatest) {
-    return type == Type.SYMBOL ? of(type) : between(value(type, least), value(type, greatest));
+    if (type == Type.SYMBOL) {
+      return of(type);
+    }
+    double from = value(type, least);
+    double to = value(type, greatest);
+    // The bounds of a column that admit every value are no floats.
+    return Double.isNaN(from) || Double.isNaN(to) ? of(type) : between(from, to);
   }
 
   static double value(Type type, long bits) {

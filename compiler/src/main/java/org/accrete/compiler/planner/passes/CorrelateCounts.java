@@ -87,8 +87,9 @@ final class CorrelateCounts implements Pass {
   private static boolean isAskedForOneGroup(Goal use, Definition count, List<Goal> body) {
     Atom atom = use.tableAtom().orElseThrow();
     List<Integer> group = count.groupColumns();
-    return atom.columns().containsAll(group)
-        && atom.columns().getLast() <= group.size()
+    boolean readsCount =
+        use instanceof Goal.Match && atom.columns().equals(Lists.plus(group, group.size()));
+    return (readsCount || atom.columns().equals(group))
         && Goal.boundBy(Goal.evaluable(Lists.minus(body, use))).containsAll(atom.at(group));
   }
 

@@ -94,6 +94,7 @@ record Demand(String relation, List<Integer> columns, Clause clause, double rows
     List<Integer> column = use.atom().only(start::equals).columns();
     boolean isDropped =
         !column.isEmpty()
+            && read.definitions().getFirst().groupColumns().containsAll(column)
             && use.clause().uses().getOrDefault(start, 0) == 2
             && read.clauses().stream()
                 .allMatch(clause ->

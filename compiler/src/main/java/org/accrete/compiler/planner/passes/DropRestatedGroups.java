@@ -71,7 +71,8 @@ final class DropRestatedGroups implements Pass {
       Clause clause, Goal use, Definition aggregate, ProgramStatistics statistics) {
     Atom atom = use.tableAtom().orElseThrow();
     List<Integer> columns = aggregate.groupColumns();
-    if (!atom.columns().containsAll(columns)) {
+    if (!atom.columns().containsAll(columns)
+        || (use instanceof Goal.Absent && !atom.columns().equals(columns))) {
       return Optional.empty();
     }
     Clause rows = aggregate.clauses().getFirst();
