@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.accrete.compiler.Compiler;
@@ -27,16 +28,23 @@ final class Mutants {
   private static final int IDS_PER_SNAPSHOT = 8;
   private static final long MOST_STEPS = 300_000;
 
-  private final ProgramPattern pattern;
+  private final String pattern;
   private final SeededRandom random;
   private final Type idType;
+  private final Type numberType;
   private final Map<String, List<Integer>> orders = new TreeMap<>();
   private final Map<String, List<List<Value>>> inputs = new TreeMap<>();
 
   Mutants(ProgramPattern pattern, SeededRandom random) {
+    this(pattern.rules, Type.NUMBER, random);
+  }
+
+  /** {@code numberType} takes the place of {@code number} in the columns that hold no ids. */
+  Mutants(String pattern, Type numberType, SeededRandom random) {
     this.pattern = pattern;
+    this.numberType = numberType;
     this.random = random;
-    idType = random.chance(0.5) ? Type.NUMBER : random.pick(pattern.idTypes());
+    idType = random.chance(0.5) ? Type.NUMBER : random.pick(ProgramPattern.idTypes(pattern));
     orders.put("road", order(3));
     List<List<Value>> edges = new ArrayList<>(rows(random.oneOf(30, 50, 170), _ -> pair()));
     if (random.chance(0.2)) {
@@ -47,20 +55,25 @@ final class Mutants {
     put("member", rows(90, at -> member(at % PARTICLES, at / PARTICLES % SNAPSHOTS)));
   }
 
-  /** Of the inputs, only {@code start} differs from one to the next. */
   Example next() {
-    put("start", rows(4, _ -> List.of(halo(random.between(3, SNAPSHOTS - 1), random.below(3)))));
     Mutator mutator = new Mutator(random);
-    while (true) {
-      String rules = pattern.rules;
+    return next(written -> {
+      String rules = written;
       boolean withError = idType == Type.NUMBER && random.chance(0.5);
       for (int changes = withError ? random.between(0, 1) : random.between(1, 3);
           changes > 0;
           changes--) {
         rules = mutator.mutate(rules);
       }
-      rules = withError ? mutator.addEvaluationError(rules) : rules;
-      String text = reordered(ProgramPattern.program(rules, idType));
+      return withError ? mutator.addEvaluationError(rules) : rules;
+    });
+  }
+
+  /** Of the inputs, only {@code start} differs from one to the next. */
+  Example next(UnaryOperator<String> mutation) {
+    put("start", rows(4, _ -> List.of(halo(random.between(3, SNAPSHOTS - 1), random.below(3)))));
+    while (true) {
+      String text = reordered(ProgramPattern.program(mutation.apply(pattern), idType, numberType));
       try {
         Program program = Compiler.compile(Example.FILE, text);
         Outcome expected = ReferenceEvaluator.evaluate(program, inputs, new StepBudget(MOST_STEPS));
@@ -78,7 +91,7 @@ final class Mutants {
   /** Four particles mostly keep together. */
   private List<Value> member(int particle, int snapshot) {
     int home = random.chance(0.2) ? random.below(4) : particle / 4;
-    return List.of(id(particle), Value.of(snapshot), halo(snapshot, home));
+    return List.of(id(particle), value(numberType, snapshot), halo(snapshot, home));
   }
 
   private Value halo(int snapshot, int number) {
@@ -86,11 +99,15 @@ final class Mutants {
   }
 
   private Value id(long number) {
-    return switch (idType) {
+    return value(idType, number);
+  }
+
+  private static Value value(Type type, long number) {
+    return switch (type) {
       case NUMBER -> Value.of(number);
-      case UNSIGNED -> Value.decode(idType, number, new SymbolDictionary());
+      case UNSIGNED -> Value.decode(type, number, new SymbolDictionary());
       case FLOAT ->
-          Value.decode(idType, Double.doubleToLongBits((double) number), new SymbolDictionary());
+          Value.decode(type, Double.doubleToLongBits((double) number), new SymbolDictionary());
       case SYMBOL -> Value.of("v" + number);
     };
   }

@@ -12,9 +12,9 @@ import org.accrete.verification.programs.SeededRandom;
 
 /** Makes small changes to a program's text, of which many will not compile. */
 final class Mutator {
-  private static final Pattern VARIABLE = Pattern.compile("\\b[a-z]\\b");
+  static final Pattern VARIABLE = Pattern.compile("\\b[a-z]\\b");
   private static final Pattern ATOM = Pattern.compile("\\b(?!min|max)\\w{2,}\\([^()]*\\)");
-  private static final String ARROW = " :- ";
+  static final String ARROW = " :- ";
 
   private final SeededRandom random;
 
@@ -96,7 +96,7 @@ final class Mutator {
     return heads + ARROW + body + ".";
   }
 
-  private String anAtomOf(String program, List<String> terms) {
+  String anAtomOf(String program, List<String> terms) {
     String atom = any(ATOM, program.replaceAll("\\.decl.*", ""));
     return withArguments(atom, old -> old.stream().map(_ -> random.pick(terms)).toList());
   }
@@ -131,7 +131,7 @@ final class Mutator {
     return all.isEmpty() ? text : random.pick(all);
   }
 
-  private String changeOne(Pattern pattern, String text, UnaryOperator<String> change) {
+  String changeOne(Pattern pattern, String text, UnaryOperator<String> change) {
     List<MatchResult> all = pattern.matcher(text).results().toList();
     if (all.isEmpty()) {
       return text;

@@ -323,12 +323,16 @@ enum ProgramPattern {
     this.rules = rules;
   }
 
-  /** A symbol cannot be compared with a number. */
-  List<Type> idTypes() {
-    return rules.contains("!=") ? List.of(Type.UNSIGNED, Type.FLOAT) : List.of(Type.values());
+  /** A symbol cannot be compared with a number, or be subtracted. */
+  static List<Type> idTypes(String rules) {
+    return rules.contains("!=") || rules.contains("abs(")
+        ? List.of(Type.UNSIGNED, Type.FLOAT)
+        : List.of(Type.values());
   }
 
-  static String program(String rules, Type idType) {
-    return (INPUTS + rules).replace("ID", idType.name().toLowerCase(Locale.ROOT));
+  static String program(String rules, Type idType, Type numberType) {
+    return (INPUTS + rules)
+        .replace(": number", ": " + numberType.name().toLowerCase(Locale.ROOT))
+        .replace("ID", idType.name().toLowerCase(Locale.ROOT));
   }
 }
