@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.simulation.SimulationRecord;
@@ -103,13 +102,9 @@ record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
   }
 
   /** Whether SWIFT was told to write none of the particles of a type that the run has. */
-  boolean omitsAType() {
-    return IntStream.range(0, particleTypes())
-        .anyMatch(type ->
-            inAllChunks(Count.PARTICLES, type) == 0
-                && find(List.of(SIMULATED), type)
-                    .filter(count -> count.longValue() != 0)
-                    .isPresent());
+  boolean omits(int type) {
+    return inAllChunks(Count.PARTICLES, type) == 0
+        && find(List.of(SIMULATED), type).filter(count -> count.longValue() != 0).isPresent();
   }
 
   boolean has(Count count) {

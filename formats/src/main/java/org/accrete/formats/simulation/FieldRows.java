@@ -61,6 +61,8 @@ final class FieldRows {
                 columns -> columns.particleIds(type)::get)));
     tables.removeIf(
         table -> patterns.stream().noneMatch(each -> each.tables().contains(table.name())));
+    // AREPO's tracers are no particles of any halo, and have no particle's id for a key.
+    tables.removeIf(table -> table.rows().has("TracerID") && !table.rows().has("ParticleIDs"));
     List<SplitRows> sources = new ArrayList<>();
     for (Keyed table : tables) {
       fieldsOf(table).forEach(field -> sources.add(source(table, field)));

@@ -3,17 +3,19 @@ package org.accrete.formats.simulation;
 import java.util.List;
 
 /**
- * Checks that a snapshot's particles lie where its catalogue says, by finding the first subhaloes'
- * most bound particles among their own. The lengths alone fit any snapshot that is long enough.
- * Where there are no such ids, {@link PositionCheck} is used. A snapshot that was stripped of what
- * both need is refused, unless its name vouches for it.
+ * Checks that a snapshot's particles lie where its catalogue says, by finding each subhalo's most
+ * bound particle among its own. The lengths alone fit any snapshot that is long enough. Where there
+ * are no such ids, {@link PositionCheck} is used. A snapshot that was stripped of what both need is
+ * refused, unless its name vouches for it.
  */
 final class GroupOrderCheck {
   static final String REMEDY =
       "Give the snapshot that the halo finder wrote in group order, of the same run.";
 
   private static final String MOST_BOUND = "SubhaloIDMostbound";
-  private static final int SUBHALOES_CHECKED = 256;
+
+  /** Only so many count as evidence of order. Among more, some would fit by chance. */
+  private static final int SUBHALOES_AS_EVIDENCE = 256;
 
   /** If none of so many subhaloes begins with its most bound particle, their ranks mean nothing. */
   private static final int FEWEST_TO_SHOW_RANKS = 3;
@@ -39,14 +41,20 @@ final class GroupOrderCheck {
 
   private GroupOrderCheck() {}
 
-  /** {@code particles} are all the types that the snapshot has, whichever are loaded. */
-  static void run(JoinedTable groups, JoinedTable subhaloes, List<JoinedTable> particles) {
+  /**
+   * Checks the subhaloes from one row up to another.
+   *
+   * @param particles all the types that the snapshot has, whichever are loaded
+   */
+  static void run(
+      JoinedTable groups, JoinedTable subhaloes, List<JoinedTable> particles, long from, long to) {
     Evidence ids =
         !subhaloes.equals(groups) && subhaloes.has(MOST_BOUND)
-            ? checkMostBound(groups, subhaloes, particles)
+            ? checkMostBound(groups, subhaloes, particles, from, to)
             : Evidence.NONE;
     boolean shown =
-        ids == Evidence.ALL_FOUND
+        from > 0
+            || ids == Evidence.ALL_FOUND
             || PositionCheck.run(groups, particles)
             || ids == Evidence.SOME_FOUND;
     ChunkHeader snapshot = particles.getFirst().chunks().header();
@@ -60,7 +68,7 @@ final class GroupOrderCheck {
   }
 
   private static Evidence checkMostBound(
-      JoinedTable groups, JoinedTable subhaloes, List<JoinedTable> particles) {
+      JoinedTable groups, JoinedTable subhaloes, List<JoinedTable> particles, long from, long to) {
     Evidence evidence = Evidence.NONE;
     int found = 0;
     boolean anyFirst = false;
@@ -74,15 +82,19 @@ final class GroupOrderCheck {
                   new OfType(
                       new HaloCursor(groups, subhaloes, type, columns), columns.particleIds(type)))
               .toList();
-      for (long number = 0; number < Math.min(SUBHALOES_CHECKED, subhaloes.rows()); number++) {
+      for (long number = 0; number < to; number++) {
         types.forEach(type -> type.halo().advance());
+        if (number < from) {
+          continue;
+        }
         long length = types.stream().mapToLong(OfType::length).sum();
         // A snapshot, or a download of it, may leave a type out, and the most bound particle with
         // it.
         boolean whole = length > 0 && length == lengths.get(number);
         long id = mostBound.get(number);
         boolean isFirst = types.stream().anyMatch(type -> type.hasAt(0, id));
-        anyFirst |= isFirst;
+        boolean isEvidence = number < SUBHALOES_AS_EVIDENCE;
+        anyFirst |= isEvidence && isFirst;
         if (whole && !isFirst && !holds(types, length, id)) {
           throw particles
               .getFirst()
@@ -92,10 +104,10 @@ final class GroupOrderCheck {
                   "subhalo %d of %s does not find its most bound particle here"
                       .formatted(number, groups.chunks().header().file()),
                   REMEDY);
-        } else if (whole) {
+        } else if (isEvidence && whole) {
           evidence = Evidence.ALL_FOUND;
           found++;
-        } else if (evidence == Evidence.NONE && isFirst) {
+        } else if (isEvidence && evidence == Evidence.NONE && isFirst) {
           evidence = Evidence.SOME_FOUND;
         }
       }

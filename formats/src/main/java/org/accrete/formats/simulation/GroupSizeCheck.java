@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.FileSplit;
@@ -12,20 +14,18 @@ import org.accrete.formats.common.FileSplit;
  * Checks that SWIFT's catalogue is of the groups that the particles name, by counting the particles
  * of each. Another run of the group finder numbers the groups otherwise. This split has no rows.
  *
- * <p>One task does it all, so its time and memory are bounded. Beyond the bounds, it still sees a
- * group that has more particles than the catalogue says, as about half of renumbered groups do.
+ * <p>Only some groups are counted one by one, so that memory is bounded. For the others, the hashes
+ * of the particles' group numbers must add up to what the catalogue's sizes give.
  *
  * @param particles all the types that the snapshot has, whichever are loaded
  */
 record GroupSizeCheck(ChunkSet catalogue, List<JoinedTable> particles) implements FileSplit {
   private static final int MOST_GROUPS = 1 << 15;
-  private static final long MOST_PARTICLES_OF_A_TYPE = 1 << 26;
   private static final int BYTES_PER_GROUP = 128;
   private static final int DARK_MATTER = 1;
   private static final int BACKGROUND_DARK_MATTER = 2;
-  private static final int NEUTRINOS = 6;
 
-  /** A group's size in the catalogue, and the particles that have named it. */
+  /** A group's size in the catalogue, and the particles that have named it. Or sums of hashes. */
   private static final class Tally {
     final long size;
     long darkMatter;
@@ -43,14 +43,14 @@ record GroupSizeCheck(ChunkSet catalogue, List<JoinedTable> particles) implement
 
   @Override
   public void read(Consumer<RowBlock> blocks) {
-    Map<Long, Tally> tallies = sizes();
-    boolean sawAll = !snapshot().omitsAType();
+    Map<Long, Tally> tallies = new HashMap<>();
+    Tally hashes = new Tally(readSizes(tallies));
+    boolean sawAll = IntStream.range(0, snapshot().particleTypes()).noneMatch(snapshot()::omits);
     for (JoinedTable type : particles) {
       if (type.has(SwiftSnapshot.GROUP_IDS)) {
-        count(type, tallies);
-        sawAll &= type.rows() <= MOST_PARTICLES_OF_A_TYPE;
+        count(type, tallies, hashes);
       } else {
-        sawAll &= type.index() == NEUTRINOS;
+        sawAll &= type.index() == SwiftSnapshot.NEUTRINOS;
       }
     }
     for (Map.Entry<Long, Tally> group : tallies.entrySet()) {
@@ -60,6 +60,9 @@ record GroupSizeCheck(ChunkSet catalogue, List<JoinedTable> particles) implement
             "its Sizes gives group %d %d particles, but %d have that number"
                 .formatted(group.getKey(), tally.size, tally.all));
       }
+    }
+    if (sawAll && groups().rows() > MOST_GROUPS && !hashes.agrees(true)) {
+      throw disagreement("its Sizes are not the groups' numbers of particles");
     }
   }
 
@@ -77,35 +80,44 @@ record GroupSizeCheck(ChunkSet catalogue, List<JoinedTable> particles) implement
     return particles.getFirst().chunks().header();
   }
 
-  /** Of every group, or of evenly spaced ones. */
-  private Map<Long, Tally> sizes() {
+  /** Tallies every group, or evenly spaced ones. Returns the sum of hashes that all would give. */
+  private long readSizes(Map<Long, Tally> tallies) {
     JoinedTable groups = groups();
-    Map<Long, Tally> tallies = new HashMap<>();
+    long hashes = 0;
     try (OpenColumns columns = new OpenColumns()) {
       JoinedColumn numbers = columns.integers(groups, "GroupIDs");
       JoinedColumn sizes = columns.integers(groups, "Sizes");
       long step = Math.ceilDiv(groups.rows(), MOST_GROUPS);
-      for (long row = 0; row < groups.rows(); row += step) {
-        tallies.put(numbers.get(row), new Tally(sizes.get(row)));
+      for (long row = 0; row < groups.rows(); row++) {
+        hashes += sizes.get(row) * Hashing.extend(Hashing.SEED, numbers.get(row));
+        if (row % step == 0) {
+          tallies.put(numbers.get(row), new Tally(sizes.get(row)));
+        }
       }
     }
-    return tallies;
+    return hashes;
   }
 
-  private void count(JoinedTable type, Map<Long, Tally> tallies) {
+  private void count(JoinedTable type, Map<Long, Tally> tallies, Tally hashes) {
     long noGroup = SwiftSnapshot.noGroup(snapshot());
     boolean hasEveryGroup = groups().rows() <= MOST_GROUPS;
     boolean isDarkMatter = type.index() == DARK_MATTER || type.index() == BACKGROUND_DARK_MATTER;
     try (OpenColumns columns = new OpenColumns()) {
       JoinedColumn groups = columns.integers(type, SwiftSnapshot.GROUP_IDS);
-      long rows = Math.min(type.rows(), MOST_PARTICLES_OF_A_TYPE);
+      long rows = type.rows();
       for (long row = 0; row < rows; row++) {
         long group = groups.get(row);
-        Tally tally = group == noGroup ? null : tallies.get(group);
+        if (group == noGroup) {
+          continue;
+        }
+        long hash = Hashing.extend(Hashing.SEED, group);
+        hashes.all += hash;
+        hashes.darkMatter += isDarkMatter ? hash : 0;
+        Tally tally = tallies.get(group);
         if (tally != null) {
           tally.all++;
           tally.darkMatter += isDarkMatter ? 1 : 0;
-        } else if (group != noGroup && hasEveryGroup) {
+        } else if (hasEveryGroup) {
           throw disagreement("it has no group %d, but particles have that number".formatted(group));
         }
       }

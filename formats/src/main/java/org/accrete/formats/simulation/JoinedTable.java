@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.accrete.core.columns.RowBlock;
+import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.BlockBuilder;
@@ -121,6 +122,24 @@ record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int i
               "A chunk is from another run, or was not finished. Copy all of them again.");
     }
     return headers;
+  }
+
+  /** For a type of particle whose membership the snapshot does not give. */
+  InputError incomplete(String problem) {
+    return chunks
+        .header()
+        .error(
+            problem + ", so its haloes would lack their particles of type " + index,
+            "Leave out that type with --types, or this snapshot with --snapshots.");
+  }
+
+  /** For particles of which several have the id 0, which is what HDF5 gives for unwritten rows. */
+  InputError unwritten() {
+    return chunks
+        .header()
+        .error(
+            "some particles of " + group + " have not been written: their ids are 0",
+            "Load it once it is finished, or leave it out with --snapshots.");
   }
 
   long rowsIn(ChunkHeader header) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.columns.RowBlock;
@@ -98,22 +99,21 @@ public record SnapshotFiles(
     Optional<ChunkSet> groups = groupsOf(snapshot);
     List<JoinedTable> chosen = chosenTypes(snapshot);
     List<SplitRows> relations = new ArrayList<>();
-    boolean starsKnown = StarParticles.areKnown(chosen, groups);
     List<FileSplit> scale = new ArrayList<>();
     scale.add(blocks -> readScale(snapshot, groups, blocks));
     if (snapshot.header().isSwift()) {
       List<JoinedTable> present = presentTypes(snapshot);
       relations.addAll(new SwiftSnapshot(number, chosen, present, groups).sources());
+      requireChosenTypes(
+          snapshot, type -> type != SwiftSnapshot.NEUTRINOS && snapshot.header().omits(type));
       groups.ifPresent(chunks -> scale.add(new GroupSizeCheck(chunks, present)));
     } else {
       SubfindSnapshot subfind =
           new SubfindSnapshot(number, chosen, presentTypes(snapshot), groups.orElseThrow());
       relations.addAll(subfind.sources());
-      if ((types.isEmpty() || types.contains(StarParticles.TYPE)) && subfind.omitsStars()) {
-        starsKnown = false;
-      }
+      requireChosenTypes(snapshot, subfind::omits);
     }
-    if (starsKnown) {
+    if (StarParticles.areKnown(chosen, groups)) {
       relations.add(StarParticles.source(number, chosen));
     }
     relations.add(new SplitRows(SimulationRelations.SCALE, scale));
@@ -121,6 +121,15 @@ public record SnapshotFiles(
     relations.addAll(
         new FieldRows(number, fields).sources(chosen, groups, snapshot.header().isSwift()));
     return relations;
+  }
+
+  private void requireChosenTypes(ChunkSet snapshot, IntPredicate isOmitted) {
+    for (int type = 0; type < snapshot.header().particleTypes(); type++) {
+      if ((types.isEmpty() || types.contains(type)) && isOmitted.test(type)) {
+        JoinedTable omitted = snapshot.particles(type);
+        throw omitted.incomplete("it was written without " + omitted.group());
+      }
+    }
   }
 
   private static List<JoinedTable> presentTypes(ChunkSet snapshot) {

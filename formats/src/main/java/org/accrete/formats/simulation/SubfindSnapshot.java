@@ -22,7 +22,7 @@ final class SubfindSnapshot {
   private static final String GROUP_LENGTHS = "GroupLenType";
 
   /** The largest groups come first, and they are the first to form stars. */
-  private static final int GROUPS_SEARCHED_FOR_STARS = 1 << 16;
+  private static final int GROUPS_SEARCHED_FOR_A_TYPE = 1 << 16;
 
   private final int snapshot;
   private final List<JoinedTable> particles;
@@ -78,22 +78,22 @@ final class SubfindSnapshot {
   }
 
   private boolean hasStars() {
-    return holdsStars() || omitsStars();
+    return holds(StarParticles.TYPE) || omits(StarParticles.TYPE);
   }
 
-  private boolean holdsStars() {
-    return present.stream().anyMatch(type -> type.index() == StarParticles.TYPE);
+  private boolean holds(int type) {
+    return present.stream().anyMatch(each -> each.index() == type);
   }
 
-  /** A snapshot may be written without the stars that its catalogue counts. */
-  boolean omitsStars() {
-    if (holdsStars() || groups.components(GROUP_LENGTHS) <= StarParticles.TYPE) {
+  /** A snapshot may be written without a type of particle that its catalogue counts. */
+  boolean omits(int type) {
+    if (holds(type) || groups.components(GROUP_LENGTHS) <= type) {
       return false;
     }
     try (OpenColumns columns = new OpenColumns()) {
-      JoinedColumn stars = columns.integers(groups, GROUP_LENGTHS, StarParticles.TYPE);
-      return LongStream.range(0, Math.min(groups.rows(), GROUPS_SEARCHED_FOR_STARS))
-          .anyMatch(group -> stars.get(group) > 0);
+      JoinedColumn counts = columns.integers(groups, GROUP_LENGTHS, type);
+      return LongStream.range(0, Math.min(groups.rows(), GROUPS_SEARCHED_FOR_A_TYPE))
+          .anyMatch(group -> counts.get(group) > 0);
     }
   }
 
@@ -119,10 +119,15 @@ final class SubfindSnapshot {
       BlockBuilder rows) {
     HaloCursor halo = new HaloCursor(groups, haloes, type, columns);
     JoinedColumn ids = columns.particleIds(type);
+    int blank = 0;
     while (halo.advance() && halo.start() <= to) {
       long id = SimulationRelations.haloId(snapshot, halo.number());
       for (long row = Math.max(from, halo.start()); row < Math.min(to, halo.end()); row++) {
-        rows.set(0, ids.get(row));
+        long particle = ids.get(row);
+        if (particle == 0 && ++blank > 1) {
+          throw type.unwritten();
+        }
+        rows.set(0, particle);
         rows.set(1, snapshot);
         rows.set(2, id);
         if (ranked) {
@@ -134,9 +139,7 @@ final class SubfindSnapshot {
   }
 
   private void readCatalogue(long from, long to, OpenColumns columns, BlockBuilder rows) {
-    if (from == 0) {
-      GroupOrderCheck.run(groups, haloes, present);
-    }
+    GroupOrderCheck.run(groups, haloes, present, from, to);
     HaloCursor halo = new HaloCursor(groups, haloes, particles.getFirst(), columns);
     JoinedColumn lengths = columns.integers(haloes, haloes.group() + "Len");
     JoinedColumn masses = columns.floats(haloes, haloes.group() + "Mass");

@@ -20,6 +20,10 @@ record SwiftSnapshot(
     Optional<ChunkSet> catalogue) {
   private static final Set<Integer> GAS_AND_STARS = Set.of(0, StarParticles.TYPE);
   static final String GROUP_IDS = "FOFGroupIDs";
+
+  /** These are never in a group. */
+  static final int NEUTRINOS = 6;
+
   private static final long USUAL_NO_GROUP = Integer.MAX_VALUE;
 
   List<SplitRows> sources() {
@@ -60,10 +64,11 @@ record SwiftSnapshot(
 
   private void readMembers(
       JoinedTable type, long from, long to, OpenColumns columns, BlockBuilder rows) {
-    // Some types, such as neutrinos, are never in groups. If that is so of all, it is an error.
-    if (!type.hasAnywhere(GROUP_IDS)
-        && particles.stream().anyMatch(other -> other.has(GROUP_IDS))) {
-      return;
+    if (!type.hasAnywhere(GROUP_IDS)) {
+      if (type.index() == NEUTRINOS && particles.size() > 1) {
+        return;
+      }
+      throw type.incomplete("it has no " + type.group() + "/" + GROUP_IDS);
     }
     long noGroup = noGroup(type.chunks().header());
     JoinedColumn groups = columns.integers(type, GROUP_IDS);
@@ -73,11 +78,7 @@ record SwiftSnapshot(
       long group = groups.get(row);
       // SWIFT's ranks fill a file in turn, and it is closed between them. No two ids are equal.
       if (group == 0 && ids.get(row) == 0 && ++blank > 1) {
-        throw type.chunks()
-            .header()
-            .error(
-                "some particles of " + type.group() + " have not been written: their ids are 0",
-                "Load it once SWIFT has finished it, or leave it out with --snapshots.");
+        throw type.unwritten();
       }
       if (group != noGroup) {
         rows.set(0, ids.get(row));

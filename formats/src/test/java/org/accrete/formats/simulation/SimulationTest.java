@@ -242,9 +242,9 @@ class SimulationTest {
   void theCatalogueKnowsOfStarsThatTheSnapshotLacks() throws IOException {
     ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9);
     toy.writeStarless();
-    assertEquals(toy.expected.get("stellar"), read(folder, SnapshotSelection.ALL).get("stellar"));
+    assertEquals(toy.expected.get("stellar"), read(folder, ofTypes(0, 1)).get("stellar"));
     toy.strip("SubhaloMassType", 1);
-    assertFalse(relations(SnapshotSelection.ALL).contains("stellar"));
+    assertFalse(relations(ofTypes(0, 1)).contains("stellar"));
   }
 
   @Test
@@ -252,10 +252,10 @@ class SimulationTest {
     ToySimulation toy = new ToySimulation(folder, Code.AREPO, 0, 1).add(0, 9, 9);
     toy.writeStarless();
     toy.add(1, 9, 9);
-    assertFalse(relations(SnapshotSelection.ALL).contains("star"));
-    assertFalse(relations(ofTypes(1, 4)).contains("star"));
+    assertFails(SnapshotSelection.ALL, "written without PartType4");
+    assertFails(ofTypes(1, 4), "written without PartType4");
     assertTrue(relations(ofTypes(1)).contains("star"));
-    assertRefused("snapshot 0 cannot give star", () -> appended("catalogue", "ranked", "star"));
+    assertRefused("written without PartType4", () -> appended("catalogue", "ranked", "star"));
   }
 
   @ParameterizedTest

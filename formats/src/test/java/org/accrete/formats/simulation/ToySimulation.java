@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -147,6 +148,13 @@ final class ToySimulation {
     write("snapdir_%04d".formatted(snapshot), "snap_%04d".formatted(snapshot), true);
   }
 
+  /** Writes the last snapshot of AREPO or SWIFT again, after a change to one type's datasets. */
+  void writeChanged(int type, Consumer<Map<String, List<Object>>> change) throws IOException {
+    change.accept(table("PartType" + type));
+    String digits = (code == Code.SWIFT ? "%04d" : "%03d").formatted(snapshot);
+    write("snapdir_" + digits, "snap_" + digits, true);
+  }
+
   /** No later snapshot has stars. */
   ToySimulation withoutStars() {
     usedTypes = List.of(0, 1);
@@ -155,7 +163,7 @@ final class ToySimulation {
 
   private void addGroup(int size) {
     if (code == Code.SWIFT) {
-      long number = 1000L - rows("Groups");
+      long number = rows("Groups") < 1000 ? 1000L - rows("Groups") : rows("Groups") + 1L;
       long length = LongStream.of(addParticles(size, number, false)).sum();
       put("Groups", "GroupIDs", number, "Sizes", length, "Masses", length + 0.5);
       expect("catalogue", id(number), snapshot, length, length + 0.5, id(number));
