@@ -50,17 +50,27 @@ public final class RowWriter implements Closeable {
     commitAll(List.of(this));
   }
 
-  /** Replaces no file until all are on the disk, which may fill as the last of them is finished. */
+  /**
+   * Replaces no file until all are on the disk, which may fill as the last of them is finished.
+   * Whenever this is stopped, the files that exist are all old or all new.
+   */
   public static void commitAll(Collection<RowWriter> writers) throws IOException {
     for (RowWriter writer : writers) {
       writer.finish();
     }
+    for (RowWriter writer : writers.stream().skip(1).toList()) {
+      if (Files.deleteIfExists(writer.file)) {
+        writer.forceFolder();
+      }
+    }
     for (RowWriter writer : writers) {
       Files.move(writer.temporaryFile, writer.file, StandardCopyOption.ATOMIC_MOVE);
+      writer.forceFolder();
     }
-    for (RowWriter writer : writers) {
-      force(writer.file.resolveSibling(".").toAbsolutePath());
-    }
+  }
+
+  private void forceFolder() throws IOException {
+    force(file.resolveSibling(".").toAbsolutePath());
   }
 
   private void finish() throws IOException {

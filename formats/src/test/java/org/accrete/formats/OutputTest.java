@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -65,24 +66,43 @@ class OutputTest {
     return file;
   }
 
+  private static RowEncoder finishingWith(Closeable action) {
+    return new RowEncoder() {
+      @Override
+      public void write(RowBlock block) {}
+
+      @Override
+      public void finish() throws IOException {
+        action.close();
+      }
+    };
+  }
+
   @Test
   void noFileIsReplacedIfTheDiskFillsAsAnotherIsFinished() throws IOException {
     RowEncoder filling =
-        new RowEncoder() {
-          @Override
-          public void write(RowBlock block) {}
-
-          @Override
-          public void finish() throws IOException {
-            throw new IOException("No space left on device");
-          }
-        };
+        finishingWith(() -> {
+          throw new IOException("No space left on device");
+        });
     Path old = Files.writeString(folder.resolve("a.csv"), "old\n");
     try (RowWriter first = OutputFiles.create(old, TestInputs.schema(COLUMNS), Map.of());
         RowWriter second = new RowWriter(folder.resolve("b.parquet"), _ -> filling)) {
       assertThrows(IOException.class, () -> RowWriter.commitAll(List.of(first, second)));
     }
     assertEquals("old\n", Files.readString(old));
+  }
+
+  @Test
+  void aCommitThatStopsHalfwayLeavesNoOldFileBesideANewOne() throws IOException {
+    Path a = Files.writeString(folder.resolve("a.csv"), "old\n");
+    Path b = Files.writeString(folder.resolve("b.csv"), "old\n");
+    try (RowWriter first = OutputFiles.create(a, TestInputs.schema(COLUMNS), Map.of());
+        RowWriter second = OutputFiles.create(b, TestInputs.schema(COLUMNS), Map.of());
+        RowWriter third = new RowWriter(folder.resolve("c"), _ -> finishingWith(second::discard))) {
+      assertThrows(IOException.class, () -> RowWriter.commitAll(List.of(first, second, third)));
+    }
+    assertEquals("", Files.readString(a));
+    assertFalse(Files.exists(b));
   }
 
   @ParameterizedTest
