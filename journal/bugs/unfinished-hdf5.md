@@ -13,7 +13,9 @@ another name, and any writer that had been killed, whose unwritten rows loaded a
 flags of 1 in every layout, accepts 3 before version 3, and no longer searches `/proc`. All 287 real and sample files at hand have flags of 0.
 The reader takes no lock, since a simulation that reopens its file would then fail. SWIFT's reader also refuses two particles whose id and group are both 0.
 
-**Not seen.** A file that was closed half filled, unless SWIFT's zeros show it.
+The readers of GADGET-4 and AREPO refuse two members whose id is 0 (`IncompleteSnapshotsTest.unwrittenIdsAreRefusedInGroupOrderToo`).
+
+**Still open.** Any other dataset that was closed half filled has the very bytes of one that holds zeros, so no reader can notice it. `Hdf5ViewsTest.rowsThatWereNeverWrittenStillReadAsZeros` is the expected failure.
 
 **Test.** `ChangedFilesTest.anHdf5FileThatSaysThatItIsOpenForWritingIsRefused`, `soIsOneInTheOldLayout` and
 `theFlagsThatVeryOldLibrariesLeftInSoundFilesAreAccepted`, and `SimulationTest.particlesThatAreNotYetWrittenAreNotLoaded`.

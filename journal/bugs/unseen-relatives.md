@@ -39,7 +39,7 @@ and one at the edge of an unquoted field, where UTF-16 has one for each line end
 - A negative cycle gives no answer, so it gives no wrong one. Shifts drop bits as the language has always said, and hashes rely on that.
 - UTF-16 with no mark is read as bytes if the whole file is one symbol with no line end, and begins with letters that are not Latin.
 - A list of haloes has no count, so one that is cut at a line end cannot be told from a whole one.
-- A `NAME.mask` whose shape does not fit `NAME`, or whose values are wider than a byte, is not taken for a mask.
+- A `NAME.mask` whose shape does not fit `NAME`, or whose values are wider than a byte, was not taken for a mask. It is [now refused](unfit-mask-ignored.md).
 
 ## What held
 

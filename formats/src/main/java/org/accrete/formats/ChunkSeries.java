@@ -18,6 +18,9 @@ import org.accrete.formats.common.FileSplit;
 final class ChunkSeries {
   private static final Pattern CHUNK = Pattern.compile("(.*)\\.(\\d{1,9})(|\\.[A-Za-z][^/]*)");
 
+  /** AHF ends each name with a redshift, whose decimals are no chunk's number. */
+  private static final Pattern AHF_REDSHIFT = Pattern.compile("(z-?\\d+)\\.(\\d+\\.AHF_[^/]*)$");
+
   private ChunkSeries() {}
 
   /**
@@ -28,7 +31,7 @@ final class ChunkSeries {
     Map<String, SortedMap<Integer, Path>> series = new HashMap<>();
     Map<Object, Path> wholeFiles = new HashMap<>();
     files.forEach((file, splits) -> {
-      Matcher name = CHUNK.matcher(file.toString());
+      Matcher name = CHUNK.matcher(AHF_REDSHIFT.matcher(file.toString()).replaceFirst("$1_$2"));
       Path rival = null;
       if (name.matches()) {
         rival =

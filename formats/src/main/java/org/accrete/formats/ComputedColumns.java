@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.MatchResult;
@@ -96,8 +97,10 @@ final class ComputedColumns {
         wanted.contains(JOINED_ROW) ? ChunkSeries.starts(files, this::valuesOfFile) : Map.of();
     List<FileSplit> completed = new ArrayList<>();
     files.forEach((file, splits) -> {
-      List<Filler> fillers =
-          splits.isEmpty() ? List.of() : fillers(file, chunkStarts.getOrDefault(file, 0L));
+      if (splits.isEmpty() || isSkipped(file)) {
+        return;
+      }
+      List<Filler> fillers = fillers(file, chunkStarts.getOrDefault(file, 0L));
       long position = 0;
       for (FileSplit split : splits) {
         long first = position;
@@ -169,12 +172,23 @@ final class ComputedColumns {
         .toList();
   }
 
+  /** Whether {@code nan} skips all of the file's rows, for a null in its folders. */
+  private boolean isSkipped(Path file) {
+    return wanted.stream()
+        .anyMatch(source ->
+            source.startsWith(PartitionFolders.PREFIX) && valueOfFolder(file, source).isEmpty());
+  }
+
+  private Optional<Object> valueOfFolder(Path file, String source) {
+    return PartitionFolders.value(
+        file,
+        source.substring(PartitionFolders.PREFIX.length()),
+        directive.declared(wanted.indexOf(source)));
+  }
+
   private Object valueOfFile(Path file, String source) {
     if (source.startsWith(PartitionFolders.PREFIX)) {
-      return PartitionFolders.value(
-          file,
-          source.substring(PartitionFolders.PREFIX.length()),
-          directive.schema().types().get(wanted.indexOf(source)));
+      return valueOfFolder(file, source).orElse(file);
     }
     Matcher name = NAME.matcher(source);
     if (name.matches()) {

@@ -9,10 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
+import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.formats.common.ColumnNames;
+import org.accrete.formats.common.DeclaredColumn;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileSplit;
 
@@ -27,6 +31,16 @@ public final class DefaultColumn {
    * An option that says that no rule reads the last column, so the default may replace any number.
    */
   static final String UNREAD = "default_always";
+
+  private static final String PANDAS_INDEX = "__index_level_0__";
+
+  /**
+   * What the files offer.
+   *
+   * @param width how many columns are chosen, or else how many the widest file has with its folders
+   * @param hasLast whether the last column is chosen, or some file names it
+   */
+  private record Layout(int width, boolean hasLast) {}
 
   private DefaultColumn() {}
 
@@ -46,22 +60,20 @@ public final class DefaultColumn {
     long value = valueOf(directive);
     RelationSchema schema = directive.schema();
     int last = schema.arity() - 1;
-    List<Type> types = new ArrayList<>(schema.types().subList(0, last));
-    Map<String, String> options = new HashMap<>(directive.options());
-    if (width(directive, files) != last) {
+    FileDirective read = withoutLast(directive);
+    Layout layout = layout(directive, read, files);
+    if (layout.hasLast() || layout.width() != last) {
       if (!directive.flag(UNREAD, false)) {
         return cut.apply(directive);
       }
-      // Fields that are taken in order must still be as many. Others are simply read without it.
-      if (FileFormat.ofInput(files.getFirst(), directive).takesColumnsInOrder(directive)) {
-        types.add(Type.FLOAT);
-      } else {
-        options.computeIfPresent("columns", (_, all) -> all.replaceFirst("[:,][^:,]*$", ""));
+      // Fields that are taken in order must still be as many, and a missing value still skips its
+      // row.
+      if (FileFormat.ofInput(files.getFirst(), directive).takesColumnsInOrder(directive)
+          || (layout.hasLast() && directive.option("nan").equals(DeclaredColumn.SKIP))) {
+        read = discardingLast(directive);
       }
     }
-    RelationSchema read =
-        new RelationSchema(schema.relation(), schema.columns().subList(0, types.size()), types);
-    return cut.apply(new FileDirective(read, options)).stream()
+    return cut.apply(read).stream()
         .map(split ->
             split.map(block -> {
               long[][] columns = Arrays.copyOf(block.columns(), schema.arity());
@@ -72,23 +84,58 @@ public final class DefaultColumn {
         .toList();
   }
 
-  /** How many columns are chosen, or else how many the widest file has, with its folders. */
-  private static int width(FileDirective directive, List<Path> files) {
+  private static FileDirective withoutLast(FileDirective directive) {
+    RelationSchema schema = directive.schema();
+    int last = schema.arity() - 1;
+    Map<String, String> options = new HashMap<>(directive.options());
+    options.computeIfPresent(
+        "columns", (_, all) -> count(all) == last ? all : all.replaceFirst("[:,][^:,]*$", ""));
+    return new FileDirective(
+        new RelationSchema(
+            schema.relation(), schema.columns().subList(0, last), schema.types().subList(0, last)),
+        options);
+  }
+
+  private static FileDirective discardingLast(FileDirective directive) {
+    RelationSchema schema = directive.schema();
+    List<Type> types = new ArrayList<>(schema.types());
+    types.set(schema.arity() - 1, Type.FLOAT);
+    Map<String, String> options = new HashMap<>(directive.options());
+    options.put(FileDirective.DISCARDED, schema.columns().getLast());
+    return new FileDirective(
+        new RelationSchema(schema.relation(), schema.columns(), types), options);
+  }
+
+  private static Layout layout(FileDirective directive, FileDirective shorter, List<Path> files) {
+    int arity = directive.schema().arity();
     Optional<String> chosen = directive.option("columns");
     if (chosen.isPresent()) {
-      return chosen.get().split("[:,]", -1).length;
+      return new Layout(count(chosen.get()), count(chosen.get()) == arity);
     }
     int widest = 0;
-    for (int file = 0; file < files.size() && widest < directive.schema().arity(); file++) {
-      Path path = files.get(file);
-      List<String> own = FileFormat.ofInput(path, directive).columnNames(path, directive);
-      long inFolders =
-          PartitionFolders.resolve(directive, path).wantedColumns().stream()
-              .filter(name -> name.startsWith(PartitionFolders.PREFIX))
-              .count();
-      widest = Math.max(widest, own.size() + (int) inFolders);
+    for (Path file : files) {
+      ColumnNames own;
+      try {
+        own = FileFormat.ofInput(file, directive).columnNames(file, shorter);
+      } catch (InputError _) {
+        // A header may be in doubt without the last name. Any other error will come again.
+        return new Layout(arity, true);
+      }
+      List<String> sources = PartitionFolders.resolve(directive, file).wantedColumns();
+      Predicate<String> isFolder = source -> source.startsWith(PartitionFolders.PREFIX);
+      if (isFolder.test(sources.getLast()) || own.search(sources.getLast()).isPresent()) {
+        return new Layout(arity, true);
+      }
+      long width =
+          own.names().stream().filter(name -> !name.equals(PANDAS_INDEX)).count()
+              + sources.stream().filter(isFolder).count();
+      widest = Math.max(widest, (int) width);
     }
-    return widest;
+    return new Layout(widest, false);
+  }
+
+  private static int count(String columns) {
+    return columns.split("[:,]", -1).length;
   }
 
   private static long valueOf(FileDirective directive) {

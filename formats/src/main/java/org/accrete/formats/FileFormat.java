@@ -5,13 +5,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileSplit;
 import org.accrete.formats.hdf5.Hdf5Splits;
 import org.accrete.formats.hdf5.TreeFormatPreset;
 import org.accrete.formats.parquet.ParquetSplits;
+import org.accrete.formats.parquet.TimeUnits;
+import org.accrete.formats.text.TextColumns;
 import org.accrete.formats.text.TextDialect;
-import org.accrete.formats.text.TextInspection;
 import org.accrete.formats.text.TextSplits;
 
 /** The values of a directive's {@code format} option. */
@@ -58,19 +60,21 @@ enum FileFormat {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  List<FileSplit> splits(Path file, FileDirective directive, long inputBytes) {
+  List<FileSplit> splits(Path file, FileDirective directive, long inputBytes, TimeUnits units) {
     return dialect(directive)
         .map(dialect -> TextSplits.of(file, directive, dialect, inputBytes))
         .or(() -> hdf5(file, directive).map(Hdf5Splits::splits))
-        .orElseGet(() -> ParquetSplits.of(file, directive, inputBytes));
+        .orElseGet(() -> ParquetSplits.of(file, directive, inputBytes, units));
   }
 
   /** The names of the file's columns. Those of text with no header are empty. */
-  List<String> columnNames(Path file, FileDirective directive) {
+  ColumnNames columnNames(Path file, FileDirective directive) {
     return dialect(directive)
-        .map(dialect -> TextInspection.columnNames(file, dialect))
-        .or(() -> hdf5(file, directive).map(Hdf5Splits::columnNames))
-        .orElseGet(() -> ParquetSplits.columnNames(file));
+        .map(dialect -> TextColumns.of(file, directive, dialect))
+        .or(() ->
+            hdf5(file, directive)
+                .map(each -> new ColumnNames(file, each.columnNames(), each.preset().synonyms())))
+        .orElseGet(() -> new ColumnNames(file, ParquetSplits.columnNames(file)));
   }
 
   private Optional<TextDialect> dialect(FileDirective directive) {
@@ -82,9 +86,14 @@ enum FileFormat {
     };
   }
 
-  /** Whether the file is like a chunk with no rows, in which codes write none of the datasets. */
-  boolean lacksEveryColumn(Path file, FileDirective directive) {
-    return hdf5(file, directive).filter(Hdf5Splits::lacksEveryColumn).isPresent();
+  /**
+   * Whether the file is a piece with no rows. Codes write none of the datasets in such a chunk, and
+   * pandas cannot know the types of such a part.
+   */
+  boolean isEmptyChunk(Path file, FileDirective directive) {
+    return this == PARQUET
+        ? ParquetSplits.hasNoRows(file)
+        : hdf5(file, directive).filter(Hdf5Splits::lacksEveryColumn).isPresent();
   }
 
   /** A {@link Number}, or the bytes of a string. */

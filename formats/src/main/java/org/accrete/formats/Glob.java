@@ -37,6 +37,12 @@ final class Glob {
       if (Files.exists(folder.resolve(pattern), NOFOLLOW_LINKS)) {
         return List.of(folder.resolve(pattern));
       }
+      if (pattern.contains("**")) {
+        throw new InputError(
+            FileErrors.excerpt(pattern),
+            "** would match only one level of folders, and miss the files at other depths",
+            "Write one * for each level, and one .input for each depth.");
+      }
       Path steps = Path.of(pattern);
       List<Path> found = List.of(steps.isAbsolute() ? steps.getRoot() : folder);
       for (Path step : steps) {

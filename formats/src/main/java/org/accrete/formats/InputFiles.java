@@ -1,12 +1,12 @@
 package org.accrete.formats;
 
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
@@ -17,6 +17,7 @@ import org.accrete.formats.common.FileOpener;
 import org.accrete.formats.common.FileSplit;
 import org.accrete.formats.common.InputVersions;
 import org.accrete.formats.common.SplitRows;
+import org.accrete.formats.parquet.TimeUnits;
 
 /** Finds and opens the files of an {@code .input}. Every failure is an {@link InputError}. */
 public final class InputFiles {
@@ -103,12 +104,12 @@ public final class InputFiles {
     return versions.guard(new SplitRows(schema, splits));
   }
 
-  /** Whether none of the files has any of the columns, as chunks of HDF5 with no rows have none. */
+  /** Whether all of the files are pieces with no rows, which need not have the columns. */
   public static boolean areEmptyChunks(
       List<Path> files, RelationSchema schema, Map<String, String> options) {
     FileDirective stored = new ComputedColumns(new FileDirective(schema, options)).storedColumns();
     return files.stream()
-        .allMatch(file -> FileFormat.ofInput(file, stored).lacksEveryColumn(file, stored));
+        .allMatch(file -> FileFormat.ofInput(file, stored).isEmptyChunk(file, stored));
   }
 
   /** The parts of a file's path that its rows can depend on: its name and its partition folders. */
@@ -117,25 +118,39 @@ public final class InputFiles {
   }
 
   private static List<FileSplit> cut(List<Path> files, FileDirective directive, long inputBytes) {
-    ComputedColumns computed =
-        new ComputedColumns(
-            files.isEmpty() ? directive : PartitionFolders.resolve(directive, files.getFirst()));
-    FileDirective stored = computed.storedColumns();
-    Map<Path, FileFormat> formats = new LinkedHashMap<>();
-    files.forEach(file -> formats.put(file, FileFormat.ofInput(file, stored)));
-    Set<Path> empty = new HashSet<>();
-    formats.forEach((file, format) -> {
-      if (format.lacksEveryColumn(file, stored)) {
-        empty.add(file);
+    Map<FileDirective, List<Path>> alike =
+        files.stream()
+            .collect(
+                Collectors.groupingBy(
+                    file -> PartitionFolders.resolve(directive, file),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    TimeUnits units = new TimeUnits();
+    List<InputError> ofEmptyChunks = new ArrayList<>();
+    List<FileSplit> all = new ArrayList<>();
+    alike.forEach((resolved, group) -> {
+      ComputedColumns computed = new ComputedColumns(resolved);
+      FileDirective stored = computed.storedColumns();
+      Map<Path, List<FileSplit>> splits = new LinkedHashMap<>();
+      for (Path file : group) {
+        FileFormat format = FileFormat.ofInput(file, stored);
+        try {
+          splits.put(file, format.splits(file, stored, inputBytes, units));
+        } catch (InputError error) {
+          if (!format.isEmptyChunk(file, stored)) {
+            throw error;
+          }
+          ofEmptyChunks.add(error);
+          splits.put(file, List.of());
+        }
       }
+      // If no file has the columns, they are misnamed.
+      if (ofEmptyChunks.size() == files.size()) {
+        throw ofEmptyChunks.getFirst();
+      }
+      all.addAll(computed.complete(splits));
     });
-    Map<Path, List<FileSplit>> splits = new LinkedHashMap<>();
-    formats.forEach((file, format) -> {
-      // If no file has the columns, they are misnamed, and reading one says so.
-      boolean skipped = empty.contains(file) && empty.size() < formats.size();
-      splits.put(file, skipped ? List.of() : format.splits(file, stored, inputBytes));
-    });
-    return computed.complete(splits);
+    return all;
   }
 
   /**

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.common.ColumnConversion;
@@ -78,12 +77,10 @@ public final class Inspection {
   private static FileTable withFolders(FileTable table, List<Path> files) {
     List<FileTable.Column> columns = new ArrayList<>(table.columns());
     for (String key : PartitionFolders.of(files.getFirst()).keySet()) {
-      boolean isWhole =
-          files.stream()
-              .allMatch(
-                  file -> PartitionFolders.of(file).getOrDefault(key, "").matches("-?\\d{1,18}"));
+      List<String> values =
+          files.stream().flatMap(file -> PartitionFolders.text(file, key).stream()).toList();
       if (columns.stream().noneMatch(column -> column.name().equals(key))) {
-        columns.add(new FileTable.Column(key, isWhole ? Type.NUMBER : Type.SYMBOL));
+        columns.add(new FileTable.Column(key, TextInspection.typeOf(values)));
       }
     }
     return new FileTable(table.name(), columns, table.options(), table.remarks());

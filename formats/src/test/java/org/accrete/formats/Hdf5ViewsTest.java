@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.jhdf.HdfFile;
+import io.jhdf.WritableHdfFile;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.AccessDeniedException;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.formats.common.FileOpener;
 import org.accrete.formats.common.InputVersions;
 import org.junit.jupiter.api.Test;
@@ -109,5 +112,47 @@ class Hdf5ViewsTest {
     assertEquals(List.of("0", "1", "2"), TestInputs.of(file, "id").rows());
     TestInputs.of(file, "id", "format=csv").fails("format=\"hdf5\"");
     TestInputs.of(Files.writeString(file, "\223NUMPY", ISO_8859_1), "id").fails("numpy");
+  }
+
+  @Test
+  void sourcesAreFoundBesideTheFileThatALinkLeadsTo(@TempDir Path folder) throws Exception {
+    Path link = Files.createSymbolicLink(folder.resolve("r.hdf5"), sample("views.hdf5"));
+    assertEquals(views("id").rows(), TestInputs.of(link, "id").rows());
+    assertEquals(List.of("10", "11", "12"), TestInputs.of(link, "id", "group=linked").rows());
+  }
+
+  @Test
+  void sourcesThatWereMovedWithTheFileAreFoundUnlessTwoShareAName() throws URISyntaxException {
+    assertEquals(
+        List.of("0", "1", "2", "10", "11", "12"), TestInputs.of(sample("moved.hdf5"), "id").rows());
+    TestInputs.of(sample("moved.hdf5"), "twins").fails("/gone/b/viewed.0.hdf5", "no such file");
+  }
+
+  @Test
+  void bothKindsOfTimeMayBeReadInAnySpelling() throws URISyntaxException {
+    assertEquals(
+        List.of("3|0.25", "0|1"),
+        views("redshift:float expansion_factor:float", "format=galacticus").rows());
+  }
+
+  @Test
+  void aMaskThatDoesNotFitIsRefused(@TempDir Path folder) {
+    Path path = folder.resolve("r.hdf5");
+    try (WritableHdfFile file = HdfFile.write(path)) {
+      file.putDataset("wide", new int[] {5, 6});
+      file.putDataset("wide.mask", new int[] {0, 1});
+      file.putDataset("short", new int[] {5, 6});
+      file.putDataset("short.mask", new byte[] {1});
+    }
+    TestInputs.of(path, "wide").fails("wide.mask is named as a mask");
+    TestInputs.of(path, "short").fails("short.mask is named as a mask");
+  }
+
+  @Test
+  void rowsThatWereNeverWrittenStillReadAsZeros() {
+    ExpectedFailure.of(
+        "unfinished-hdf5.md",
+        "nothing was thrown",
+        () -> TestInputs.of(sample("moved.hdf5"), "half").fails("written"));
   }
 }

@@ -3,6 +3,7 @@ package org.accrete.formats;
 import static org.accrete.formats.TestInputs.sample;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -28,7 +29,7 @@ class InspectionTest {
     return declared(Files.writeString(folder.resolve("r.txt"), content)).getFirst();
   }
 
-  private static List<TestInputs> declared(Path file) {
+  static List<TestInputs> declared(Path file) {
     return RELATION
         .matcher(Inspection.of(file, _ -> true))
         .results()
@@ -116,5 +117,32 @@ class InspectionTest {
     assertEquals(
         "id:position[0]:position[1]:half:names[0]:names[1]",
         declared(sample("arrow_types.parquet")).getFirst().options().get("columns"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name,central\nM31,True\nM33,False\n",
+        "M31,True\nM33,0\n",
+        "\"name\"\t\"n\"\n\"M31\"\t1\n\"M33\"\t0\n",
+        "0,1\nM31,1\nM33,0\n",
+        "name,t\nM31,1\nM33,0\n",
+        "M31\t1\n# a note\nM33\t0\n"
+      })
+  void headersAndQuotesAreNoData(String content, @TempDir Path folder) throws IOException {
+    assertEquals(List.of("M31|1", "M33|0"), declared(folder, content).rows());
+  }
+
+  @Test
+  void noRowIsTakenForAComment(@TempDir Path folder) throws IOException {
+    declared(folder, "# by hand\ncolour,n\n#f00,1\nred,2\n").fails("a comment or a row");
+    assertEquals(List.of("#f00|1", "red|2"), declared(folder, "#f00\t1\nred\t2\n").rows());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"name,kind\nM31,disc\n", "0,1\n5,6\n", "id,2020\n1,5\n"})
+  void aFirstLineInDoubtGetsARemark(String content, @TempDir Path folder) throws IOException {
+    String program = Inspection.of(Files.writeString(folder.resolve("r.csv"), content), _ -> true);
+    assertTrue(program.startsWith("// The first line was taken for a row."), program);
   }
 }

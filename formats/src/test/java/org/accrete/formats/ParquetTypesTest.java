@@ -110,4 +110,62 @@ class ParquetTypesTest {
     Files.createFile(set.resolve("snapshot=0/more.csv"));
     TestInputs.of(set, "id").fails("not an ordinary file");
   }
+
+  private Path part(String name, String query) throws Exception {
+    Path file = folder.resolve("set").resolve(name);
+    Files.createDirectories(file.getParent());
+    Files.move(write(query, ""), file);
+    return folder.resolve("set");
+  }
+
+  @Test
+  void aFoldersExactNameComesBeforeALookalike() throws Exception {
+    Path set = part("z=0.5/0.parquet", "SELECT 0.02::DOUBLE \"Z\", 1 id");
+    assertEquals(List.of("1|0.5"), TestInputs.of(set, "id z:float").rows());
+    assertEquals(List.of("0.02|0.5"), TestInputs.of(set, "Z:float z:float").rows());
+  }
+
+  @Test
+  void eachFileKeepsItsOwnColumns() throws Exception {
+    part("n=1.0/0.parquet", "SELECT 5 id");
+    Path set = part("n=2/0.parquet", "SELECT 6 id, 9 n");
+    assertEquals(List.of("5|1", "6|9"), TestInputs.of(set, "id n").rows());
+  }
+
+  @Test
+  void aNullFolderIsAMissingValue() throws Exception {
+    part("n=1/0.parquet", "SELECT 5 id");
+    Path set = part("n=__HIVE_DEFAULT_PARTITION__/0.parquet", "SELECT 6 id");
+    assertEquals(List.of("5|1"), TestInputs.of(set, "id n", "nan=skip").rows());
+    assertEquals(List.of("5|1", "6|-1"), TestInputs.of(set, "id n", "nan=-1").rows());
+    TestInputs.of(set, "id n").fails("no value of n", "nan=");
+  }
+
+  @Test
+  void aPartWithNoRowsMayHaveAnyColumns() throws Exception {
+    part("0.parquet", "SELECT 0.5::DOUBLE kind WHERE false");
+    assertEquals(
+        List.of("disc"),
+        TestInputs.of(part("1.parquet", "SELECT 'disc' kind"), "kind:symbol").rows());
+  }
+
+  @Test
+  void linksToFoldersAreFollowed() throws Exception {
+    Path set = part("0.parquet", "SELECT 5 id");
+    Files.createSymbolicLink(Files.createDirectory(folder.resolve("all")).resolve("n=3"), set);
+    Path link = Files.createSymbolicLink(folder.resolve("link"), folder.resolve("all"));
+    assertEquals(List.of("5|3"), TestInputs.of(link, "id n").rows());
+  }
+
+  @Test
+  void timesMustHaveOneUnit() throws Exception {
+    part("0.parquet", "SELECT '2020-01-01'::TIMESTAMP t");
+    TestInputs.of(part("1.parquet", "SELECT '2020-01-01'::TIMESTAMP_NS t"), "t")
+        .fails("nanos here, but in micros");
+  }
+
+  @Test
+  void aMaskOfOtherValuesThanBooleansIsRefused() throws SQLException {
+    TestInputs.of(write("SELECT 5 a, 1 \"a.mask\"", ""), "a").fails("named as a mask");
+  }
 }

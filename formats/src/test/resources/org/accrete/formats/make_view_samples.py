@@ -1,4 +1,4 @@
-"""Writes views.hdf5, and the two files in which it keeps rows, beside this script."""
+"""Writes views.hdf5, moved.hdf5 and the two files in which they keep rows, beside this script."""
 
 import os
 from pathlib import Path
@@ -47,3 +47,12 @@ with h5py.File("views.hdf5", "w") as file:
     members = [("name", "S4"), ("position", ">f4", 3), ("bound", "?")]
     file["haloes"] = np.array([(b"M31", (1, 2, 3), True), (b"M33", (4, 5, 6.5), False)], members)
     file["whole"] = np.array([16777215, 16777216], "f4")
+
+with h5py.File("moved.hdf5", "w") as file:
+    first, second, twin = (
+        h5py.VirtualSource(f"/gone/{name}.hdf5", "id", (3,))
+        for name in ("a/viewed.0", "a/viewed.1", "b/viewed.0")
+    )
+    virtual(file, "id", (6,), "i8", (at[:3], first), (at[3:], second))
+    virtual(file, "twins", (6,), "i8", (at[:3], first), (at[3:], twin))
+    file.create_dataset("half", (4,), "i8")[:2] = [1, 2]

@@ -4,8 +4,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.compiler.program.ColumnUse;
@@ -101,12 +104,13 @@ public final class InputOptions {
       List<String> columns = relation.columns().stream().map(Relation.Column::name).toList();
       RelationSchema schema = new RelationSchema(relation.name(), columns, relation.types());
       for (String pattern : patterns.getOrDefault(relation.name(), List.of())) {
-        Map<String, String> options =
-            options(relation, relation.inputs().getFirst(), needsLastColumn);
-        options.put("filename", pattern);
-        sources.add(
-            InputFiles.open(Path.of(""), schema, options)
-                .orElseThrow(() -> CommandFailure.badInput(pattern + ": no file has this name.")));
+        for (Map<String, String> options : waysToRead(relation, needsLastColumn)) {
+          options.put("filename", pattern);
+          sources.add(
+              InputFiles.open(Path.of(""), schema, options)
+                  .orElseThrow(
+                      () -> CommandFailure.badInput(pattern + ": no file has this name.")));
+        }
       }
       if (folder != null && !patterns.containsKey(relation.name())) {
         List<IoDirective> directives = IoDirective.ofFiles(relation.inputs());
@@ -120,6 +124,27 @@ public final class InputOptions {
       }
     }
     return sources;
+  }
+
+  /**
+   * The options with which the relation's directives read each of their files, but for its name.
+   */
+  private Set<Map<String, String>> waysToRead(
+      Relation relation, Predicate<Relation> needsLastColumn) {
+    Map<Optional<String>, Set<Map<String, String>>> byFile = new LinkedHashMap<>();
+    for (IoDirective directive : IoDirective.ofFiles(relation.inputs())) {
+      Map<String, String> options = options(relation, directive, needsLastColumn);
+      byFile
+          .computeIfAbsent(
+              Optional.ofNullable(options.remove("filename")), _ -> new LinkedHashSet<>())
+          .add(options);
+    }
+    if (Set.copyOf(byFile.values()).size() > 1) {
+      throw CommandFailure.badInput(
+          "%s has files that are read in different ways, so --from could mean either.\n  Name the files in its .input directives."
+              .formatted(relation.name()));
+    }
+    return byFile.values().iterator().next();
   }
 
   /** The program's inputs that none of the sources brings. */

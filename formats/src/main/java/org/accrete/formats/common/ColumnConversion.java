@@ -102,7 +102,7 @@ public record ColumnConversion(
     }
     boolean toFloat = declared == Type.FLOAT;
     long least = toFloat && stored == Type.NUMBER ? -LARGEST_EXACT_IN_FLOAT : 0;
-    if (value < least || (toFloat && value > LARGEST_EXACT_IN_FLOAT)) {
+    if (!column.mayRound() && (value < least || (toFloat && value > LARGEST_EXACT_IN_FLOAT))) {
       String shown = stored == Type.NUMBER ? Long.toString(value) : Long.toUnsignedString(value);
       throw error(
           row,

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.accrete.core.rows.InputError;
@@ -13,13 +12,13 @@ import org.accrete.core.rows.InputError;
 /**
  * The names that a file gives its columns.
  *
- * @param synonyms groups of names, any of which finds the others
+ * @param synonyms the names that a plain name stands for, of which the first that is there counts
  */
-public record ColumnNames(Path file, List<String> names, List<List<String>> synonyms) {
+public record ColumnNames(Path file, List<String> names, Map<String, List<String>> synonyms) {
   private static final int MOST_LISTED = 60;
 
   public ColumnNames(Path file, List<String> names) {
-    this(file, names, List.of());
+    this(file, names, Map.of());
   }
 
   /**
@@ -30,7 +29,7 @@ public record ColumnNames(Path file, List<String> names, List<List<String>> syno
     return search(wanted).orElseThrow(() -> missing(wanted));
   }
 
-  /** As {@link #find}, but empty if no one column has the name. */
+  /** As {@link #find}, but empty if no column has the name. */
   public OptionalInt search(String wanted) {
     if (names.indexOf(wanted) != names.lastIndexOf(wanted)) {
       throw missing(wanted);
@@ -39,17 +38,15 @@ public record ColumnNames(Path file, List<String> names, List<List<String>> syno
       return OptionalInt.of(names.indexOf(wanted));
     }
     int[] alike = alike(wanted);
-    if (alike.length == 1) {
-      return OptionalInt.of(alike[0]);
+    if (alike.length > 1) {
+      throw missing(wanted);
     }
-    for (List<String> group : synonyms) {
-      Optional<String> present = group.stream().filter(names::contains).findFirst();
-      if (present.isPresent()
-          && group.stream().map(ColumnNames::plain).anyMatch(plain(wanted)::equals)) {
-        return OptionalInt.of(names.indexOf(present.get()));
-      }
-    }
-    return OptionalInt.empty();
+    return alike.length == 1
+        ? OptionalInt.of(alike[0])
+        : synonyms.getOrDefault(plain(wanted), List.of()).stream()
+            .filter(names::contains)
+            .mapToInt(this::find)
+            .findFirst();
   }
 
   private int[] alike(String wanted) {

@@ -13,12 +13,18 @@ import org.accrete.core.columns.Values;
  * @param nan the directive's option, which says what becomes of NaN and of other missing values
  * @param wrapsUnsigned whether a {@code number} takes values of 2^63 and above, as the negative
  *     numbers with the same bits. Different ids then stay different.
+ * @param mayRound whether a {@code float} takes any integer, since its values will not be used
  */
-public record DeclaredColumn(Type type, Optional<String> nan, boolean wrapsUnsigned) {
+public record DeclaredColumn(
+    Type type, Optional<String> nan, boolean wrapsUnsigned, boolean mayRound) {
   /** The value of {@code nan} that leaves a row out. */
   public static final Optional<String> SKIP = Optional.of("skip");
 
   private static final long NAN = Double.doubleToRawLongBits(Double.NaN);
+
+  public DeclaredColumn(Type type, Optional<String> nan, boolean wrapsUnsigned) {
+    this(type, nan, wrapsUnsigned, false);
+  }
 
   /** Takes only the values that the type holds. */
   public static DeclaredColumn strict(Type type) {

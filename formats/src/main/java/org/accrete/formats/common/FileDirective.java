@@ -14,6 +14,9 @@ public record FileDirective(RelationSchema schema, Map<String, String> options) 
   /** An option that tells a reader that its rows' positions are used. Users do not give it. */
   public static final String NUMBERED = "numbered";
 
+  /** Another such option, which names a column that is read only for its missing values. */
+  public static final String DISCARDED = "discarded";
+
   public Optional<String> option(String name) {
     return Optional.ofNullable(options.get(name));
   }
@@ -46,7 +49,10 @@ public record FileDirective(RelationSchema schema, Map<String, String> options) 
       throw error("unsigned cannot be " + options.get("unsigned"), "Write wrap, or leave it out.");
     }
     return new DeclaredColumn(
-        schema.types().get(column), option("nan"), options.containsKey("unsigned"));
+        schema.types().get(column),
+        option("nan"),
+        options.containsKey("unsigned"),
+        schema.columns().get(column).equals(options.get(DISCARDED)));
   }
 
   /**

@@ -19,6 +19,9 @@ public final class FileErrors {
       "Write ids as integers, with all their digits. If this is a quantity, declare its column"
           + " float.";
 
+  public static final String MASK_REMEDY =
+      "Name the mask in columns too, and test it in your rules.";
+
   private static final int LONGEST_EXCERPT = 60;
 
   private FileErrors() {}
@@ -44,6 +47,14 @@ public final class FileErrors {
         "the heap is too small for reading " + place,
         "Read it with more --memory. If it is not a backup, fewer columns or smaller pages or"
             + " chunks need less.");
+  }
+
+  /** For a mask that cannot be applied. To ignore it would take hidden values for data. */
+  public static InputError unfitMask(Path file, String mask) {
+    return new InputError(
+        file.toString(),
+        mask + " is named as a mask, but has no boolean for each value or row",
+        MASK_REMEDY + " If it is no mask, rename it.");
   }
 
   public static InputError brokenLink(Path link) {

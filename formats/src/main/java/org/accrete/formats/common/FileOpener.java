@@ -2,6 +2,7 @@ package org.accrete.formats.common;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Finds the file that a name leads to. A node's opener refuses files that it may not read. */
@@ -21,6 +22,11 @@ public interface FileOpener {
   }
 
   <T> T with(Path name, Use<T> use) throws IOException;
+
+  /** Whether the name leads to a file that may be used. */
+  default boolean finds(Path name) {
+    return Files.exists(name);
+  }
 
   /** The file's version, as far as this machine knows. */
   default FileVersion versionOf(Path found) throws IOException {

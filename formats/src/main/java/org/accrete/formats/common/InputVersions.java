@@ -58,6 +58,11 @@ public final class InputVersions {
         });
   }
 
+  /** Whether there is such a file, among those that may be read. */
+  public static boolean finds(Path file) {
+    return (READING.isBound() ? READING.get().input.opener : FileOpener.ANY_FILE).finds(file);
+  }
+
   /** Notes that one of the input's files keeps rows in this other one. */
   public static void link(Path file) {
     if (READING.isBound()) {

@@ -1,11 +1,13 @@
 package org.accrete.formats.hdf5;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
 import org.accrete.formats.common.ColumnNames;
@@ -29,23 +31,22 @@ final class ExpansionFactors {
       Function<FileDirective, List<FileSplit>> cut) {
     boolean hasFactor = datasets.contains(FACTOR);
     List<String> wanted = new ArrayList<>(directive.wantedColumns());
-    int column =
-        wanted.stream()
-            .map(ColumnNames::plain)
-            .toList()
-            .indexOf(ColumnNames.plain(hasFactor ? REDSHIFT : FACTOR));
+    String stored = hasFactor ? FACTOR : REDSHIFT;
+    int[] computed = columnsLike(wanted, hasFactor ? REDSHIFT : FACTOR).toArray();
     if (hasFactor == datasets.contains(REDSHIFT)
-        || column < 0
-        || directive.schema().types().get(column) != Type.FLOAT) {
+        || computed.length == 0
+        || Arrays.stream(computed)
+            .anyMatch(column -> directive.schema().types().get(column) != Type.FLOAT)) {
       return cut.apply(directive);
     }
     if (directive.option("nan").isPresent()
         && !directive.option("nan").equals(DeclaredColumn.SKIP)) {
       throw directive.error(
-          "nan cannot replace values of " + wanted.get(column) + ", which is computed",
-          "Say nan=\"skip\", or read " + (hasFactor ? FACTOR : REDSHIFT) + " instead.");
+          "nan cannot replace values of " + wanted.get(computed[0]) + ", which is computed",
+          "Say nan=\"skip\", or read " + stored + " instead.");
     }
-    wanted.set(column, hasFactor ? FACTOR : REDSHIFT);
+    IntStream.concat(columnsLike(wanted, stored), Arrays.stream(computed))
+        .forEach(column -> wanted.set(column, stored));
     Map<String, String> options = new HashMap<>(directive.options());
     options.put("columns", String.join(":", wanted));
     DoubleUnaryOperator convert =
@@ -53,13 +54,20 @@ final class ExpansionFactors {
     return cut.apply(new FileDirective(directive.schema(), options)).stream()
         .map(split ->
             split.map(block -> {
-              long[] values = block.columns()[column];
-              for (int row = 0; row < block.rows(); row++) {
-                values[row] =
-                    Values.ofFloat(convert.applyAsDouble(Double.longBitsToDouble(values[row])));
+              for (int column : computed) {
+                long[] values = block.columns()[column];
+                for (int row = 0; row < block.rows(); row++) {
+                  values[row] =
+                      Values.ofFloat(convert.applyAsDouble(Double.longBitsToDouble(values[row])));
+                }
               }
               return block;
             }))
         .toList();
+  }
+
+  private static IntStream columnsLike(List<String> wanted, String name) {
+    return IntStream.range(0, wanted.size())
+        .filter(column -> ColumnNames.plain(wanted.get(column)).equals(ColumnNames.plain(name)));
   }
 }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.InputVersions;
@@ -47,6 +48,7 @@ public final class Hdf5File implements AutoCloseable {
   private final HdfBackingStorage file;
 
   private final Map<String, Hdf5File> linked = new HashMap<>();
+  private final Map<Path, String> namesOfMoved = new HashMap<>();
   private final List<Hdf5File> opened = new ArrayList<>();
 
   private Hdf5File(ReaderGuard guard, HdfBackingStorage file) {
@@ -129,11 +131,10 @@ public final class Hdf5File implements AutoCloseable {
 
   /**
    * Opens a file that this one names, through the input's opener, so a node reads it only if it
-   * may. A relative name starts from this file's folder, and "." is this file. It is closed with
-   * this one at the latest.
+   * may. The name "." is this file. It is closed with this one at the latest.
    */
   Hdf5File openBeside(String name) {
-    Path other = name.equals(".") ? guard.file() : guard.file().resolveSibling(name);
+    Path other = name.equals(".") ? guard.file() : locate(name);
     try {
       InputVersions.link(other);
     } catch (InputError unusable) {
@@ -145,6 +146,26 @@ public final class Hdf5File implements AutoCloseable {
     }
     opened.add(open(other));
     return opened.getLast();
+  }
+
+  /**
+   * Looks where HDF5 does: at an absolute name, then in this file's folder, and then in the folder
+   * that this file really lies in. In those, an absolute name counts only by its last step.
+   */
+  private Path locate(String name) {
+    Path self = guard.file();
+    Path stated = self.resolveSibling(name);
+    if (InputVersions.finds(stated)) {
+      return stated;
+    }
+    String relative = name.startsWith("/") ? name.substring(name.lastIndexOf('/') + 1) : name;
+    Path real = guard.call("its path", self::toRealPath);
+    // Files of one name in several folders must not all be taken for the one that is here.
+    return Stream.of(self.resolveSibling(relative), real.resolveSibling(relative))
+        .filter(other -> !other.equals(self) && !other.equals(real) && InputVersions.finds(other))
+        .findFirst()
+        .filter(other -> namesOfMoved.computeIfAbsent(other, _ -> name).equals(name))
+        .orElse(stated);
   }
 
   @Override

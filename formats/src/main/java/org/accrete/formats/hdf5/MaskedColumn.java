@@ -10,25 +10,23 @@ import org.accrete.formats.common.FileErrors;
 /** A column whose values are hidden where a dataset of booleans is true. */
 record MaskedColumn(Hdf5Column values, Hdf5Column mask, ColumnConversion conversion)
     implements Hdf5Column {
-  /**
-   * The column as it is, unless the mask has a boolean for each value of its dataset or for each
-   * row.
-   */
+  /** The mask must have a boolean for each value of its dataset, or for each row. */
   static Hdf5Column of(
       Hdf5Object dataset, int component, DeclaredColumn declared, Hdf5Object mask) {
     Hdf5Column values = Hdf5Column.of(dataset, component, declared);
     if (!mask.isDataset()
         || Hdf5Number.of(Hdf5View.typeOf(mask)).filter(flag -> flag.size() == 1).isEmpty()) {
-      return values;
+      throw FileErrors.unfitMask(dataset.guard().file(), mask.path());
     }
     long[] shape = Hdf5View.shapeOf(mask);
     boolean byRow = Arrays.equals(shape, new long[] {values.rows()});
-    return byRow || Arrays.equals(shape, Hdf5View.shapeOf(dataset))
-        ? new MaskedColumn(
-            values,
-            Hdf5Column.of(mask, byRow ? WHOLE : component, DeclaredColumn.strict(Type.NUMBER)),
-            new ColumnConversion(dataset.guard().file(), values.place(), declared.type(), declared))
-        : values;
+    if (!byRow && !Arrays.equals(shape, Hdf5View.shapeOf(dataset))) {
+      throw FileErrors.unfitMask(dataset.guard().file(), mask.path());
+    }
+    return new MaskedColumn(
+        values,
+        Hdf5Column.of(mask, byRow ? WHOLE : component, DeclaredColumn.strict(Type.NUMBER)),
+        new ColumnConversion(dataset.guard().file(), values.place(), declared.type(), declared));
   }
 
   @Override

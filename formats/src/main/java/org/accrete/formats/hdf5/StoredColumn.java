@@ -77,11 +77,12 @@ final class StoredColumn implements Hdf5Column {
   void maskWith(CompoundDataMember mask, int element) {
     int offset =
         mask.getOffset() + (mask.getDataType() instanceof ArrayDataType ? Math.max(0, element) : 0);
-    if (Hdf5Shapes.valueType(mask.getDataType()).getSize() == 1
-        && 0 <= offset
-        && offset < type.getSize()) {
-      maskOffset = OptionalInt.of(offset);
+    if (Hdf5Shapes.valueType(mask.getDataType()).getSize() != 1
+        || offset < 0
+        || offset >= Math.min(type.getSize(), mask.getOffset() + mask.getDataType().getSize())) {
+      throw FileErrors.unfitMask(conversion.file(), mask.getName());
     }
+    maskOffset = OptionalInt.of(offset);
   }
 
   @Override

@@ -31,13 +31,16 @@ final class PageCompression {
         packed.get(plain, 0, plainBytes);
       }
       case SNAPPY -> {
+        NativeCodec.SNAPPY.load();
         // The native decoder writes as much as the stream says, whatever room there is.
         requireSize(Snappy.uncompressedLength(bytes, from, length), plainBytes);
         Snappy.uncompress(bytes, from, length, plain, 0);
       }
-      case ZSTD ->
-          requireSize(
-              Zstd.decompressByteArray(plain, 0, plainBytes, bytes, from, length), plainBytes);
+      case ZSTD -> {
+        NativeCodec.ZSTANDARD.load();
+        requireSize(
+            Zstd.decompressByteArray(plain, 0, plainBytes, bytes, from, length), plainBytes);
+      }
       case GZIP -> {
         try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes, from, length))) {
           requireSize(in.readNBytes(plain, 0, plainBytes), plainBytes);

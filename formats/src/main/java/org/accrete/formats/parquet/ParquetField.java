@@ -22,6 +22,7 @@ import org.accrete.formats.common.ColumnConversion;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.DeclaredColumn;
 import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileErrors;
 
 /**
  * A column of the file that a relation wants, and how its values become the relation's.
@@ -60,8 +61,12 @@ record ParquetField(
       ColumnSchema column = stored.get(position);
       int mask = names.names().indexOf(nameOf(column) + ColumnConversion.MASK_SUFFIX);
       OptionalInt element = elements.get(fields.size());
+      boolean isMasked = mask >= 0 && !found.contains(mask);
+      if (isMasked && stored.get(mask).type() != PhysicalType.BOOLEAN) {
+        throw FileErrors.unfitMask(file, names.names().get(mask));
+      }
       Optional<ParquetField> masking =
-          mask >= 0 && stored.get(mask).type() == PhysicalType.BOOLEAN && !found.contains(mask)
+          isMasked
               ? Optional.of(
                   of(
                       file,
@@ -84,6 +89,7 @@ record ParquetField(
     String name = nameOf(schema);
     Type stored =
         typeOf(schema)
+            .map(type -> holdsOnlyNulls(schema) ? declared.type() : type)
             .orElseThrow(() ->
                 new InputError(
                     file.toString(),
@@ -121,11 +127,18 @@ record ParquetField(
         || schema.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY;
   }
 
+  /** pyarrow gives this type to a column of objects in which it finds no value. */
+  private static boolean holdsOnlyNulls(ColumnSchema schema) {
+    return schema.logicalType() instanceof LogicalType.NullType;
+  }
+
   /** The type that suits the column's values, if any does. */
   static Optional<Type> typeOf(ColumnSchema schema) {
     LogicalType meaning = schema.logicalType();
     if (schema.maxRepetitionLevel() > 1) {
       return Optional.empty();
+    } else if (holdsOnlyNulls(schema)) {
+      return Optional.of(Type.SYMBOL);
     } else if (meaning instanceof LogicalType.DecimalType decimal) {
       return Optional.of(decimal.scale() == 0 ? Type.NUMBER : Type.FLOAT)
           .filter(_ -> decimal.scale() >= 0 && decimal.scale() <= MOST_DECIMAL_PLACES);

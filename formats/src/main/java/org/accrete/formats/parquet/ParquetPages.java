@@ -68,6 +68,7 @@ record ParquetPages(byte[] bytes, long plainBytes, boolean isBinary) {
   /** Returns how many bytes compression saved. */
   private static int append(byte[] plain, int count, ByteArrayOutputStream pages)
       throws IOException {
+    NativeCodec.ZSTANDARD.load();
     byte[] compressed = Zstd.compress(plain, COMPRESSION_LEVEL);
     CRC32 checksum = new CRC32();
     checksum.update(compressed);

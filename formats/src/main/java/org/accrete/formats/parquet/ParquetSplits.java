@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.RowSource;
@@ -117,7 +118,8 @@ public final class ParquetSplits {
   }
 
   /** {@code inputBytes} is the size of all the input's files: a larger input gets larger splits. */
-  public static List<FileSplit> of(Path path, FileDirective directive, long inputBytes) {
+  public static List<FileSplit> of(
+      Path path, FileDirective directive, long inputBytes, TimeUnits units) {
     ReaderGuard guard = guard(path);
     return guard.call(
         "the file",
@@ -126,7 +128,12 @@ public final class ParquetSplits {
             FileMetaData footer = ParquetFooter.read(path, file);
             double files = (double) inputBytes / (double) file.size();
             long inputRows = (long) (files * (double) footer.numRows());
-            return new ParquetSplits(guard, directive, footer, inputRows).ranges(footer);
+            ParquetSplits splits = new ParquetSplits(guard, directive, footer, inputRows);
+            for (int column = 0; column < splits.chosen.size(); column++) {
+              units.requireSame(
+                  directive.schema().columns().get(column), splits.chosen.get(column));
+            }
+            return splits.ranges(footer);
           }
         });
   }
@@ -155,14 +162,25 @@ public final class ParquetSplits {
   }
 
   public static List<String> columnNames(Path path) {
+    return fromFooter(
+        path, footer -> columnsOf(footer).stream().map(ParquetField::nameOf).toList());
+  }
+
+  public static boolean hasNoRows(Path path) {
+    return fromFooter(
+        path,
+        footer ->
+            footer.numRows() == 0
+                && footer.rowGroups().stream().allMatch(group -> group.numRows() == 0));
+  }
+
+  private static <T> T fromFooter(Path path, Function<FileMetaData, T> use) {
     return guard(path)
         .call(
             "the file",
             () -> {
               try (FileChannel file = InputVersions.open(path)) {
-                return columnsOf(ParquetFooter.read(path, file)).stream()
-                    .map(ParquetField::nameOf)
-                    .toList();
+                return use.apply(ParquetFooter.read(path, file));
               }
             });
   }

@@ -72,6 +72,8 @@ final class DecimalParser {
         return DECLINED;
       }
       power += sign == '-' ? -value : value;
+    } else if (!hasPoint && digits >>> Double.PRECISION != 0) {
+      return DECLINED;
     }
     return (type == Type.FLOAT
             ? takeFloat(digits, (int) power, minus)

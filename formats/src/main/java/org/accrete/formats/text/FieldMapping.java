@@ -2,6 +2,7 @@ package org.accrete.formats.text;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,14 +30,27 @@ record FieldMapping(
     int width,
     int mostFields,
     List<String> names) {
-  private static final List<List<String>> HALO_FINDER_NAMES =
-      List.of(
-          List.of("halo", "id", "ID"),
-          List.of("descendant", "desc_id", "DescID"),
-          List.of("host", "upid", "hostHalo", "PID"),
-          List.of("particles", "npart", "Np", "num_p"),
-          List.of("mass", "mvir", "Mvir"),
-          List.of("snapshot", "Snap_num", "Snap_idx"));
+  /** Versions of consistent-trees have these names for one column. */
+  private static final List<String> SNAPSHOT = List.of("Snap_num", "Snap_idx");
+
+  private static final Map<String, List<String>> HALO_FINDER_NAMES =
+      Map.of(
+          "halo",
+          List.of("id", "ID"),
+          "descendant",
+          List.of("desc_id", "DescID"),
+          "host",
+          List.of("upid", "hostHalo", "PID"),
+          "particles",
+          List.of("npart", "Np", "num_p"),
+          "mass",
+          List.of("mvir", "Mvir"),
+          "snapshot",
+          SNAPSHOT,
+          "snapnum",
+          SNAPSHOT,
+          "snapidx",
+          SNAPSHOT);
 
   static FieldMapping of(
       Path file, FileDirective directive, TextDialect dialect, List<String> names) {
@@ -49,11 +63,9 @@ record FieldMapping(
     if (positions.isEmpty() && names.size() == 1 && directive.schema().arity() > 1) {
       refuseOtherDelimiter(file, names.getFirst());
     }
-    List<List<String>> synonyms =
-        dialect.header() == TextDialect.Header.HALO_FINDER ? HALO_FINDER_NAMES : List.of();
     List<Integer> fieldOf =
         positions.orElseGet(
-            () -> new ColumnNames(file, names, synonyms).findOrCount(directive.wantedColumns()));
+            () -> columnNames(file, dialect, names).findOrCount(directive.wantedColumns()));
     List<Integer> maskOf = fieldOf.stream().map(field -> mask(field, fieldOf, names)).toList();
     int width = fieldOf.stream().mapToInt(field -> field + 1).max().orElse(0);
     if (positions.isPresent() && !dialect.alwaysHasNames()) {
@@ -70,6 +82,13 @@ record FieldMapping(
         endsWithDelimiter ? Math.max(width, most - 1) : most,
         most,
         names);
+  }
+
+  static ColumnNames columnNames(Path file, TextDialect dialect, List<String> names) {
+    return new ColumnNames(
+        file,
+        names,
+        dialect.header() == TextDialect.Header.HALO_FINDER ? HALO_FINDER_NAMES : Map.of());
   }
 
   private static void refuseOtherDelimiter(Path file, String header) {
@@ -102,6 +121,16 @@ record FieldMapping(
 
   RelationSchema schema() {
     return directive.schema();
+  }
+
+  /** Whether these are mostly the header's names, with one that is read in another place. */
+  boolean isReorderedIn(List<String> others) {
+    return others.size() == names.size()
+        && 2 * others.stream().filter(names::contains).count() > names.size()
+        && fieldOf.stream()
+            .filter(field -> field < names.size())
+            .anyMatch(field ->
+                others.contains(names.get(field)) && !others.get(field).equals(names.get(field)));
   }
 
   boolean isSymbol(int field) {

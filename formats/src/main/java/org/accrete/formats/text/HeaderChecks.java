@@ -31,6 +31,11 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
         || NumberSpellings.isBoolean(field);
   }
 
+  /** The same without the letters T and F, which are as often names. */
+  static boolean isValue(String field) {
+    return mayBeNumeric(field) && !field.matches("[A-Za-z]");
+  }
+
   static boolean isNumeric(String field) {
     return NUMBER.matcher(field).matches();
   }
@@ -64,12 +69,21 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
     checkOrder(markIsField && !names.getFirst().isEmpty() ? bare.subList(1, bare.size()) : bare);
   }
 
-  /** A comment that lists just the declared names is a header, as numpy writes one. */
+  /**
+   * A comment with a word for each column is a header, as numpy writes one, if it has two of the
+   * declared names. One is enough where the rows' delimiter shows that it is no sentence.
+   */
   void checkComment(String comment) {
-    String names = bareNames(comment);
+    CommentedHeader header = CommentedHeader.of(comment, dialect);
+    boolean isList = header.isDelimited() && !dialect.delimiter().matches(" *");
     List<String> words =
-        Arrays.stream(PUNCTUATION.split(names)).filter(word -> !word.isEmpty()).toList();
-    if (plain(words).stream().sorted().toList().equals(declared().stream().sorted().toList())) {
+        isList && header.names().size() == declared().size()
+            ? header.names()
+            : Arrays.stream(PUNCTUATION.split(bareNames(comment)))
+                .filter(word -> !word.isEmpty())
+                .toList();
+    long known = plain(words).stream().filter(declared()::contains).count();
+    if (words.size() == declared().size() && known >= (isList ? 1 : 2)) {
       checkOrder(words);
     }
   }
@@ -101,29 +115,42 @@ record HeaderChecks(FileDirective directive, TextDialect dialect) {
   }
 
   /** Any name is a symbol, so symbols alone are in doubt only after other lines. */
-  private boolean mayBeRow(List<String> names, boolean isFirstLine) {
-    List<Integer> fieldOf = FieldMapping.positions(directive, dialect).orElse(List.of());
-    if (fieldOf.isEmpty() || Collections.max(fieldOf) >= names.size()) {
+  boolean mayBeRow(List<String> line, boolean isFirstLine) {
+    if (isFirstLine && directive.option("headers").isPresent() && countsFromZero(line)) {
       return false;
     }
-    List<String> values = fieldOf.stream().map(names::get).toList();
-    if (plain(values).equals(declared())
-        || (isFirstLine && directive.option("headers").isPresent() && countsFromZero(names))) {
-      return false;
-    }
+    boolean hasOnlySymbols = directive.schema().types().stream().allMatch(Type.SYMBOL::equals);
+    return holdsValues(line) || (hasOnlySymbols && !isFirstLine && !doubtfulFields(line).isEmpty());
+  }
+
+  /** Whether the line has numbers, booleans or marks for missing values where a row would. */
+  boolean holdsValues(List<String> line) {
+    List<String> values = doubtfulFields(line);
     List<String> numeric =
         IntStream.range(0, values.size())
             .filter(column -> directive.schema().types().get(column) != Type.SYMBOL)
             .mapToObj(values::get)
             .toList();
-    return numeric.isEmpty()
-        ? !isFirstLine
-        : numeric.stream().anyMatch(NUMBER.asMatchPredicate())
-            && numeric.stream().allMatch(HeaderChecks::mayBeNumeric);
+    boolean isOnlyPandasIndex = numeric.equals(List.of("")) && line.lastIndexOf("") == 0;
+    return (numeric.isEmpty() || isOnlyPandasIndex)
+        ? !values.isEmpty() && line.stream().anyMatch(field -> !field.isEmpty() && isValue(field))
+        : numeric.stream().allMatch(HeaderChecks::mayBeNumeric)
+            && (numeric.stream().anyMatch(HeaderChecks::isValue)
+                || !directive.schema().types().contains(Type.FLOAT));
+  }
+
+  /** The fields that are chosen by position, unless they are just the declared names. */
+  private List<String> doubtfulFields(List<String> line) {
+    List<Integer> fieldOf = FieldMapping.positions(directive, dialect).orElse(List.of());
+    if (fieldOf.isEmpty() || Collections.max(fieldOf) >= line.size()) {
+      return List.of();
+    }
+    List<String> values = fieldOf.stream().map(line::get).toList();
+    return plain(values).equals(declared()) ? List.of() : values;
   }
 
   /** That is how pandas heads columns that have no names. Its index has an empty one. */
-  private static boolean countsFromZero(List<String> names) {
+  static boolean countsFromZero(List<String> names) {
     List<String> given = names.stream().dropWhile(String::isEmpty).toList();
     return given.equals(IntStream.range(0, given.size()).mapToObj(Integer::toString).toList());
   }

@@ -3,12 +3,16 @@ package org.accrete.formats.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileErrors;
@@ -27,8 +31,11 @@ final class HeaderSearch {
   private final FieldTokenizer fields;
   private final List<String> wanted;
 
-  /** The comments so far that have all the wanted names. */
-  private final SequencedSet<CommentedHeader> commented = new LinkedHashSet<>();
+  /** The comments so far that have all the wanted names, and where each ends. */
+  private final SequencedMap<CommentedHeader, Long> commented = new LinkedHashMap<>();
+
+  /** How many names the comments so far have, or 0 for one that lacks the rows' delimiter. */
+  private final Set<Integer> commentWidths = new HashSet<>();
 
   private int next;
 
@@ -44,37 +51,73 @@ final class HeaderSearch {
             .stream().map(ColumnNames::plain).toList();
   }
 
-  /** The header, if the wanted names show that it is not in the usual place. */
-  Optional<TextHeader> displaced() throws IOException {
+  /** The header, if the wanted names show that titles precede it. */
+  Optional<TextHeader> belowTitles() throws IOException {
     List<String> line = nextLine();
     int titles = 0;
     for (; mayBeTitle(line) && !hasWantedNames(line) && titles < MOST_TITLES; titles++) {
       lines.position = next;
       line = nextLine();
     }
-    if (titles > 0 && line.size() > 1 && hasWantedNames(line)) {
-      return Optional.of(take(line, false));
+    return titles > 0 && line.size() > 1 && hasWantedNames(line)
+        ? Optional.of(take(line, false))
+        : Optional.empty();
+  }
+
+  /** The first line that has fields, or the comment above it if that line is a row. */
+  TextHeader atTop() throws IOException {
+    long start = lines.offset();
+    List<String> line = nextLine();
+    if (!commented.isEmpty() && (line.isEmpty() || isRowUnderComment(line))) {
+      CommentedHeader header = commentAbove(line);
+      checks.checkHeader(header.names(), true);
+      // The lines between may be rows that begin with a comment's mark.
+      return new TextHeader(
+          header.names(), Objects.requireNonNull(commented.get(header)), OptionalLong.empty());
     }
-    boolean isRow =
-        line.isEmpty()
-            || (!hasWantedNames(line) && line.stream().anyMatch(HeaderChecks::isNumeric));
-    if (titles > 0 || commented.isEmpty() || !isRow || checks.mustSkip()) {
-      return Optional.empty();
+    return line.isEmpty()
+        ? new TextHeader(line, lines.offset(), OptionalLong.empty())
+        : take(line, lines.offset() == start);
+  }
+
+  private boolean isRowUnderComment(List<String> line) {
+    if (hasWantedNames(line)) {
+      return false;
+    } else if (isByPosition()) {
+      return checks.mustSkip()
+          ? checks.holdsValues(line) && listsOfNames(line).findAny().isPresent()
+          : checks.holdsValues(line) || line.stream().anyMatch(HeaderChecks::isNumeric);
     }
-    List<String> names = commentAbove(line);
-    checks.checkHeader(names, true);
-    return Optional.of(new TextHeader(names, lines.offset(), OptionalLong.empty()));
+    return line.stream().anyMatch(HeaderChecks::isValue)
+        || listsOfNames(line).findAny().isPresent();
+  }
+
+  /** The comments that fit the line, and cannot be sentences. */
+  private Stream<CommentedHeader> listsOfNames(List<String> line) {
+    boolean rowsHaveBlanks = checks.dialect().delimiter().matches(" *");
+    return commented.keySet().stream()
+        .filter(each -> each.names().size() == line.size())
+        .filter(each ->
+            line.size() <= wanted.size()
+                || (each.isDelimited()
+                    && !rowsHaveBlanks
+                    && each.names().stream().noneMatch(name -> name.contains(" "))));
+  }
+
+  private boolean isByPosition() {
+    return FieldMapping.positions(checks.directive(), checks.dialect()).isPresent();
   }
 
   /** A remark such as "mass is in Msun" may have the wanted names too. */
-  private List<String> commentAbove(List<String> row) {
+  private CommentedHeader commentAbove(List<String> row) {
     List<CommentedHeader> fitting =
-        commented.stream().filter(each -> each.names().size() == row.size()).toList();
-    List<CommentedHeader> candidates = fitting.isEmpty() ? List.of(commented.getLast()) : fitting;
-    if (!row.isEmpty() && FieldMapping.positions(checks.directive(), checks.dialect()).isEmpty()) {
+        commented.keySet().stream().filter(each -> each.names().size() == row.size()).toList();
+    List<CommentedHeader> candidates =
+        fitting.isEmpty() ? List.of(commented.sequencedKeySet().getLast()) : fitting;
+    if (!row.isEmpty() && !isByPosition()) {
       refuseIfAmbiguous(candidates);
     }
-    return candidates.getLast().names();
+    return candidates.getLast();
   }
 
   /** Without the rows' delimiter, only a declaration of every word shows that they are names. */
@@ -101,16 +144,28 @@ final class HeaderSearch {
     return wanted.stream().map(names::indexOf).toList();
   }
 
-  /** The header in the usual place. */
-  TextHeader first() throws IOException {
-    long start = lines.offset();
-    List<String> line = nextLine();
-    return line.isEmpty()
-        ? new TextHeader(line, lines.offset(), OptionalLong.empty())
-        : take(line, lines.offset() == start);
+  /** A row under a commented header may happen to hold a wanted name, as a band's "g" does. */
+  private boolean mayBeRowUnderComment(List<String> line) {
+    if (checks.mustSkip()) {
+      return commentWidths.contains(line.size())
+          ? checks.mayBeRow(line, false)
+          : !commentWidths.isEmpty() && checks.holdsValues(line);
+    }
+    boolean hasValue =
+        line.stream().anyMatch(field -> !field.isEmpty() && HeaderChecks.isValue(field));
+    return (hasValue ? commented.keySet().stream() : listsOfNames(line))
+            .anyMatch(each ->
+                each.names().size() == line.size() && !plain(each.names()).equals(plain(line)))
+        && hasWantedNames(line);
   }
 
   private TextHeader take(List<String> names, boolean isFirstLine) {
+    if (mayBeRowUnderComment(names)) {
+      throw new BadFieldException(
+          0,
+          "this may be the header or a row, since a comment above it may be the header",
+          "If it is the header, remove the comment. If it is a row, say " + BY_POSITION);
+    }
     checks.checkHeader(names, isFirstLine);
     lines.position = next;
     return new TextHeader(names, lines.offset(), OptionalLong.empty());
@@ -123,8 +178,12 @@ final class HeaderSearch {
       if (fields.count() == 0 || fields.isIndentedComment()) {
         String comment = new String(lines.text, lines.position, next - lines.position, UTF_8);
         CommentedHeader header = CommentedHeader.of(comment, checks.dialect());
+        if (!comment.isBlank()) {
+          commentWidths.add(
+              header.isDelimited() || header.names().size() == 1 ? header.names().size() : 0);
+        }
         if (hasWantedNames(header.names())) {
-          commented.add(header);
+          commented.put(header, lines.offset() + next - lines.position);
         }
       } else if (!fields.blankFrom(0) || checks.directive().schema().arity() == 0) {
         return fields.strings();
@@ -141,7 +200,10 @@ final class HeaderSearch {
   }
 
   private boolean hasWantedNames(List<String> names) {
-    return !wanted.isEmpty()
-        && names.stream().map(ColumnNames::plain).collect(Collectors.toSet()).containsAll(wanted);
+    return !wanted.isEmpty() && plain(names).containsAll(wanted);
+  }
+
+  private static Set<String> plain(List<String> names) {
+    return names.stream().map(ColumnNames::plain).collect(Collectors.toSet());
   }
 }

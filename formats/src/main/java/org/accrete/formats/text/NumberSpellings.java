@@ -7,10 +7,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
+import org.accrete.formats.common.DeclaredColumn;
 import org.accrete.formats.common.FileErrors;
 
 /** The ways in which numpy, pandas, R, Fortran and spreadsheets write a number, or its absence. */
-final class NumberSpellings {
+public final class NumberSpellings {
   private static final Pattern MISSING =
       Pattern.compile("(?i)|[-+]?nan|-+|\\?|#?n/?a|<na>|null|none|\\\\N");
   private static final Pattern BOOLEAN =
@@ -19,6 +20,8 @@ final class NumberSpellings {
   /** Fortran has other letters for an exponent, and leaves the letter out before three digits. */
   private static final Pattern FORTRAN =
       Pattern.compile("([-+]?+[\\d.]++)[dDqQ]([-+]?+\\d++)|([-+]?+\\d?\\.\\d++)([-+]\\d{3})");
+
+  private static final Pattern LONG_INTEGER = Pattern.compile("[-+]?+0*+(\\d{16,}+)");
 
   private static final BigDecimal FIRST_INEXACT = BigDecimal.valueOf(1L << Double.PRECISION);
 
@@ -38,7 +41,7 @@ final class NumberSpellings {
 
   private NumberSpellings() {}
 
-  static boolean isMissing(String text) {
+  public static boolean isMissing(String text) {
     return !startsWithDigit(text) && MISSING.matcher(text).matches();
   }
 
@@ -47,7 +50,29 @@ final class NumberSpellings {
   }
 
   /** Throws {@link NumberFormatException}, with a message fit for users, if it is not a value. */
-  static long parse(Type type, String text) {
+  public static long parse(DeclaredColumn column, String text) {
+    Type type = column.type();
+    boolean wraps = type == Type.NUMBER && column.wrapsUnsigned() && !text.startsWith("-");
+    long value = parse(wraps ? Type.UNSIGNED : type, text);
+    if (type == Type.FLOAT && !column.mayRound()) {
+      requireEveryDigit(text, Math.abs(Double.longBitsToDouble(value)));
+    }
+    return value;
+  }
+
+  /** An integer must be the float exactly, or its shortest spelling, as results have it. */
+  private static void requireEveryDigit(String text, double size) {
+    Matcher integer = LONG_INTEGER.matcher(text);
+    if (integer.matches()) {
+      BigDecimal given = new BigDecimal(integer.group(1));
+      if (given.compareTo(new BigDecimal(size)) != 0
+          && given.compareTo(BigDecimal.valueOf(size)) != 0) {
+        throw new NumberFormatException("'" + text + "' is an integer that a float would round");
+      }
+    }
+  }
+
+  private static long parse(Type type, String text) {
     String usual = text;
     if (text.chars().anyMatch(each -> each > '9' && each != 'e' && each != 'E')
         || isSignedAtEnd(text)) {
@@ -64,7 +89,10 @@ final class NumberSpellings {
   }
 
   /** What to do about a field that {@link #parse} refused. */
-  static String remedy(String text) {
+  static String remedy(Type type, String text) {
+    if (type == Type.FLOAT && LONG_INTEGER.matcher(text).matches()) {
+      return "Declare ids number or unsigned. Write a quantity with a point or an exponent.";
+    }
     if (text.matches("\\*+|##+")) {
       return "The number was too wide for its field. Write the file again with a wider one.";
     }

@@ -24,6 +24,8 @@ final class RowParser {
   private static final String JOINED_REMEDY =
       "If files were joined, remove it, or read them with a pattern such as \"*.csv\".";
 
+  private static final String EMPTY_ROW_REMEDY = "Remove it, or write each of its values as NA.";
+
   private final TextDialect dialect;
   private final FieldMapping mapping;
   private final Type[] types;
@@ -40,6 +42,14 @@ final class RowParser {
   private final byte[] firstName;
   private final DecimalParser decimals = new DecimalParser();
   private final BlockBuilder rows;
+  private final boolean isNumbered;
+  private final boolean hasNumbers;
+
+  /** Whether {@code nan} gives a number, so that a row of missing values would be kept. */
+  private final boolean replacesMissing;
+
+  /** Whether the last line was blank, and the rows would differ if it were a missing value. */
+  private boolean followsDoubtfulLine;
 
   RowParser(TextDialect dialect, FieldMapping mapping, BlockBuilder rows) {
     this.dialect = dialect;
@@ -63,6 +73,10 @@ final class RowParser {
         isCsv && mapping.names().size() > 1
             ? mapping.names().getFirst().getBytes(UTF_8)
             : new byte[0];
+    isNumbered = mapping.directive().flag(FileDirective.NUMBERED, false);
+    hasNumbers = columnTypes.stream().anyMatch(type -> type != Type.SYMBOL);
+    Optional<String> nan = mapping.directive().option("nan");
+    replacesMissing = hasNumbers && nan.isPresent() && !nan.equals(DeclaredColumn.SKIP);
     plain = PlainRows.of(dialect, mapping, rows);
     emptyLineIsRow =
         types.length == 0 || (mapping.width() == 1 && types[0] == Type.SYMBOL && !isCsv);
@@ -71,7 +85,7 @@ final class RowParser {
   /** Parses every record that begins before the offset {@code end}. */
   void parse(LineBuffer lines, long end) throws IOException {
     while (lines.offset() < end && lines.hasNext()) {
-      if (plain.isPresent()) {
+      if (plain.isPresent() && !followsDoubtfulLine) {
         int stop =
             lines.position + (int) Math.min(lines.limit - lines.position, end - lines.offset());
         lines.position = plain.get().read(lines.text, lines.position, stop);
@@ -85,11 +99,29 @@ final class RowParser {
           throw new BadFieldException(0, "this line begins with a byte order mark", JOINED_REMEDY);
         }
         anyRow(lines.text);
-      } else if (dialect.commentIsAssumed()) {
-        refuseIfRow(lines.text, lines.position, next);
+      } else {
+        checkComment(lines.text, lines.position, next);
       }
       lines.position = next;
     }
+  }
+
+  /** Ends a split. Whoever reads the next cannot see that this one ended with a blank line. */
+  void finish(LineBuffer lines) throws IOException {
+    if (followsDoubtfulLine && !lines.nextRecord(fields).isEmpty()) {
+      settleBlankLine();
+    }
+  }
+
+  /** DuckDB and polars write a null as a blank line if a file has only one column. */
+  private void settleBlankLine() {
+    if (followsDoubtfulLine && fields.count() == 1) {
+      throw new BadFieldException(
+          0,
+          "a blank line above this one may be a missing value, or no row at all",
+          EMPTY_ROW_REMEDY);
+    }
+    followsDoubtfulLine = false;
   }
 
   /** A symbol may begin with blanks and a comment's mark, so a line that could be a row is one. */
@@ -100,19 +132,31 @@ final class RowParser {
   }
 
   /**
-   * A spreadsheet writes its empty rows as delimiters alone. Only symbols can all be empty. pandas
-   * writes a row of missing values in the same way, so it is kept if rows are numbered.
+   * A spreadsheet writes its empty rows as delimiters alone, and pandas writes a row of missing
+   * values so. Such a line is a row if rows are numbered, or if every field is a symbol.
    */
-  private boolean isEmptyRow() {
-    return fields.blankFrom(0)
-        && (fields.count() == 1
-            ? !emptyLineIsRow
-            : !mapping.directive().flag(FileDirective.NUMBERED, false)
-                && Arrays.stream(types).anyMatch(type -> type != Type.SYMBOL));
+  private boolean skipsBareDelimiters() {
+    if (isNumbered
+        || (!hasNumbers
+            && IntStream.range(0, Math.min(fields.count(), mapping.mostFields()))
+                .allMatch(mapping::isSymbol))) {
+      return false;
+    } else if (hasNumbers && !replacesMissing) {
+      return true;
+    }
+    throw new BadFieldException(
+        0,
+        "this line has only delimiters, and may be a row of missing values or no row at all",
+        EMPTY_ROW_REMEDY);
   }
 
   private void anyRow(byte[] text) {
-    if (isEmptyRow()) {
+    if (!fields.blankFrom(0)) {
+      settleBlankLine();
+    } else if (fields.count() == 1 && !emptyLineIsRow) {
+      followsDoubtfulLine = dialect.quoted() && (isNumbered || replacesMissing);
+      return;
+    } else if (fields.count() > 1 && skipsBareDelimiters()) {
       return;
     }
     if (endsWithNumber || (fields.count() > mapping.mostFields() && !mayContinueSymbol())) {
@@ -144,7 +188,14 @@ final class RowParser {
 
   private boolean isMasked(int column) {
     int mask = maskOf[column];
-    return 0 <= mask && mask < fields.count() && fields.string(mask).equalsIgnoreCase("true");
+    String flag = 0 <= mask && mask < fields.count() ? fields.string(mask) : "";
+    if (!NumberSpellings.isBoolean(flag) && !List.of("", "0", "1").contains(flag)) {
+      throw new BadFieldException(
+          mask,
+          "the mask '" + FileErrors.excerpt(flag) + "' is neither true nor false",
+          FileErrors.MASK_REMEDY);
+    }
+    return !flag.isEmpty() && NumberSpellings.parse(DeclaredColumn.strict(Type.NUMBER), flag) == 1;
   }
 
   private void putMissing(int column, String problem) {
@@ -156,6 +207,25 @@ final class RowParser {
                 fieldOf[column],
                 problem,
                 "Column " + mapping.schema().columns().get(column) + " needs a value. " + remedy));
+  }
+
+  /** A comment may be a row, or the header of another file that was joined to this one. */
+  private void checkComment(byte[] text, int start, int end) {
+    if (dialect.commentIsAssumed()) {
+      refuseIfRow(text, start, end);
+    }
+    if (TreeCountCheck.isMarker(text, start)) {
+      return;
+    }
+    String comment = new String(text, start, end - start, UTF_8);
+    if (mapping.names().isEmpty()) {
+      new HeaderChecks(mapping.directive(), dialect).checkComment(comment);
+    } else if (mapping.isReorderedIn(CommentedHeader.of(comment, dialect).names())) {
+      throw new BadFieldException(
+          0,
+          "this comment has the header's names in another order",
+          "If files were joined, read them apart, with a pattern such as \"*.csv\".");
+    }
   }
 
   /** Other tools know no comments in CSV, and write a first field that begins with # unquoted. */
@@ -238,10 +308,8 @@ final class RowParser {
       putMissing(column, "'" + text + "' is not a " + (type == Type.FLOAT ? "float" : "number"));
       return;
     }
-    boolean wraps =
-        type == Type.NUMBER && declared[column].wrapsUnsigned() && !text.startsWith("-");
     try {
-      rows.set(column, NumberSpellings.parse(wraps ? Type.UNSIGNED : type, text));
+      rows.set(column, NumberSpellings.parse(declared[column], text));
     } catch (NumberFormatException e) {
       throw new BadFieldException(
           fieldOf[column],
@@ -253,7 +321,7 @@ final class RowParser {
                   type.name().toLowerCase(Locale.ROOT),
                   e instanceof NumberSpellings.Rounded
                       ? FileErrors.ROUNDING_REMEDY
-                      : NumberSpellings.remedy(text)));
+                      : NumberSpellings.remedy(type, text)));
     }
   }
 }

@@ -24,8 +24,8 @@ record TextHeader(List<String> names, long end, OptionalLong trees) {
     return switch (dialect.header()) {
       case NONE -> file.read(start, lines -> none(lines, checks));
       case SKIPPED, NAMES ->
-          file.read(start, lines -> new HeaderSearch(lines, checks).displaced())
-              .orElseGet(() -> file.read(start, lines -> new HeaderSearch(lines, checks).first()));
+          file.read(start, lines -> new HeaderSearch(lines, checks).belowTitles())
+              .orElseGet(() -> file.read(start, lines -> new HeaderSearch(lines, checks).atTop()));
       case HALO_FINDER -> file.read(start, lines -> consistentTrees(file, lines, dialect));
     };
   }

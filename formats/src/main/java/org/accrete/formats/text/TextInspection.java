@@ -3,6 +3,7 @@ package org.accrete.formats.text;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,67 +13,52 @@ import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.formats.common.ColumnNames;
+import org.accrete.formats.common.DeclaredColumn;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.FileTable;
 
 /** Works out a text file's layout from its first lines, for a user to check and then declare. */
 public final class TextInspection {
-  private static final List<String> DELIMITERS = List.of("\t", ";", ",", "|", "");
+  private static final List<String> DELIMITERS = List.of(";", ",", "|", "");
 
   private TextInspection() {}
 
-  /**
-   * The header's names but for pandas's unnamed index, or an empty name for each field of the first
-   * row.
-   */
-  public static List<String> columnNames(Path path, TextDialect dialect) {
-    List<String> first =
-        TextSample.of(TextFile.of(path), dialect, HeaderSearch.MOST_TITLES + 1)
-            .belowTitles()
-            .stream()
-            .findFirst()
-            .orElse(List.of());
-    List<String> filled = first.reversed().stream().dropWhile(String::isEmpty).toList().reversed();
-    return dialect.header() == TextDialect.Header.NONE
-        ? Collections.nCopies(filled.size(), "")
-        : filled.stream().dropWhile(name -> name.isEmpty() && dialect.alwaysHasNames()).toList();
-  }
-
   public static FileTable table(Path path) {
     TextFile file = TextFile.of(path);
+    TextDialect tabs = withQuotesIfSound(file, dialect("\t", true));
     TextSample sample =
-        DELIMITERS.stream()
-            .flatMap(delimiter -> sampleIfRegular(file, dialect(delimiter)).stream())
+        Stream.concat(
+                Stream.of(tabs), DELIMITERS.stream().map(delimiter -> dialect(delimiter, true)))
+            .flatMap(dialect -> sampleIfRegular(file, dialect).stream())
+            .sorted(Comparator.comparing(TextSample::hasShortTitles))
             .findFirst()
-            .orElseGet(() -> TextSample.withoutTrailingComments(file, dialect("\t")));
-    List<List<String>> lines =
-        sample.belowTitles().stream().filter(line -> line.size() == sample.width()).toList();
-    if (lines.isEmpty()) {
+            .orElseGet(() -> TextSample.withoutTrailingComments(file, tabs));
+    if (sample.lines().isEmpty()) {
       throw new InputError(
           path.toString(), "it has no rows to inspect", "Inspect a file that has some.");
     }
-    boolean hasHeader =
-        lines.getFirst().stream().noneMatch(HeaderChecks::isNumeric)
-            && lines.stream().flatMap(List::stream).anyMatch(HeaderChecks::isNumeric);
-    List<List<String>> rows = lines.subList(hasHeader ? 1 : 0, lines.size());
-    List<List<String>> headers = hasHeader ? lines.subList(0, 1) : sample.commentedHeaders();
-    Optional<List<String>> names = headers.stream().findFirst().filter(_ -> headers.size() == 1);
-    List<String> remarks = new ArrayList<>();
-    if (!hasHeader && !headers.isEmpty()) {
+    HeaderGuess header = HeaderGuess.of(sample);
+    List<String> remarks = new ArrayList<>(header.remark().stream().toList());
+    List<FileTable.Column> columns = columns(sample, header, remarks);
+    Optional<String> comment = commentMark(sample, header, remarks);
+    if (sample.hasQuotes() && sample.dialect().equals(tabs)) {
       remarks.add(
-          names.isPresent()
-              ? "The names come from a comment. Check that it is the header."
-              : "Several comments could be the header, so the columns are numbered.");
+          tabs.quoted()
+              ? "Quotes round a field are removed. To keep them, say rfc4180=false."
+              : "Some quotes do not enclose a field, so all are kept.");
     }
+    return new FileTable("", columns, options(sample, header, columns, comment), remarks);
+  }
+
+  private static List<FileTable.Column> columns(
+      TextSample sample, HeaderGuess header, List<String> remarks) {
+    Optional<List<String>> names = header.names();
     List<FileTable.Column> columns = new ArrayList<>();
-    Map<String, String> options = options(sample.dialect(), names.isPresent());
-    if (!sample.comments().isEmpty() || sample.hasTrailingComments()) {
-      options.put("comment", "#");
-    }
     for (int field = 0; field < sample.width(); field++) {
       int position = field;
-      List<String> values = rows.stream().map(row -> row.get(position)).toList();
+      List<String> values = HeaderGuess.column(header.rows(), field);
       String name = names.map(all -> all.get(position)).orElse("");
       Type type = typeOf(values);
       boolean isFound =
@@ -87,15 +73,66 @@ public final class TextInspection {
                 values.stream().allMatch(value -> value.matches("(?i)true|false"))));
         if (type != Type.SYMBOL && values.stream().anyMatch(NumberSpellings::isMissing)) {
           remarks.add(columns.getLast().name() + " has missing values. " + FileErrors.NAN_REMEDY);
+        } else if (type == Type.SYMBOL
+            && values.stream().allMatch(value -> value.matches("-?\\d*"))) {
+          remarks.add(
+              columns.getLast().name()
+                  + " has integers that no one type holds. For ids beside -1, declare it number and"
+                  + " say unsigned=\"wrap\".");
         }
       }
     }
-    if (sample.hasTrailingComments()
-        && !sample.dialect().delimiter().isEmpty()
-        && typeOf(rows.stream().map(List::getLast).toList()) == Type.SYMBOL) {
-      remarks.add("A # within the last field begins no comment, since that field is a symbol.");
+    return columns;
+  }
+
+  /**
+   * The option {@code comment}, where it is needed. Without it, a reader refuses any line that may
+   * be a comment or a row, also beyond the sample.
+   */
+  private static Optional<String> commentMark(
+      TextSample sample, HeaderGuess header, List<String> remarks) {
+    List<Type> types =
+        IntStream.range(0, sample.width())
+            .mapToObj(field -> typeOf(HeaderGuess.column(header.rows(), field)))
+            .toList();
+    int aboveRows =
+        header
+            .names()
+            .map(names ->
+                header.isComment()
+                    ? sample.comments().stream()
+                            .map(CommentedHeader::names)
+                            .toList()
+                            .lastIndexOf(names)
+                        + 1
+                    : sample.comments().size())
+            .orElse(0);
+    List<List<String>> doubtful =
+        sample.marked().stream()
+            .skip(aboveRows)
+            .filter(line -> line.size() == types.size())
+            .filter(line ->
+                IntStream.range(0, types.size())
+                    .allMatch(at ->
+                        types.get(at) == Type.SYMBOL || HeaderChecks.mayBeNumeric(line.get(at))))
+            .toList();
+    boolean endsWithSymbol = types.getLast() == Type.SYMBOL;
+    if (sample.hasTrailingComments()) {
+      remarks.add(
+          endsWithSymbol && !sample.dialect().delimiter().isEmpty()
+              ? "A # within the last field begins no comment, since that field is a symbol."
+              : "A # after the last field begins a comment.");
     }
-    return new FileTable("", columns, options, remarks);
+    if (doubtful.isEmpty()) {
+      return Optional.of("#").filter(_ -> sample.hasTrailingComments() && endsWithSymbol);
+    }
+    remarks.add(
+        "Some lines begin with #, and may be rows. comment=\"\" reads them, and comment=\"#\" skips"
+            + " them.");
+    boolean hasComments =
+        doubtful.size() < sample.marked().size()
+            || doubtful.stream().anyMatch(line -> line.getFirst().startsWith("# "));
+    return Optional.of("").filter(_ -> !hasComments);
   }
 
   /** The same for a file of consistent-trees, which has a count of trees above its rows. */
@@ -122,22 +159,39 @@ public final class TextInspection {
     return Optional.of(new FileTable("", columns, Map.of("format", "consistent-trees"), List.of()));
   }
 
-  private static Map<String, String> options(TextDialect dialect, boolean hasNames) {
+  private static Map<String, String> options(
+      TextSample sample,
+      HeaderGuess header,
+      List<FileTable.Column> columns,
+      Optional<String> comment) {
+    boolean hasNames = header.names().isPresent();
+    boolean hasComments = !sample.marked().isEmpty() || sample.hasTrailingComments();
+    boolean isCsv = hasNames || (hasComments && comment.isEmpty());
+    boolean usesNames =
+        columns.stream().anyMatch(column -> !ColumnNames.isPosition(column.source()));
+    boolean quoted =
+        sample.dialect().quoted()
+            && (isCsv || sample.hasQuotes() || !sample.dialect().delimiter().equals("\t"));
     Map<String, String> options = new LinkedHashMap<>();
-    if (hasNames) {
+    if (isCsv) {
       options.put("format", "csv");
     }
-    if (hasNames != dialect.quoted()) {
-      options.put("rfc4180", Boolean.toString(dialect.quoted()));
+    if (isCsv && !usesNames) {
+      options.put("headers", hasNames && !header.isComment() ? "true" : "false");
     }
-    if (!dialect.delimiter().equals(hasNames || dialect.quoted() ? "," : "\t")) {
-      options.put("delimiter", dialect.delimiter().isEmpty() ? "whitespace" : dialect.delimiter());
+    if (isCsv != quoted) {
+      options.put("rfc4180", Boolean.toString(quoted));
     }
+    String delimiter = sample.dialect().delimiter();
+    if (!delimiter.equals(isCsv || quoted ? "," : "\t")) {
+      options.put("delimiter", delimiter.isEmpty() ? "whitespace" : delimiter);
+    }
+    comment.ifPresent(mark -> options.put("comment", mark));
     return options;
   }
 
   /** A whole number that is written as a float is taken for a quantity. */
-  private static Type typeOf(List<String> values) {
+  public static Type typeOf(List<String> values) {
     List<String> present =
         values.stream().filter(value -> !NumberSpellings.isMissing(value)).toList();
     boolean hasPoint =
@@ -150,15 +204,26 @@ public final class TextInspection {
 
   private static boolean holds(Type type, List<String> values) {
     try {
-      values.forEach(value -> NumberSpellings.parse(type, value));
+      values.forEach(value -> NumberSpellings.parse(DeclaredColumn.strict(type), value));
       return true;
     } catch (NumberFormatException _) {
       return false;
     }
   }
 
-  private static TextDialect dialect(String delimiter) {
-    return new TextDialect(delimiter, "#", false, !delimiter.equals("\t"), TextDialect.Header.NONE);
+  private static TextDialect dialect(String delimiter, boolean quoted) {
+    return new TextDialect(delimiter, "#", false, quoted, TextDialect.Header.NONE);
+  }
+
+  /**
+   * R and pandas quote fields between tabs. In Soufflé's files, a quote is a part of its symbol.
+   */
+  private static TextDialect withQuotesIfSound(TextFile file, TextDialect quoted) {
+    try {
+      return TextSample.withoutTrailingComments(file, quoted).dialect();
+    } catch (InputError _) {
+      return dialect(quoted.delimiter(), false);
+    }
   }
 
   /**

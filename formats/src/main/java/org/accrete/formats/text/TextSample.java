@@ -7,19 +7,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The first lines of a file, cut at one delimiter.
  *
  * @param comments those above the first line
+ * @param marked the fields of every line that begins like a comment, as if it were a row
+ * @param hasQuotes whether some field was in quotes
  * @param hasTrailingComments whether a comment was cut from the end of some line
  */
 record TextSample(
     TextDialect dialect,
     List<CommentedHeader> comments,
     List<List<String>> lines,
+    List<List<String>> marked,
+    boolean hasQuotes,
     boolean hasTrailingComments) {
-  private static final int SAMPLED_BYTES = 1 << 20;
+  static final int SAMPLED_BYTES = 1 << 20;
 
   /** Text in quotes is matched only to be passed over. */
   private static final Pattern MARK = Pattern.compile("\"[^\"]*+\"|(?<=[\\s\\d])#");
@@ -42,7 +47,17 @@ record TextSample(
   }
 
   boolean isRegular() {
-    return width() > 1 && belowTitles().stream().allMatch(line -> line.size() == width());
+    List<List<String>> table = belowTitles();
+    // Only a header has titles. Above a row, they are symbols of one column that lack the
+    // delimiter.
+    return width() > 1
+        && table.stream().allMatch(line -> line.size() == width())
+        && (!hasShortTitles()
+            || (table.size() > 1 && table.getFirst().stream().noneMatch(HeaderChecks::isNumeric)));
+  }
+
+  boolean hasShortTitles() {
+    return lines.stream().anyMatch(line -> line.size() != width());
   }
 
   /** The comments that could name the columns. Those with the rows' delimiter rule out the rest. */
@@ -65,16 +80,22 @@ record TextSample(
       throws IOException {
     List<CommentedHeader> comments = new ArrayList<>();
     List<List<String>> lines = new ArrayList<>();
+    List<List<String>> marked = new ArrayList<>();
+    boolean hasQuotes = false;
     boolean hasTrailingComments = false;
     FieldTokenizer fields = new FieldTokenizer(dialect);
     while (lines.size() < mostLines && text.offset() < SAMPLED_BYTES && text.hasNext()) {
       int next = text.tokenizeInto(fields);
       String line = new String(text.text, text.position, next - text.position, UTF_8);
-      if (fields.count() == 0 || fields.isIndentedComment()) {
+      if (!line.isBlank() && (fields.count() == 0 || fields.isIndentedComment())) {
+        marked.add(asRow(line, dialect));
         if (lines.isEmpty()) {
           comments.add(CommentedHeader.of(line, dialect));
         }
       } else if (!fields.blankFrom(0)) {
+        hasQuotes |=
+            IntStream.range(0, fields.count())
+                .anyMatch(field -> text.text[fields.start(field)] == '"');
         // The reader cuts no comment from a header.
         Optional<List<String>> cut =
             (cutsComments ? beforeComment(line, dialect) : Optional.<List<String>>empty())
@@ -84,7 +105,15 @@ record TextSample(
       }
       text.position = next;
     }
-    return new TextSample(dialect, comments, lines, hasTrailingComments);
+    return new TextSample(dialect, comments, lines, marked, hasQuotes, hasTrailingComments);
+  }
+
+  private static List<String> asRow(String comment, TextDialect dialect) {
+    try {
+      return fieldsOf(comment, dialect.withoutComments()).orElse(List.of());
+    } catch (BadFieldException _) {
+      return List.of();
+    }
   }
 
   /** A mark begins a comment if it follows a number, or stands between blanks. */

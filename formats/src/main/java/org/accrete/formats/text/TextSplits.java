@@ -72,7 +72,10 @@ public final class TextSplits {
             skipLine(lines);
           }
           while (lines.offset() < end && lines.hasNext()) {
-            parser.parse(lines, Math.min(end, lines.offset() + splitBytes));
+            // Gzipped text may be a thousand times its file's size, and must not give as many
+            // blocks.
+            long blockBytes = Math.clamp((lines.offset() - start) / 16, splitBytes, MOST_BYTES);
+            parser.parse(lines, Math.min(end, lines.offset() + blockBytes));
             rows.flush();
           }
           if (dialect.quoted() && lines.offset() > end && lines.lastLineOffset() >= end) {
@@ -85,6 +88,7 @@ public final class TextSplits {
           if (end != Long.MAX_VALUE && lines.offset() < end) {
             throw new EOFException();
           }
+          parser.finish(lines);
           return rows;
         });
   }

@@ -112,7 +112,8 @@ final class LoadSources {
 
   Opened openFiles(Input input) {
     Path folder = allowed.check(Path.of(input.folder()));
-    Path pattern = folder.resolve(input.options().getOrDefault("filename", ""));
+    Path pattern =
+        folder.resolve(input.options().getOrDefault("filename", input.schema().relation() + ".*"));
     allowed.checkPattern(pattern);
     List<Path> files = list(folder, input, pattern);
     InputVersions versions;
@@ -120,7 +121,7 @@ final class LoadSources {
       versions = new InputVersions(files, allowed);
     } catch (Refusal refusal) {
       // A pattern can lead through a link, and what it matches there must not be named.
-      throw input.options().containsKey("filename") ? allowed.outside(pattern) : refusal;
+      throw allowed.outside(pattern);
     }
     List<RowSource> sources;
     Optional<InputError> lackOfColumns = Optional.empty();

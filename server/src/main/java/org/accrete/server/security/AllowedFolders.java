@@ -39,6 +39,15 @@ public record AllowedFolders(List<Path> realFolders, Optional<Path> realBackupFo
     }
   }
 
+  @Override
+  public boolean finds(Path name) {
+    try {
+      return with(name, _ -> true);
+    } catch (IOException | Refusal _) {
+      return false;
+    }
+  }
+
   /** Holds the folder for backups, or a folder inside it. */
   public FileHandle holdBackupFolder(Path folder) {
     return hold(folder, real -> realBackupFolder.filter(real::startsWith).isPresent())

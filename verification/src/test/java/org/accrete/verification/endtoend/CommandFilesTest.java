@@ -2,6 +2,7 @@ package org.accrete.verification.endtoend;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.nio.file.Files;
@@ -31,6 +32,31 @@ class CommandFilesTest {
     shell.script(RUN + "p.dl").expect(2, "c: no such file");
     shell.script(RUN + "p.dl --from e=a --from e=b").expect(0);
     assertEquals(List.of("1", "2"), shell.sortedLines("e.csv"));
+  }
+
+  @Test
+  void anotherFileIsReadByEveryDirectiveOfTheOneThatItReplaces() throws Exception {
+    shell.write("a", "1\t2\n");
+    String edges = ".decl e(x: number, y: number) .output e .input e .input e(columns=\"1:0\"%s)";
+    shell.write("p.dl", edges.formatted(""));
+    shell.script(RUN + "p.dl --from e=a").expect(0);
+    assertEquals(List.of("1\t2", "2\t1"), shell.sortedLines("e.csv"));
+    shell.write("p.dl", edges.formatted(", filename=\"reversed\""));
+    shell.script(RUN + "p.dl --from e=a").expect(2, "read in different ways");
+  }
+
+  @Test
+  void parquetNeedsNoProgramToRunFromTheTemporaryFolder() throws Exception {
+    String hardened = "mkdir -p tmp && unshare -rm sh -c 'mount -t tmpfs -o noexec none tmp && %s'";
+    assumeTrue(
+        shell.script(hardened.formatted("true")).exitCode() == 0,
+        "needs unshare, and leave to make a mount namespace");
+    shell
+        .script(
+            hardened.formatted(
+                "TMPDIR=$PWD/tmp accrete generate graph --rows 1K --format parquet -D out"))
+        .expect(0);
+    shell.script("accrete inspect out/edge.parquet").expect(0);
   }
 
   @Test

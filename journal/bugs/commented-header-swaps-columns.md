@@ -1,0 +1,11 @@
+# A commented header in another order was ignored if one name differed
+
+**How it showed.** Found by a tester of 7143d708. Under `# halo snap particle`, haloes were stored as particles. Two files that were joined with `cat` could have their columns in
+different orders too.
+
+**Cause.** A comment was checked only if it had exactly the declared names, and only above the first row.
+
+**Fix.** Every comment with a word for each column is checked, if it has two declared names, or one and the rows' delimiter. One name between blanks is too little, since `# mass
+function` is a usual remark.
+
+**Test.** `DoubtfulTextTest.aCommentedHeaderInAnotherOrderIsRefusedEvenIfANameDiffers` and `soIsThatOfAFileThatWasJoinedOn`.

@@ -1,0 +1,10 @@
+# Parquet times of different units loaded as unlike numbers
+
+**How it showed.** Found by an independent review of 7143d708. One moment became two numbers.
+
+**Cause.** A time is read as the integer that is stored.
+
+**Fix.** An input's files must have one unit. Converting to one unit would change the numbers that programs already compare with, and those that data sets hold. Separate
+directives, appends and the shares of `--on-each-node` are not compared, as they are not for any other unit.
+
+**Test.** `ParquetTypesTest.timesMustHaveOneUnit`.
