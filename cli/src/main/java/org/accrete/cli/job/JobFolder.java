@@ -54,7 +54,11 @@ public record JobFolder(Path path) {
     return lockFile("script");
   }
 
+  /** A cluster that is started afresh counts its moves from 1 again, so a number can recur. */
   void begin(int run, JobPlan plan) throws IOException {
+    for (String name : List.of("plan.json", "runner.json", "ending.json")) {
+      Files.deleteIfExists(file(run, name));
+    }
     writeOnce(file(run, "plan.json"), plan);
   }
 
@@ -62,9 +66,10 @@ public record JobFolder(Path path) {
     return read(JobPlan.class, file(run, "plan.json"));
   }
 
-  /** Records which machine was the first to take the script's lock. */
-  void offerFirstRunner(int run, JobPlan.Machine machine) throws IOException {
+  /** Records that the machine has the script's lock, and says whether it is the first that has. */
+  boolean isFirstRunner(int run, JobPlan.Machine machine) throws IOException {
     writeOnce(file(run, "runner.json"), machine);
+    return firstRunner(run).equals(Optional.of(machine));
   }
 
   Optional<JobPlan.Machine> firstRunner(int run) throws IOException {

@@ -21,7 +21,6 @@ import org.accrete.server.identity.ClusterCreation;
 import org.accrete.server.identity.Moves;
 import org.accrete.server.security.Credentials;
 import org.accrete.server.security.OwnerOnly;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the cluster if there is none, moves it to the job's machines, and starts a {@link
@@ -32,14 +31,16 @@ import org.jspecify.annotations.Nullable;
 public final class JobLauncher {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-  private final SlurmJob job = SlurmJob.current();
+  private final SlurmJob job;
   private final long startedNanos = System.nanoTime();
   private final JobRequest request;
   private final Terminal terminal;
   private final JobFolder folder;
   private final Moves moves;
 
-  public JobLauncher(JobRequest request, Terminal terminal) throws IOException {
+  public JobLauncher(JobRequest request, Terminal terminal)
+      throws IOException, InterruptedException {
+    job = SlurmJob.current();
     this.request = request;
     this.terminal = terminal;
     Path path = request.folder().orElseGet(() -> UserHome.jobs().resolve(ownName()));
@@ -115,13 +116,8 @@ public final class JobLauncher {
         request.margin().toMillis(),
         request.startTimeout().toMillis(),
         request.requeue(),
-        fileOf(1),
-        fileOf(2));
-  }
-
-  private static @Nullable String fileOf(int descriptor) throws IOException {
-    Path link = Path.of("/proc/self/fd/" + descriptor);
-    return Files.isRegularFile(link) ? Files.readSymbolicLink(link).toString() : null;
+        StandardStreams.share(1),
+        StandardStreams.share(2));
   }
 
   /** Slurm requeues a job whose machines it cannot reach, though they may still be running it. */

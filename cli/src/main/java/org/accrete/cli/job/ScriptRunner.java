@@ -37,35 +37,58 @@ final class ScriptRunner implements Runnable {
 
   @Override
   public void run() {
-    try (FileChannel lock = folder.scriptLock()) {
+    try (FileChannel lock = persist(folder::scriptLock)) {
       awaitTurn(lock);
-      if (folder.ending(run).isEmpty()) {
+      if (!hasEnded()) {
         JobPlan.Machine self = plan.machines().get(node);
-        folder.offerFirstRunner(run, self);
-        Optional<Ending> ending = attempt(folder.firstRunner(run).equals(Optional.of(self)));
+        Optional<Ending> ending = attempt(persist(() -> folder.isFirstRunner(run, self)));
         if (ending.isPresent()) {
-          folder.end(run, ending.get());
+          var _ =
+              persist(() -> {
+                folder.end(run, ending.get());
+                return true;
+              });
         }
       }
-    } catch (IOException e) {
-      if (!Thread.currentThread().isInterrupted()) {
-        output.note("Cannot use " + folder.path() + ": " + e.getMessage());
-      }
+    } catch (IOException _) {
+      // The lock could not be closed. It goes with this process.
     } catch (InterruptedException _) {
       // The run has ended.
     }
   }
 
-  private void awaitTurn(FileChannel lock) throws IOException, InterruptedException {
+  private interface FolderAccess<T> {
+    T run() throws IOException;
+  }
+
+  /** A shared file system that is full or away may come back, and only it can end the run. */
+  private <T> T persist(FolderAccess<T> access) throws InterruptedException {
+    for (boolean first = true; ; first = false) {
+      try {
+        return access.run();
+      } catch (IOException e) {
+        Thread.sleep(POLL_INTERVAL);
+        if (first) {
+          output.note("Waiting until " + folder.path() + " can be used: " + e.getMessage());
+        }
+      }
+    }
+  }
+
+  private boolean hasEnded() throws InterruptedException {
+    return persist(() -> folder.ending(run)).isPresent();
+  }
+
+  private void awaitTurn(FileChannel lock) throws InterruptedException {
     long turnNanos = System.nanoTime() + (node == 0 ? 0 : HEAD_START.toNanos());
-    while ((System.nanoTime() - turnNanos < 0 && folder.firstRunner(run).isEmpty())
-        || lock.tryLock() == null) {
+    while ((System.nanoTime() - turnNanos < 0 && persist(() -> folder.firstRunner(run)).isEmpty())
+        || persist(() -> lock.tryLock() == null)) {
       Thread.sleep(POLL_INTERVAL);
     }
   }
 
   /** Nothing, if this machine may be the one at fault, and another should try. */
-  private Optional<Ending> attempt(boolean first) throws IOException, InterruptedException {
+  private Optional<Ending> attempt(boolean first) throws InterruptedException {
     boolean mayPassOn = first && plan.machines().size() > 1;
     Optional<String> obstacle =
         awaitCluster(
@@ -81,7 +104,7 @@ final class ScriptRunner implements Runnable {
     Ending ending = runScript();
     if (mayPassOn
         && ending.exitCode() != 0
-        && folder.ending(run).isEmpty()
+        && !hasEnded()
         && awaitCluster(1, RECONNECT_TIMEOUT).isPresent()) {
       output.note(ending.reason() + " This machine cannot reach the cluster.");
       return Optional.empty();
@@ -90,9 +113,9 @@ final class ScriptRunner implements Runnable {
   }
 
   /** Returns why the cluster is still not ready, if it is not. */
-  private Optional<String> awaitCluster(int nodes, Duration timeout)
-      throws IOException, InterruptedException {
-    ClusterReadiness readiness = new ClusterReadiness(folder.credentials(), plan, nodes);
+  private Optional<String> awaitCluster(int nodes, Duration timeout) throws InterruptedException {
+    ClusterReadiness readiness =
+        persist(() -> new ClusterReadiness(folder.credentials(), plan, nodes));
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       Optional<String> obstacle = readiness.obstacle();

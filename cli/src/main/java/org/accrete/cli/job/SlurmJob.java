@@ -12,17 +12,29 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.accrete.cli.terminal.CommandFailure;
 
-/** The Slurm job that this process is in. */
+/**
+ * The Slurm job that this process is in.
+ *
+ * @param id names this job alone, as in {@code 12_3} for a task of an array
+ */
 record SlurmJob(String id) {
   private static final Pattern TIME = Pattern.compile("(?:(?:(\\d+)-)?(\\d+):)?(\\d+):(\\d+)");
 
-  static SlurmJob current() {
+  static SlurmJob current() throws IOException, InterruptedException {
     if (variable("SLURM_JOB_ID").isEmpty()) {
       throw CommandFailure.badInput(
           "this is not a Slurm job. Submit one: sbatch --nodes 4 deploy/accrete.sbatch --dir DIR"
               + " SCRIPT");
     }
-    return new SlurmJob(variable("SLURM_JOB_ID"));
+    // The number of an array's last task is also that of the whole array.
+    String number = variable("SLURM_JOB_ID");
+    return ask("squeue", "--noheader", "--jobs=" + number, "--format=%A %i")
+        .lines()
+        .filter(line -> line.startsWith(number + " "))
+        .map(line -> new SlurmJob(line.substring(number.length()).strip()))
+        .findFirst()
+        .orElseThrow(
+            () -> CommandFailure.badInput("Slurm's job " + number + " has ended. Submit another."));
   }
 
   /** The switches above this machine, where the site has told Slurm its topology. */
@@ -60,10 +72,14 @@ record SlurmJob(String id) {
     return parseTimeLeft(ask("squeue", "--noheader", "--jobs=" + id, "--format=%L"));
   }
 
-  static Optional<Duration> parseTimeLeft(String text) {
+  static Optional<Duration> parseTimeLeft(String text) throws IOException {
     Matcher time = TIME.matcher(text);
     if (!time.matches()) {
-      return text.equals("INVALID") ? Optional.of(Duration.ZERO) : Optional.empty(); // Overdue.
+      return switch (text) {
+        case "INVALID" -> Optional.of(Duration.ZERO); // Overdue.
+        case "UNLIMITED", "NOT_SET" -> Optional.empty();
+        default -> throw new IOException("squeue gives the job's time left as `" + text + "`");
+      };
     }
     return Optional.of(
         Duration.ofDays(number(time, 1))

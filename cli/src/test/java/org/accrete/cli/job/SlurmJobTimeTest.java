@@ -2,6 +2,7 @@ package org.accrete.cli.job;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,8 @@ class SlurmJobTimeTest {
     "UNLIMITED,",
     "NOT_SET,"
   })
-  void theTimeLeftIsReadAsSqueuePrintsIt(String printed, @Nullable Duration left) {
+  void theTimeLeftIsReadAsSqueuePrintsIt(String printed, @Nullable Duration left)
+      throws IOException {
     assertEquals(Optional.ofNullable(left), SlurmJob.parseTimeLeft(printed));
   }
 }

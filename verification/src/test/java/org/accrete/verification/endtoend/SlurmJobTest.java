@@ -148,6 +148,54 @@ class SlurmJobTest {
     assertFalse(Files.exists(shell.path(".accrete/jobs/accrete-" + job + "/node1")));
   }
 
+  @Test
+  void nothingOverwritesTheScriptsOutput() throws Exception {
+    shell.write(
+        "own.sh",
+        """
+        #!/bin/bash
+        { accrete job --threads 1 --memory 512M --dir box seq 100; echo after; } >printed 2>&1
+        """);
+    site.expect(site.run("sbatch --parsable --time 60 own.sh"), 0);
+    List<String> lines = Files.readAllLines(shell.path("printed"));
+    assertEquals(100, lines.stream().filter(line -> line.matches("\\d+")).count(), lines::toString);
+    assertEquals("after", lines.getLast());
+  }
+
+  @Test
+  void aClusterThatIsStartedAfreshRunsItsScript() throws Exception {
+    site.expect(site.submit("--nodes 1", "--dir box true"), 0);
+    site.run("rm -r box/node0 box/credentials");
+    site.expect(site.submit("--nodes 1", "--dir box bash -c 'exit 7'"), 7);
+  }
+
+  @Test
+  void theLastTaskOfAnArrayStopsAloneBeforeItsLimit() throws Exception {
+    shell.write(
+        "array.sh",
+        """
+        #!/bin/bash
+        [ "$SLURM_ARRAY_TASK_ID" = 2 ] || exec sleep infinity
+        exec accrete job --threads 1 --memory 512M --dir box --margin 20m --requeue sleep infinity
+        """);
+    String array =
+        site.run("sbatch --parsable --requeue --exclusive --time 60 --array 1-2 array.sh");
+    site.awaitOutput(array + "_2", "The cluster is ready");
+    site.run("scontrol update JobId=%s_2 TimeLimit=20".formatted(array));
+    site.awaitState(array + "_2", "PENDING");
+    assertEquals(array + "_1", site.run("squeue --noheader --states RUNNING --format %i"));
+  }
+
+  @Test
+  void aJobEndsOnceItsFolderCanBeWrittenAgain() throws Exception {
+    shell.write("block.sh", "echo ran >>count; mv box/runs/1 away; touch box/runs/1; exit 7");
+    String job = site.submit("--nodes 1", "--dir box bash block.sh");
+    site.awaitOutput(job, "/box/runs/1");
+    site.run("rm box/runs/1");
+    site.expect(job, 7);
+    assertEquals(List.of("ran"), shell.sortedLines("count"));
+  }
+
   private void assertWorkWasKept() throws IOException {
     assertEquals(Roads.FROM_1, shell.sortedLines("out/distance.csv"));
     assertEquals(status("before.json").get("cluster_id"), status("after.json").get("cluster_id"));
