@@ -248,6 +248,15 @@ def test_rows_that_were_loaded_twice_hide_no_others(browser, cluster, tmp_path):
 def test_a_relation_that_has_been_replaced_is_not_downloaded_in_part(browser, cluster, tmp_path):
     cluster.query(counting(5), save_as="relinked")
     open_dataset(browser, cluster, "relinked", tmp_path)
+    # The page must not hear of the change before the click.
+    browser.driver.execute_script(
+        """
+        const send = fetch;
+        const hold = () => new Promise(() => (window.held = true));
+        window.fetch = (url, request) => (/relinked$/.test(url) ? hold() : send(url, request));
+        """
+    )
+    eventually(lambda: browser.driver.execute_script("return window.held"))
     cluster.query(counting(9), save_as="relinked", replace=True)
     browser.click("Download")
     eventually(lambda: browser.texts(".output .bad") or (tmp_path / "n.csv").exists())
