@@ -18,7 +18,7 @@ A request that names another version gets a 404. The console names the version i
 
 **Cost.** Three fields and a parameter in the API. The console makes one more request for each relation. A download fails if the
 relation is appended to or repartitioned meanwhile, and it repeats the rows that were loaded twice, as the page says.
-`total_rows` in `preview --json` counts duplicates. `version` is optional, so a client that leaves it out is as exposed as before.
+`total_rows` in `preview --json` counts duplicates. `version` was optional [at first](pages-without-a-version.md).
 
 **Tests.** `test_rows_that_were_loaded_twice_hide_no_others`, `test_a_relation_that_has_been_replaced_is_not_downloaded_in_part`,
 `test_pages_of_a_stored_relation_are_of_one_version` and `test_a_preview_has_the_columns_of_its_own_rows` in the Python tests;

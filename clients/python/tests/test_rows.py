@@ -288,6 +288,12 @@ def test_pages_of_a_stored_relation_are_of_one_version(cluster):
             page(f"{rest}&format={format}")
 
 
+def test_a_later_page_must_name_its_version(cluster):
+    cluster.load("unversioned", {"n": [7, 8]})
+    with pytest.raises(accrete.InputError, match="needs the `version`"):
+        cluster._connection.json("GET", "datasets/unversioned/relations/n?from=1")
+
+
 def test_a_preview_has_the_columns_of_its_own_rows(cluster, monkeypatch):
     pytest.importorskip("pandas")
     cluster.load("swapped", {"link": {"halo": [1], "descendant": [2]}})

@@ -172,7 +172,7 @@ paths:
         - {name: from, in: query, schema: {type: integer, default: 0}}
         - {name: limit, in: query, schema: {type: integer, default: 65536, maximum: 65536}}
         - {name: format, in: query, schema: {enum: [json, text, block], default: json}}
-        - {name: version, in: query, description: "From the first page. The answer is 404 if the relation has changed since", schema: *string}
+        - {name: version, in: query, description: "From the first page, and required if `from` is above 0. The answer is 404 if the relation has changed since", schema: *string}
       responses:
         "200":
           description: The rows, as for a query's output. All the pages of one version hold `loaded_rows` of them

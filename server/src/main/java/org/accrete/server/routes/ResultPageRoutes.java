@@ -56,6 +56,11 @@ final class ResultPageRoutes {
   private HttpReply storedPage(RouteRequest request) {
     String dataset = request.text("dataset");
     String name = request.text("relation");
+    if (request.number("from", 0, Long.MAX_VALUE) > 0 && request.optional("version").isEmpty()) {
+      throw Refusal.badRequest(
+          "a later page needs the `version` of the first, since rows are numbered anew when the"
+              + " relation changes or is compacted. A page in JSON gives it, even with limit=0");
+    }
     QueryResult.Relation relation =
         Futures.await(service.storedRelation(dataset, name, request.optional("version")));
     String version = Digest.format(relation.digest());
