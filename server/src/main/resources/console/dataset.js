@@ -1,8 +1,8 @@
 // One data set: each relation's columns and rows.
 
 import { get, getRows } from "./api.js";
-import { button, h } from "./dom.js";
-import { draft } from "./editor/draft.js";
+import { button, h, patch } from "./dom.js";
+import { draft, NO_INPUTS } from "./editor/draft.js";
 import { rowBrowser } from "./rows.js";
 import { bytes, several } from "./units.js";
 
@@ -14,13 +14,18 @@ export function taggedNames({ name, tags }) {
   return tags.map((tag) => `${name}@${tag.name}`);
 }
 
+const stateOf = ({ name, version, stale_reason: why }) => JSON.stringify([name, version, why]);
+
 export function datasetPage(name) {
   const [summary, errors, relations] = [h("div.quiet"), h("div"), h("div")];
   const address = `datasets/${encodeURIComponent(name)}`;
-  let dataset;
+  /** By all that a card shows, so that an unchanged relation keeps its page and its order. */
+  let cards = new Map();
 
   const query = button("button", "Query it", errors, () => {
-    draft.change({ datasets: [name], use: {} });
+    const { typed, facts } = draft.get();
+    if (typed && facts.trim() && !confirm("Discard the facts in the editor?")) return;
+    draft.change({ ...NO_INPUTS, datasets: [name] });
     location.hash = "#/editor";
   });
 
@@ -36,7 +41,7 @@ export function datasetPage(name) {
         const stored = { name: relation.name, columns, rows, path: `${path}version=${version}&` };
         const mayRepeat = !relation.exact || relation.rows !== rows;
         card.append(
-          rowBrowser(stored),
+          rowBrowser({ ...stored, stale: relation.stale }),
           h(
             "p.quiet",
             h("code", `.decl ${declaration(stored)}`),
@@ -45,20 +50,27 @@ export function datasetPage(name) {
           ),
         );
       },
-      (error) => card.append(h("pre.notice.bad", `${relation.name}: ${error.message}`)),
+      (error) => {
+        card.append(h("pre.notice.bad", `${relation.name}: ${error.message}`));
+        cards.delete(stateOf(relation));
+      },
     );
     return card;
   }
 
   async function refresh() {
-    if (dataset) return;
-    dataset = await get(address);
-    summary.append(
+    const dataset = await get(address);
+    patch(
+      summary,
       `Data set of ${dataset.owner} · ${several(dataset.relations.length, "relation")}`,
       dataset.indexes ? ` · ${bytes(dataset.index_bytes)} of kept indexes` : "",
       ...taggedNames(dataset).flatMap((tag) => [" · ", h("a", { href: `#/datasets/${tag}` }, tag)]),
     );
-    relations.append(...dataset.relations.map(relationCard));
+    const cardOf = (relation) => cards.get(stateOf(relation)) ?? relationCard(relation);
+    cards = new Map(dataset.relations.map((each) => [stateOf(each), cardOf(each)]));
+    const wanted = [...cards.values()];
+    const isDrawn = wanted.every((card, at) => card === relations.children[at]);
+    if (!isDrawn || wanted.length !== relations.children.length) relations.replaceChildren(...wanted);
   }
 
   const heading = h("div.row.heading", h("div.grow", h("h1", name), summary), query);

@@ -14,9 +14,10 @@ const MOST_HELD_CHARACTERS = 500_000_000;
 /**
  * `path` is the API's address of the relation's pages, ending in ? or &. It must name rows that
  * cannot change, `rows` of them. If they are `partial`, the count and the file's name say so.
- * `onpick` is given the relation and each row that is clicked.
+ * The name also says if they are `stale`. `onpick` is given the relation and each row that is clicked.
  */
-export function rowBrowser({ name, columns, rows: total, path, partial = false }, onpick) {
+export function rowBrowser(relation, onpick) {
+  const { name, columns, rows: total, path, partial = false, stale = false } = relation;
   const [position, content, errors] = [h("span.quiet"), h("div"), h("div")];
   const headings = columns.map((each) => (each.type === "symbol" ? "" : "#") + each.name);
   const lastPage = Math.max(0, Math.ceil(total / PAGE_ROWS) - 1);
@@ -46,7 +47,8 @@ export function rowBrowser({ name, columns, rows: total, path, partial = false }
     patch(position, range + several(total, "row") + (partial ? " so far" : ""));
     const cell = (value, at) => (columns[at].type === "symbol" ? symbol(value) : value);
     const cells = rows.map((row) => row.map(cell));
-    patch(content, table(headings, cells, "No rows."));
+    if (columns.length) patch(content, table(headings, cells, "No rows."));
+    else patch(content, table(["holds"], rows.length ? [["true"]] : [], partial ? "Not yet." : "False."));
     patch(errors);
   }
 
@@ -86,11 +88,12 @@ export function rowBrowser({ name, columns, rows: total, path, partial = false }
 
   async function download() {
     const pieces = [columns.map((each) => each.name).join(",") + "\n"];
-    for await (const rows of readAll()) {
+    for await (const rows of ordered ? [ordered] : readAll()) {
       pieces.push(withEveryByte(rows.map((row) => csvLine(row, columns)).join("")));
     }
     const href = URL.createObjectURL(new Blob(pieces, { type: "text/csv" }));
-    h("a", { href, download: `${name}${partial ? ".partial" : ""}.csv` }).click();
+    const file = [name, partial && "partial", stale && "stale", "csv"].filter(Boolean).join(".");
+    h("a", { href, download: file }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
   }
 
@@ -109,8 +112,10 @@ export function rowBrowser({ name, columns, rows: total, path, partial = false }
   );
   order.addEventListener("change", async () => {
     order.disabled = true;
+    save.disabled = true;
     await sort().catch(report);
     order.disabled = false;
+    save.disabled = false;
   });
   content.addEventListener("click", ({ target }) => {
     const row = target.closest("tbody tr");

@@ -3,9 +3,12 @@
 import { get } from "../api.js";
 
 /**
- * `typed` says that the rules have edits that no query has kept. `missing` says which facts a copied
- * query had that the cluster did not keep.
+ * Nothing that stands in for a data set's rows or a program's outputs. `missing` says which facts a
+ * copied query had that the cluster did not keep.
  */
+export const NO_INPUTS = { use: {}, only: [], facts: "", missing: null };
+
+/** `typed` says that the rules, facts or parameters have edits that no query has kept. */
 const BLANK = {
   name: "untitled.dl",
   text: `// Write rules here, or take a program from the library.
@@ -16,11 +19,8 @@ square(n + 1, v + 2 * n + 1) :- square(n, v), n < 100.
 `,
   typed: false,
   datasets: [],
-  use: {},
-  only: [],
   parameters: {},
-  facts: "",
-  missing: null,
+  ...NO_INPUTS,
 };
 
 /** What linking adds to a program's end. The last section ties each input to a data set. */

@@ -32,7 +32,16 @@ export function sourceFields({ datasets, use, only }, onchange) {
     pairs.length > 0 && h("label", "Relation=data set", useField),
     only.length > 0 && h("label", "Only these outputs", onlyField),
   ];
-  return { elements, offer, values };
+
+  /** Keeps only the data sets, since the rest belongs to one program. */
+  function clear() {
+    for (const each of [useField, onlyField]) {
+      each.value = "";
+      each.parentElement?.remove();
+    }
+  }
+
+  return { elements, offer, clear, values };
 }
 
 /** A field for each parameter. One that is left empty keeps its default. */

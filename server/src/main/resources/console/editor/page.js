@@ -24,15 +24,9 @@ export function editorPage() {
   const [library, verdict, outlet] = [h("div.library"), h("div.verdict"), h("div")];
   const name = h("input", { name: "name", oninput: edited });
   const sources = sourceFields(opened, edited);
-  const facts = h("textarea", { name: "facts", placeholder: "galaxy(42)", oninput: edited });
-  const parameters = parameterFields(opened.parameters, edited);
-  const code = codeArea(
-    () => {
-      typed = true;
-      edited();
-    },
-    () => run.click(),
-  );
+  const facts = h("textarea", { name: "facts", placeholder: "galaxy(42)", oninput: wrote });
+  const parameters = parameterFields(opened.parameters, wrote);
+  const code = codeArea(wrote, () => run.click());
   const program = () => ({ name: name.value, text: code.text() });
   let timer;
   let listed = false;
@@ -52,6 +46,11 @@ export function editorPage() {
     clearTimeout(timer);
     timer = setTimeout(check, TYPING_PAUSE_MILLIS);
     save();
+  }
+
+  function wrote() {
+    typed = true;
+    edited();
   }
 
   function open(source) {
@@ -114,10 +113,14 @@ export function editorPage() {
   function libraryButton(entry) {
     const label = [h("strong", entry.name), h("span.quiet", entry.summary)];
     return button("button", label, outlet, async () => {
-      if (typed && !confirm(`Replace your rules by ${entry.name}?`)) return;
+      if (typed && !confirm(`Replace what you have typed by ${entry.name}?`)) return;
       const source = await get(`rules/${entry.name}`);
       typed = false;
       parameters.clear();
+      sources.clear();
+      facts.value = "";
+      draft.change({ missing: null });
+      missing?.remove();
       open(source);
     });
   }

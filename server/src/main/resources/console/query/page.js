@@ -19,7 +19,7 @@ export function queryPage(id) {
   let settled = false;
 
   const edit = button("button", "Edit a copy", errors, async () => {
-    if (draft.get().typed && !confirm(`Replace the rules in the editor by those of query ${id}?`)) {
+    if (draft.get().typed && !confirm(`Replace what you have typed in the editor by query ${id}?`)) {
       return;
     }
     await copyQuery(id);

@@ -4,7 +4,7 @@
 import { post } from "../api.js";
 import { button, h } from "../dom.js";
 import { rowBrowser } from "../rows.js";
-import { hasEnded, seconds } from "../units.js";
+import { hasEnded, seconds, several } from "../units.js";
 
 /** `onpick` is as for `rowBrowser`. */
 export function results(id, onpick) {
@@ -13,7 +13,7 @@ export function results(id, onpick) {
     const at = latest.seconds;
     const snapshot = await post(`queries/${id}/snapshots`);
     if (hasEnded(latest)) return;
-    content.replaceChildren(snapshot.complete ? final(snapshot.outputs) : partial(snapshot, at));
+    content.replaceChildren(snapshot.complete ? final(snapshot) : partial(snapshot, at));
   });
   let latest;
 
@@ -24,9 +24,12 @@ export function results(id, onpick) {
     });
   }
 
-  function final(outputs) {
+  function final({ outputs, sizes = {} }) {
     const label = h("p.notice.good", "Complete: this is the exact answer.");
-    return h("div.final", label, browsers(outputs, "", false));
+    const counts = Object.entries(sizes).map(([name, rows]) =>
+      h("p.size", h("strong", name), ` has ${several(rows, "row")}.`),
+    );
+    return h("div.final", label, counts, browsers(outputs, "", false));
   }
 
   function partial({ outputs, sequence }, at) {
@@ -38,7 +41,7 @@ export function results(id, onpick) {
   function update(query) {
     latest = query;
     take.hidden = hasEnded(query);
-    if (query.state === "complete" || Object.keys(query.outputs).length) content.replaceChildren(final(query.outputs));
+    if (query.state === "complete" || Object.keys(query.outputs).length) content.replaceChildren(final(query));
     else if (hasEnded(query)) {
       content.replaceChildren(h("p.quiet", `There is no answer: ${query.state}.`));
     }
