@@ -11,7 +11,7 @@ import ast
 import math
 import operator
 import re
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from fractions import Fraction
 from numbers import Integral, Real
 from typing import Any, NamedTuple, Union
@@ -74,7 +74,9 @@ class Filter:
     ):
         self._writer = writer
         self._column = column
-        self._params = params
+        self._params = dict(params)
+        self._listed: dict[tuple[str, str], str] = {}
+        self._calculations = 0
         self._back_quoted: dict[str, str] = {}
         self._guards: list[str] = []
         self.failures: list[tuple[str, str]] = []
@@ -98,31 +100,47 @@ class Filter:
         self._back_quoted[name] = found[1]
         return f" {name} "
 
-    def _test(self, node: ast.expr) -> str:
+    def _test(self, node: ast.expr, negated: bool = False) -> str:
+        """Negations are pushed down, so that `_join` sees every alternative."""
         if isinstance(node, (ast.BoolOp, ast.BinOp)) and type(node.op) in _CONNECTIVES:
             parts = node.values if isinstance(node, ast.BoolOp) else [node.left, node.right]
-            return self._join(_CONNECTIVES[type(node.op)], map(self._test, parts))
+            is_all = (_CONNECTIVES[type(node.op)] == ", ") != negated
+            tests = (self._test(part, negated) for part in parts)
+            return self._join(", " if is_all else "; ", tests)
         if isinstance(node, ast.UnaryOp) and isinstance(node.op, (ast.Not, ast.Invert)):
-            return f"!({self._test(node.operand)})"
+            return self._test(node.operand, not negated)
         if not isinstance(node, ast.Compare):
             raise _refusal(node, "is not a comparison, such as mass > 0")
         lefts = [node.left, *node.comparators]
-        return self._join(", ", map(self._comparison, lefts, node.ops, node.comparators))
+        links = map(self._comparison, lefts, node.ops, node.comparators)
+        if negated:
+            return self._join("; ", (f"!({link})" for link in links))
+        return self._join(", ", links)
 
     def _join(self, connective: str, lazy_parts: Iterable[str]) -> str:
         """While a part is written, `_guards` holds for the rows that earlier parts leave open."""
-        outer, parts = self._guards, []
+        outer, parts, calculations = self._guards, [], self._calculations
         for part in lazy_parts:
-            parts.append(part)
-            self._guards = [*self._guards, part if connective == ", " else f"!({part})"]
+            # An alternative must not fail for a row that an earlier one has let pass.
+            is_guarded = connective != ", " and self._calculations > calculations
+            earlier = self._guards[len(outer) :] if is_guarded else []
+            parts.append(", ".join([*earlier, part]))
+            self._guards = [*self._guards, part if connective == ", " else self._negated(part)]
+            calculations = self._calculations
         self._guards = outer
         return f"({connective.join(parts)})"
+
+    def _negated(self, test: str) -> str:
+        """An `if` keeps the rule from being multiplied out, but cannot look in a list."""
+        if any(f"{relation}(" in test for relation in self._listed.values()):
+            return f"!({test})"
+        return f"if(({test}), 1, 0) = 0"
 
     def _comparison(self, left: ast.expr, test: ast.cmpop, right: ast.expr) -> str:
         whole = ast.Compare(left, [test], [right])
         one = self._operand(left)
         if isinstance(test, (ast.In, ast.NotIn)):
-            listed = self._writer.listed(self._list(right), one.type)
+            listed = self._relation_of(right, one.type)
             return f"{'!' * isinstance(test, ast.NotIn)}{listed}({self._as(one, one.type)})"
         if type(test) not in _COMPARISONS:
             raise _refusal(whole, "is not a comparison that a filter has. Write == or !=")
@@ -150,8 +168,15 @@ class Filter:
         remainder = f"{operand.text} % {_FLOAT_STEP}"
         return f"to_float({operand.text} - {remainder})", f"to_float({remainder})"
 
+    def _relation_of(self, node: ast.expr, kind: str) -> str:
+        key = ast.dump(node), kind
+        if key not in self._listed:
+            self._listed[key] = self._writer.listed(self._list(node), kind)
+        return self._listed[key]
+
     def _list(self, node: ast.expr) -> object:
         if isinstance(node, ast.Name) and node.id in self._params:
+            self._params[node.id] = _members(self._params[node.id])
             return self._params[node.id]
         if isinstance(node, (ast.List, ast.Tuple, ast.Set)):
             items = list(map(self._operand, node.elts))
@@ -189,6 +214,7 @@ class Filter:
         if name in ("floor", "ceil") and argument.type in ("number", "unsigned"):
             return argument
         kind = _common_type(node, argument, _Constant(0 if name == "abs" else 0.0))
+        self._calculations += 1
         return Term(f"{name}({self._as(argument, kind)})", kind)
 
     def _arithmetic(self, node: ast.expr, left: _Operand, sign: type, right: _Operand) -> _Operand:
@@ -217,6 +243,7 @@ class Filter:
                     self._fail_if(node, f"to_float({each.text}) - {bulk} != {rest}")
             if sign is ast.Pow and "float" not in (left.type, right.type):
                 self._fail_if(node, f"abs({text}) > {2**53}")
+        self._calculations += 1
         return Term(text, kind)
 
     def _fail_if(self, node: ast.expr, rounded: str) -> None:
@@ -231,6 +258,15 @@ class Filter:
         if isinstance(operand, _Constant):
             return self._writer.constant(operand.value, kind)
         return operand.text if operand.type == kind else f"to_{kind}({operand.text})"
+
+
+def _members(values: object) -> object:
+    """What `in` looks among, in a form that can be read more than once."""
+    if isinstance(values, Mapping):
+        return list(values.keys())
+    if hasattr(values, "read_all"):  # An Arrow reader.
+        return values.read_all()
+    return list(values) if isinstance(values, Iterator) else values
 
 
 def _constant(node: ast.expr, value: object) -> _Constant:

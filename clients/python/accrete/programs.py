@@ -8,8 +8,12 @@ import numpy as np
 
 from .errors import InputError
 
+_COMMENT = r"//[^\n]*(?![^\n])|/\*(?:(?!\*/).)*\*/"
+
 #: Comments and strings come first, so that an `.include` inside one is passed over.
-_INCLUDE = re.compile(r'//[^\n]*|/\*.*?\*/|"(?:\\.|[^"\\\n])*"|\.include\s*"([^"\n]*)"', re.DOTALL)
+_INCLUDE = re.compile(
+    rf'{_COMMENT}|"(?:\\.|[^"\\\n])*"|\.include(?:\s|{_COMMENT})*"([^"\n]*)"', re.DOTALL
+)
 
 
 class ProgramWarning(UserWarning):

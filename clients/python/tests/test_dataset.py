@@ -181,3 +181,28 @@ def test_a_frame_is_a_fact_and_rows_are_a_frame(cluster, daily):
     frame = daily.rows("thing", order_by="id").frame()
     answer = cluster.query(".output mine", facts={"mine": frame})
     pandas.testing.assert_frame_equal(answer.frame().sort_values("id", ignore_index=True), frame)
+
+
+@pytest.mark.parametrize("other", ["snapshot", "mass"])
+@pytest.mark.parametrize("spell", [iter, lambda ids: map(int, ids), dict.fromkeys])
+def test_a_list_may_be_used_twice(daily, spell, other):
+    found = daily.rows("thing", where=f"id in ids or {other} in ids", params={"ids": spell([1, 2])})
+    at = COLUMNS.index(other)
+    assert sorted(found["id"]) == [row[0] for row in THINGS if {row[0], row[at]} & {1, 2}]
+
+
+@pytest.mark.parametrize(
+    "where",
+    [
+        "mass == 0 or id / mass > 20",
+        "snapshot in [0] or id // snapshot > 20",
+        "snapshot == 0 or mass == 0 or id % snapshot + 1 / mass > 1",
+        "not (snapshot != 0 and id // snapshot > 20)",
+        "not (snapshot == 0 or id // snapshot > 20)",
+        "not 0 < snapshot < id // snapshot",
+        " or ".join(f"({n} < id + 1 < {n + 3} and 0 < mass * 2 < 5)" for n in range(0, 60, 5)),
+    ],
+)
+def test_a_filter_stops_where_python_does(daily, where):
+    expected = [row[0] for row in THINGS if eval(where, dict(zip(COLUMNS, row)))]
+    assert sorted(daily.rows("thing", where=where)["id"]) == expected

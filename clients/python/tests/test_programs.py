@@ -100,3 +100,10 @@ def test_mistakes_and_empty_answers_are_warned_of(cluster):
 def test_a_command_inside_a_message_keeps_its_flags():
     error = accrete.InputError("append (--append), or drop it (accrete drop box --relation n)")
     assert str(error) == "append (append=True), or drop it (accrete drop box --relation n)"
+
+
+@pytest.mark.parametrize("between", [" /* mine */ ", ' // not "other.dl"\n'])
+def test_a_comment_does_not_hide_an_included_file(cluster, tmp_path, between):
+    (tmp_path / "components.dl").write_text(".decl mine(x: number) .output mine  mine(1).")
+    (tmp_path / "main.dl").write_text(f'.include{between}"components.dl"')
+    assert cluster.query(tmp_path / "main.dl")["mine"].tolist() == [(1,)]
