@@ -122,7 +122,8 @@ class SlurmJobTest {
     site.awaitOutput(job, "begun on m");
     site.run("scontrol update JobId=%s TimeLimit=20".formatted(job));
     site.awaitState(job, "PENDING");
-    site.run("scontrol update JobId=%s TimeLimit=60 StartTime=now".formatted(job));
+    // Slurm revokes a job's credentials up to the second of its requeue, and so would kill it.
+    site.run("sleep 2; scontrol update JobId=%s TimeLimit=60 StartTime=now".formatted(job));
     site.expect(job, 0, "finished on m");
     assertWorkWasKept();
   }
