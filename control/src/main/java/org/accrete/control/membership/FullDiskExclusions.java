@@ -58,13 +58,18 @@ final class FullDiskExclusions {
     this.replicaTracker = replicaTracker;
   }
 
-  /** The live members that may hold partitions: all of them, if the others are too few. */
+  /**
+   * The live members that may hold partitions: all of them, if the others are too few. Each asks
+   * for the whole cluster's number of copies, so that a placement on them has that many.
+   */
   List<Member> eligible() {
     ClusterView view = state.view();
     Set<NodeId> out = out();
-    return out.isEmpty() || !areOthersEnough(out)
-        ? view.live()
-        : view.live().stream().filter(member -> !out.contains(member.id())).toList();
+    boolean areAllNeeded = out.isEmpty() || !areOthersEnough(out);
+    return view.live().stream()
+        .filter(member -> areAllNeeded || !out.contains(member.id()))
+        .map(member -> member.withCopies(view.wantedCopies()))
+        .toList();
   }
 
   /** Whether this node can be without partitions, as well as those that already are. */

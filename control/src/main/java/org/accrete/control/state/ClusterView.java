@@ -17,6 +17,7 @@ public final class ClusterView {
   private final List<NodeId> coordinators;
   private final Map<NodeId, Member> byId = new HashMap<>();
   private final List<ReplicaSet> placement;
+  private final int wantedCopies;
   private final int irreplaceableCopies;
   private final boolean spansDomains;
 
@@ -31,7 +32,8 @@ public final class ClusterView {
     List<Member> staying = members.stream().filter(each -> !each.draining()).toList();
     spansDomains = Member.domains(staying.stream()) > 1;
     long hosts = staying.stream().map(Member::host).distinct().count();
-    irreplaceableCopies = Math.clamp(hosts, copies(), wantedCopies(live));
+    wantedCopies = Math.max(wantedCopies(live), wantedCopies(staying));
+    irreplaceableCopies = Math.clamp(hosts, copies(), wantedCopies);
   }
 
   public Epoch epoch() {
@@ -145,6 +147,11 @@ public final class ClusterView {
   /** The most copies that any of these nodes asks for, so that no node can lower the number. */
   public static int wantedCopies(List<Member> members) {
     return members.stream().mapToInt(member -> member.identity().copies()).reduce(2, Math::max);
+  }
+
+  /** The most copies that any node asks for that is up or is expected back. */
+  public int wantedCopies() {
+    return wantedCopies;
   }
 
   /** On how many hosts an irreplaceable part should be, if every member were up. */

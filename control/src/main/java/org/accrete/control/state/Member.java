@@ -47,6 +47,11 @@ public record Member(
     return new Member(identity, live, draining, value, coordinator, retired, sickness);
   }
 
+  public Member withCopies(int value) {
+    return new Member(
+        identity.withCopies(value), live, draining, speed, coordinator, retired, sickness);
+  }
+
   public Member withCoordinator(boolean value) {
     return new Member(identity, live, draining, speed, value, retired, sickness);
   }

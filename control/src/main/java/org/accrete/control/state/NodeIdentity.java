@@ -23,4 +23,9 @@ public record NodeIdentity(
     @Tag(8) String dataDirectory,
     @Tag(9) String rack,
     @Tag(10) int copies,
-    @Tag(11) String folder) {}
+    @Tag(11) String folder) {
+  public NodeIdentity withCopies(int value) {
+    return new NodeIdentity(
+        id, host, workers, memoryBytes, incarnation, pid, dataDirectory, rack, value, folder);
+  }
+}

@@ -17,6 +17,7 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.IrreplaceableTable;
+import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RunningStage;
@@ -73,6 +74,19 @@ class ReplicationTest extends QueryScenario {
 
     assertEquals(new ClusterReport.Copies(3, 2, List.of(), List.of()), status().copies());
     assertTrue(status().degraded());
+  }
+
+  @Test
+  void theLossOfTheNodeThatAsksForMostCopiesDoesNotLowerThem() {
+    List<Member> more = Members.of(6, 1, 1).subList(4, 6);
+    cluster.start(more.getFirst().identity());
+    cluster.start(more.getLast().identity().withCopies(4));
+    cluster.pass(60_000);
+    cluster.kill(5);
+    cluster.pass(120_000);
+
+    assertEquals(4, status().copies().wanted());
+    cluster.state().view().placement().forEach(each -> assertEquals(4, each.allHolders().size()));
   }
 
   @Test
