@@ -179,6 +179,22 @@ class DailyLoopTest {
   }
 
   @Test
+  void aRelationsNameInTheShellGivesWhatAQuestionWould() throws Exception {
+    shell
+        .script(
+            """
+            load() { echo $1 >n.facts; shift; accrete load "$@" -e '.decl n(x: number) .input n' -F .; }
+            load 1 first && load 2 second &&
+              accrete query -e '?- n(x).' --dataset first --save-as first && load 1 first --append
+            """)
+        .expect(0);
+    String other = ".decl n(x: number)\n.input n(dataset=\"first\")\nn\n";
+    assertTrue(shell.run("shell --dataset second", other).expect(0).out().startsWith("x\n1\n("));
+    assertTrue(shell.run("shell --dataset first", "n\n").expect(0).out().startsWith("x\n1\n("));
+    shell.run("shell --dataset first", "answer\n").expect(2, "stale");
+  }
+
+  @Test
   void theShellSaysWhatItCannotForget() throws Exception {
     String script = ".decl a(x: number)\n.decl b(x: number)\na(1). b(2).\n\\forget a\n";
     shell.run("shell", script).expect(2, "a still has rules or facts");

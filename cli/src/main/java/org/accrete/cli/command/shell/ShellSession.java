@@ -177,12 +177,25 @@ final class ShellSession {
             .filter(name ->
                 stored(name).stream().anyMatch(stored -> stored.relation().equals(relation)))
             .toList();
-    if (holders.size() == 1 && !isDerived(relation)) {
+    if (holders.size() == 1 && isAsStored(holders.getFirst(), relation)) {
       RowPreview.ofStored(client, holders.getFirst(), relation, rows)
           .ifPresent(preview -> terminal.print(preview.text()));
     } else {
       run("", relation, null).preview(rows);
     }
+  }
+
+  /** Whether a query would give exactly the stored rows, which are then read where they lie. */
+  private boolean isAsStored(String dataset, String relation) {
+    Program program = program("", List.of()).program();
+    return program.find(relation).isEmpty()
+        && program.relations().stream().allMatch(each -> each.assertion().isEmpty())
+        && client.dataset(dataset).relations().stream()
+            .anyMatch(each ->
+                each.name().equals(relation)
+                    && !each.stale()
+                    && each.exact()
+                    && each.rows() == each.loadedRows());
   }
 
   private boolean isDerived(String relation) {
