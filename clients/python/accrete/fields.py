@@ -51,11 +51,12 @@ class Catalogue:
 
 
 class Field(NamedTuple):
-    """A relation of `key`, which are variables of the rows in question, and then of `values`."""
+    """A relation of `key` and then of `values`. The key is made of the rows' `shown_key`."""
 
     name: str
     relation: str
     key: list[Term]
+    shown_key: list[Term]
     values: dict[str, Term]
 
     def atom(self) -> str:
@@ -90,9 +91,17 @@ def find_field(
     else:
         values = {f"{relation}_{each}": rest[each] for each in ([part] if part else rest)}
     types = [term.type for term in (*key, *values.values())]
-    field = Field(identifier(name), writer.relation("field", types), key, values)
+    field = Field(identifier(name), writer.relation("field", types), key, key, values)
     writer.add(f"{field.atom()} :- {atom(stored, *terms)}{tests}.")
-    return field
+    return field._replace(key=[_group_or_itself(term, columns) for term in key])
+
+
+def _group_or_itself(term: Term, columns: Mapping[str, Term]) -> Term:
+    """A group is known by its central halo, whose own host may be given as -1."""
+    halo = next((columns[name] for name in _KEYS["halo"] if name in columns), None)
+    if term != columns.get("host") or halo is None or {term.type, halo.type} != {"number"}:
+        return term
+    return Term(f"if({term.text} = -1, {halo.text}, {term.text})", "number")
 
 
 def _key(schema: dict, columns: Mapping[str, Term]) -> list[Term]:

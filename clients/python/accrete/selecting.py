@@ -129,5 +129,5 @@ class Selection:
 
 def _whose(field: Field) -> str:
     """A message can show only numbers."""
-    numbers = [f"{{{term.text}}}" for term in field.key if term.type != "symbol"]
+    numbers = [f"{{{term.text}}}" for term in field.shown_key if term.type != "symbol"]
     return "the row of " + ", ".join(numbers) if numbers else "a row"

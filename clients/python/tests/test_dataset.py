@@ -206,3 +206,12 @@ def test_a_list_may_be_used_twice(daily, spell, other):
 def test_a_filter_stops_where_python_does(daily, where):
     expected = [row[0] for row in THINGS if eval(where, dict(zip(COLUMNS, row)))]
     assert sorted(daily.rows("thing", where=where)["id"]) == expected
+
+
+def test_a_central_whose_host_is_minus_one_has_its_groups_field(cluster):
+    haloes = {"id": [1, 2, 3], "host": [-1, 1, -1]}
+    cluster.load("centrals", {"halo": haloes, "M200": {"host": [1], "value": [9.0]}})
+    box = cluster.dataset("centrals")
+    assert sorted(box.rows("halo", where="M200 > 1")["id"]) == [1, 2]
+    found = box.rows("halo", ["id", "M200"], fill={"M200": 0.0}, order_by="id")
+    assert found["M200"].tolist() == [9.0, 9.0, 0.0]
