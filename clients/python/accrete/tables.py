@@ -162,13 +162,21 @@ def _sorts(array):
     }
 
 
+def _extremes(array: np.ndarray) -> tuple[int, int]:
+    """Of its integers. numpy compares scalars of different types as floats."""
+    if array.dtype != object:
+        return int(array.min()), int(array.max())
+    integers = [int(value) for value in array.flat if isinstance(value, Integral)]
+    return min(integers), max(integers)
+
+
 def _type_of(array):
     sorts = _sorts(array)
     if "text" in sorts or array.dtype.kind in "US":
         return "symbol"
     if "float" in sorts or array.dtype.kind == "f":
         return "float"
-    large = sorts == {"integer"} and int(np.asarray(array).max()) >= 2**63
+    large = sorts == {"integer"} and _extremes(np.asarray(array))[1] >= 2**63
     return "unsigned" if large or array.dtype == np.uint64 else "number"
 
 
@@ -192,9 +200,8 @@ def _convert(array, kind, place):
             "\n  Convert it yourself if nothing is lost: ids above 2^53 do not survive as floats."
         )
     if "integer" in sorts:
-        integers = array if len(sorts) == 1 else [v for v in array if isinstance(v, Integral)]
         least, most = _INTEGER_RANGES[kind]
-        for value in (int(np.min(integers)), int(np.max(integers))):
+        for value in _extremes(array):
             if not least <= value <= most:
                 wraps = kind == "number" and 0 < value < 2**64
                 raise InputError(

@@ -288,6 +288,12 @@ def test_pages_of_a_stored_relation_are_of_one_version(cluster):
             page(f"{rest}&format={format}")
 
 
+def test_integers_of_mixed_types_are_not_rounded(cluster):
+    mixed = [np.int64(2**53), np.uint64(2**53 + 1)]
+    with pytest.raises(accrete.InputError, match="does not fit"):
+        cluster.query(".decl r(a: float) .output r", facts={"r": mixed})
+
+
 def test_a_later_page_must_name_its_version(cluster):
     cluster.load("unversioned", {"n": [7, 8]})
     with pytest.raises(accrete.InputError, match="needs the `version`"):
