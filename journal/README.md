@@ -154,6 +154,54 @@ expected to fail, unless its row says otherwise. [Other findings](#findings-with
 
 | bug | state |
 | --- | --- |
+| **Found in 0.2.0** | |
+| [a guarded `if` made the optimiser drop tests](bugs/bounds-of-a-conditional.md) | fixed |
+| [the checks of a snapshot saw only some haloes](bugs/checks-that-sample.md) | fixed |
+| [a commented header in another order was ignored if one name differed](bugs/commented-header-swaps-columns.md) | fixed |
+| [the console's page of a data set never changed](bugs/console-data-set-never-updates.md) | fixed |
+| [the console ran a query on an earlier query's facts](bugs/console-keeps-facts.md) | fixed |
+| [the console left out sizes, truths and the chosen order](bugs/console-omits-results.md) | fixed |
+| [a default replaced the values that a file had](bugs/default-replaces-stored-values.md) | fixed |
+| [magic sets restricted a merged column](bugs/demand-for-a-merged-value.md) | fixed |
+| [a load on each node left out a node that joined meanwhile](bugs/each-node-load-omits-a-node.md) | fixed |
+| [a load on each node refused a machine whose only chunk was empty](bugs/each-node-refuses-an-empty-chunk.md) | fixed |
+| [an id that came as a fact was rounded into a float](bugs/facts-rounded-into-floats.md) | fixed |
+| [`--fields '*'` failed on AREPO's tracers](bugs/fields-of-tracers.md) | fixed |
+| [the first row under a commented header was lost](bugs/first-row-lost-under-a-comment.md) | fixed |
+| [`--from` used only the first of several directives](bugs/from-uses-one-directive.md) | fixed |
+| [text that compresses well gave too many blocks](bugs/gzip-gives-too-many-blocks.md) | fixed |
+| [what `inspect` printed changed the rows](bugs/inspect-changes-rows.md) | fixed |
+| [a job idled until its limit after a full disk](bugs/job-idles-after-a-full-disk.md) | fixed |
+| [the last task of a job array missed its time limit](bugs/job-in-an-array.md) | fixed |
+| [a job overwrote its script's output](bugs/job-overwrites-output.md) | fixed |
+| [a job reported an earlier job's success](bugs/job-reports-an-old-ending.md) | fixed |
+| [`@joined_row` restarted in AHF's chunks](bugs/joined-row-in-ahf-chunks.md) | fixed |
+| [links to inputs, and moved virtual datasets, were refused](bugs/linked-inputs-refused.md) | fixed |
+| [a lost node lowered the number of copies](bugs/lost-node-lowers-the-copies.md) | fixed |
+| [a negation that named a merged value dropped its rule](bugs/negated-merged-value.md) | fixed |
+| [one item's exception ended the leader](bugs/one-item-ends-the-leader.md) | fixed |
+| [pages that named no version could mix two](bugs/pages-without-a-version.md) | fixed |
+| [some nulls of Parquet were refused despite `nan`](bugs/parquet-nulls-refused.md) | fixed |
+| [Parquet crashed where the temporary folder is `noexec`](bugs/parquet-with-noexec-tmp.md) | fixed |
+| [a type of particle vanished from `member`](bugs/particle-type-dropped.md) | fixed |
+| [copies whose partition folders differed loaded as a mixture](bugs/partition-folders-not-compared.md) | fixed |
+| [a partition key `z` got the values of the column `Z`](bugs/partition-key-read-from-a-lookalike.md) | fixed |
+| [a central halo lacked its group's field](bugs/python-central-without-a-field.md) | fixed |
+| [Python missed an included file after a comment](bugs/python-include-after-a-comment.md) | fixed |
+| [a filter read a generator twice](bugs/python-list-read-twice.md) | fixed |
+| [`or` in a filter did not guard a division](bugs/python-or-does-not-guard.md) | fixed |
+| [galacticus's `redshift` was refused beside `expansion_factor`](bugs/redshift-beside-expansion-factor.md) | fixed |
+| [a relation's name ended every leader](bugs/relation-name-ends-the-leader.md) | fixed |
+| [the test of a requeue failed now and then](bugs/requeue-test-too-quick.md) | fixed |
+| [a row of missing values vanished](bugs/row-of-missing-values-vanishes.md) | fixed |
+| [the shell showed another data set's rows](bugs/shell-shows-other-rows.md) | fixed |
+| [integers in text were rounded into a float](bugs/text-integers-rounded.md) | fixed |
+| [some mistakes in text leave no trace](bugs/text-that-looks-sound.md) | fixed |
+| [Parquet times of different units loaded as unlike numbers](bugs/times-in-two-units.md) | fixed |
+| [`**` matched one level of folders](bugs/two-stars-match-one-level.md) | fixed |
+| [a mask that did not fit was ignored](bugs/unfit-mask-ignored.md) | fixed |
+| [`nan="skip"` kept rows if no rule read the missing value](bugs/unread-column-skips-no-row.md) | fixed |
+| [an absent `upid` was read from `PID`](bugs/upid-read-from-pid.md) | fixed |
 | **The coordinators' log and drains** | |
 | [a leader that was cut off answered from the past](bugs/cut-off-leader-reads.md) | fixed |
 | [a coordinator caught up, and still believed in the former coordinators](bugs/forgotten-configuration.md) | fixed |
