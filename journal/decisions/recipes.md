@@ -35,6 +35,6 @@ What the earlier release read from another data set, or put into a backup, left 
 One wrong guess was to ask for the table's derivation. On a folder of the old release that found `halo`, by its route, but missed two small outputs that had been gathered into one part: those tables have no derivation.
 Another was to pass over empty tables. The trees of a run's first snapshots are empty, and went on giving empty answers after an append.
 
-An old backup restores its saved relations as loaded ones, so nothing can tell that they are stale.
+An old backup does not say which relations were saved, so their readers only [get a note](../bugs/old-saves-stale-in-silence.md).
 
 **Tests.** `StaleRelationsTest`, `UnrecordedSavesTest` and Python's `test_saved_relations.py`.

@@ -220,6 +220,8 @@ class Cluster:
         """
         existing = self._find(dataset) if append or replace else None
         stored = existing["relations"] if existing else []
+        if existing and existing.get("simulation"):
+            stored = [each for each in stored if "simulated" in each["origin"]]
         source = {
             "folder": os.path.abspath(folder),
             "snapshots": selections.snapshot_list(snapshots),

@@ -301,7 +301,7 @@ paths:
                 scale_factors: {type: object, additionalProperties: {type: number}, description: "By snapshot, for a data set that has no record. With types, the source gives it one even if no snapshot is new"}
                 replace: {type: boolean, description: The chosen snapshots are read even if they are recorded}
                 skip_snapshots: {type: array, items: {type: integer}, description: Those that the data set has already. If all are skipped the source has no relations}
-                stored_relations: {type: object, additionalProperties: {type: integer}, description: The relations of that data set with their loaded_rows. The source then has no others and is refused if it lacks one}
+                stored_relations: {type: object, additionalProperties: {type: integer}, description: "The relations that the simulation gave that data set, with their loaded_rows. The source then has no others and is refused if it lacks one"}
                 types: {type: array, items: {type: integer}, description: The particle types to load; all if left out}
                 fields: {type: array, items: {type: string}, description: "Further fields, such as Group/*; the recorded ones if left out"}
                 compare_every_byte: {type: boolean}
@@ -675,6 +675,7 @@ components:
           description: Where the rows of a load or a backup come from. Only the first of its relations has this
           properties: {added: *simulation, skipped: {type: array, items: {$ref: "#/components/schemas/SnapshotHeader"}}}
         tag: {type: object, description: "In a backup, the tag whose first relation this is. Pass it on unchanged"}
+        history: {type: object, description: "In a backup, where its rows came from. Pass it on unchanged"}
     Simulation:
       type: object
       description: What a data set records of the run that its snapshots came from
@@ -719,6 +720,7 @@ components:
               saved: {type: boolean, description: Whether it has a recipe}
               stale: {type: boolean, description: Whether something that it was made from has changed since}
               stale_reason: {type: [string, "null"]}
+              origin: {enum: [loaded, simulated, saved, simulated_and_loaded, saved_and_loaded, perhaps_simulated, perhaps_saved, saved_and_perhaps_loaded, unrecorded], description: "Where its rows came from. The last four are for what an earlier release stored"}
               clustered_by: {type: array, items: {type: string}, description: The columns by which it is its own index. It is empty while the relation waits to be clustered}
               segments: {type: integer, description: How many tables hold it. An append adds one and compaction merges them}
               lost: {type: boolean, description: Whether a part of it is on no node that is up}

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import org.accrete.client.api.DatasetInfo;
+import org.accrete.core.rows.RowOrigin;
 import org.junit.jupiter.api.Test;
 
 class TextReportsTest {
@@ -17,7 +18,20 @@ class TextReportsTest {
   private static String rows(long rows, boolean exact, long loaded) {
     return TextReports.rows(
         new DatasetInfo.Stored(
-            "edge", List.of(), rows, exact, loaded, 0, "1", "1", false, false, null, List.of(), 1,
-            false));
+            "edge",
+            List.of(),
+            rows,
+            exact,
+            loaded,
+            0,
+            "1",
+            "1",
+            false,
+            false,
+            null,
+            List.of(),
+            1,
+            false,
+            RowOrigin.LOADED));
   }
 }

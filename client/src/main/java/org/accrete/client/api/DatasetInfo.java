@@ -4,6 +4,7 @@ import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.accrete.core.rows.RowOrigin;
 import org.accrete.core.simulation.SimulationRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,8 @@ public record DatasetInfo(
       @Nullable String staleReason,
       List<String> clusteredBy,
       int segments,
-      boolean lost) {}
+      boolean lost,
+      RowOrigin origin) {}
 
   /**
    * {@code GET /api/v1/datasets/NAME/relations/RELATION}: some rows, and the relation as it was

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
+import org.accrete.core.rows.RelationHistory;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationLoad;
 import org.jspecify.annotations.Nullable;
@@ -20,16 +21,18 @@ import org.jspecify.annotations.Nullable;
  *     that for all, so a client that passes the relations on cannot lose it.
  * @param clusterBy the column that a load is to cluster it by, or that a backup was clustered by
  * @param tag in a backup, the tag whose first relation this is
+ * @param history in a backup, what is known of its past
  */
 public record Schema(
     String name,
     List<Column> columns,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SimulationLoad simulation,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String clusterBy,
-    @JsonInclude(JsonInclude.Include.NON_NULL) BackupApi.@Nullable Tag tag) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) BackupApi.@Nullable Tag tag,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RelationHistory history) {
 
   public Schema(String name, List<Column> columns) {
-    this(name, columns, null, null, null);
+    this(name, columns, null, null, null, null);
   }
 
   /** One column. */
@@ -48,7 +51,7 @@ public record Schema(
     List<Schema> schemas = new ArrayList<>();
     for (RelationSchema relation : relations) {
       SimulationLoad carried = schemas.isEmpty() ? origin.orElse(null) : null;
-      schemas.add(new Schema(relation.relation(), of(relation).columns, carried, null, null));
+      schemas.add(new Schema(relation.relation(), of(relation).columns, carried, null, null, null));
     }
     return schemas;
   }
@@ -58,11 +61,27 @@ public record Schema(
   }
 
   public Schema clusteredBy(@Nullable String column) {
-    return new Schema(name, columns, simulation, column, tag);
+    return new Schema(name, columns, simulation, column, tag, history);
   }
 
   public Schema beginning(BackupApi.Tag begun) {
-    return new Schema(name, columns, simulation, clusterBy, begun);
+    return new Schema(name, columns, simulation, clusterBy, begun, history);
+  }
+
+  public Schema with(@Nullable RelationHistory past) {
+    return new Schema(name, columns, simulation, clusterBy, tag, past);
+  }
+
+  /** The relation of a backup, as the load that restores it has it. */
+  public Schema restored() {
+    return history == null ? with(RelationHistory.UNRECORDED) : this;
+  }
+
+  public static Map<String, RelationHistory> historiesOf(List<Schema> relations) {
+    Map<String, RelationHistory> histories = new TreeMap<>();
+    relations.forEach(each ->
+        Optional.ofNullable(each.history).ifPresent(past -> histories.put(each.name, past)));
+    return histories;
   }
 
   /** The columns that these relations name as their keys. */

@@ -2,7 +2,6 @@ package org.accrete.control.api;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -133,10 +132,8 @@ public interface ClusterService {
 
   /**
    * Keeps a data set's present parts readable until {@link #endBackup}, unless they are dropped.
-   * Gives the column by which each relation is clustered, where its owner chose one.
    */
-  CompletableFuture<Map<String, String>> beginBackup(
-      Caller caller, String requestId, String dataset);
+  CompletableFuture<BackupFacts> beginBackup(Caller caller, String requestId, String dataset);
 
   CompletableFuture<Void> endBackup(Caller caller, String requestId);
 

@@ -3,6 +3,7 @@ package org.accrete.control.api;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.rows.RowOrigin;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.table.Part;
 
@@ -77,7 +78,12 @@ public record DatasetStatus(
    * @param lost whether some of the rows are on no live node
    */
   public record Provenance(
-      long created, long version, boolean saved, Optional<String> staleness, boolean lost) {}
+      long created,
+      long version,
+      boolean saved,
+      Optional<String> staleness,
+      boolean lost,
+      RowOrigin origin) {}
 
   public DatasetStatus with(List<Relation> others) {
     return new DatasetStatus(name, owner, version, others, views, simulation, load, tags);

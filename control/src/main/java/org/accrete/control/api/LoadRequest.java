@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.accrete.core.rows.RelationHistory;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.wire.Tag;
@@ -21,6 +22,7 @@ import org.accrete.core.wire.Tag;
  * @param simulation where the rows come from, if they are a simulation's snapshots
  * @param clusterByRelation columns for single relations, as a backup records them
  * @param tags those of a backup, oldest first
+ * @param histories those of a backup's relations
  */
 public record LoadRequest(
     @Tag(1) String requestId,
@@ -32,7 +34,8 @@ public record LoadRequest(
     @Tag(7) Optional<SimulationLoad> simulation,
     @Tag(8) Map<String, String> clusterByRelation,
     @Tag(9) Optional<Removal> removal,
-    @Tag(10) List<RestoredTag> tags) {
+    @Tag(10) List<RestoredTag> tags,
+    @Tag(11) Map<String, RelationHistory> histories) {
   /** A load that only adds rows. */
   public LoadRequest(
       String requestId,
@@ -53,7 +56,8 @@ public record LoadRequest(
         simulation,
         clusterByRelation,
         Optional.empty(),
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   /** A load with the default layouts, whose blocks cannot be sent again. */
@@ -74,7 +78,8 @@ public record LoadRequest(
         simulation,
         clusterByRelation,
         Optional.of(removed),
-        tags);
+        tags,
+        Map.of());
   }
 
   public LoadRequest appending() {
@@ -88,7 +93,8 @@ public record LoadRequest(
         simulation,
         clusterByRelation,
         removal,
-        tags);
+        tags,
+        Map.of());
   }
 
   public List<Integer> removedSnapshots() {

@@ -19,6 +19,7 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
+import org.accrete.core.rows.RowOrigin;
 import org.accrete.core.table.Part;
 
 /** Describes data sets to clients. */
@@ -115,13 +116,14 @@ record DatasetListing(Catalogue state, Staleness staleness, Set<Long> lostTables
             stored.version(),
             state.recipe(stored.created()).isPresent(),
             staleness.reason(dataset, stored.name()),
-            !Collections.disjoint(lostTables, stored.allTables())),
+            !Collections.disjoint(lostTables, stored.allTables()),
+            stored.origin()),
         layout(stored, tables));
   }
 
   /** A refresh adds no row that the relation has. */
   private boolean isAsDerived(DatasetEntry.StoredRelation stored) {
-    return stored.version() == stored.created()
+    return stored.origin() == RowOrigin.SAVED
         && state
             .find(RecipeEntry.class, stored.created())
             .filter(entry -> entry.baseline().relations().containsValue(stored.name()))

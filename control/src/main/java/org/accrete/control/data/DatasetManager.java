@@ -30,7 +30,9 @@ import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.TableDescription;
 import org.accrete.core.plan.Table;
+import org.accrete.core.rows.RelationHistory;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.rows.RowOrigin;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.wire.Footprint;
 import org.jspecify.annotations.Nullable;
@@ -49,20 +51,34 @@ public final class DatasetManager {
    *
    * @param loadedRows with the repeats that the table no longer has
    * @param replaces whether the relation's other segments go
+   * @param origin that of its rows, or for a backup that of the whole relation
    */
   record Addition(
       RelationSchema schema,
       Table table,
       long loadedRows,
       Optional<Integer> key,
-      boolean replaces) {
+      boolean replaces,
+      RowOrigin origin,
+      boolean isRestored) {
     Addition named(String relation) {
       return new Addition(
           new RelationSchema(relation, schema.columns(), schema.types()),
           table,
           loadedRows,
           key,
-          replaces);
+          replaces,
+          origin,
+          isRestored);
+    }
+
+    /** The relation's origin once it has this segment. */
+    RowOrigin originAfter(RowOrigin former, boolean hadRows) {
+      if (isRestored) {
+        return origin;
+      }
+      boolean isOfSameRun = origin == RowOrigin.SIMULATED && former.followsSimulation();
+      return replaces || isOfSameRun || loadedRows == 0 ? former : former.afterAppend(hadRows);
     }
   }
 
@@ -163,7 +179,14 @@ public final class DatasetManager {
     for (int i = 0; i < tables.size(); i++) {
       Table answer = state.table(tables.get(i));
       additions.add(
-          new Addition(outputs.get(i), answer, answer.statistics().rows(), Optional.empty(), true));
+          new Addition(
+              outputs.get(i),
+              answer,
+              answer.statistics().rows(),
+              Optional.empty(),
+              true,
+              RowOrigin.SAVED,
+              false));
     }
     return put(caller, name, additions, SimulationRecords.afterWriting(dataset, outputs));
   }
@@ -230,6 +253,10 @@ public final class DatasetManager {
   List<Addition> additionsOf(LoadEntry load, List<Long> tables) {
     LoadRequest request = load.request();
     Map<String, Integer> keys = request.clusterKeys();
+    RowOrigin origin =
+        request.simulation().isPresent() || !request.removedSnapshots().isEmpty()
+            ? RowOrigin.SIMULATED
+            : RowOrigin.LOADED;
     List<Addition> additions = new ArrayList<>();
     for (int i = 0; i < tables.size(); i++) {
       RelationSchema schema = request.relations().get(i);
@@ -240,6 +267,8 @@ public final class DatasetManager {
               .filter(old -> new Removals(state, this).rewrites(request, old));
       Optional<DatasetEntry.StoredRelation> filtered =
           replaced.filter(_ -> !request.replacesRelations());
+      Optional<RelationHistory> restored =
+          Optional.ofNullable(request.histories().get(schema.relation()));
       additions.add(
           new Addition(
               filtered.map(DatasetEntry.StoredRelation::schema).orElse(schema),
@@ -247,7 +276,9 @@ public final class DatasetManager {
               state.table(filtered.isPresent() ? tables.get(i) : load.id() + i).statistics().rows(),
               Optional.ofNullable(keys.get(schema.relation()))
                   .or(() -> filtered.flatMap(DatasetEntry.StoredRelation::clusterBy)),
-              replaced.isPresent()));
+              replaced.isPresent(),
+              restored.map(RelationHistory::origin).orElse(origin),
+              restored.isPresent()));
     }
     return additions;
   }
@@ -261,20 +292,32 @@ public final class DatasetManager {
             .orElse(DatasetEntry.empty(name, caller.analyst(), version));
     Map<String, DatasetEntry.StoredRelation> byName = new TreeMap<>();
     dataset.relations().forEach(stored -> byName.put(stored.name(), stored));
+    long lastAppend = dataset.lastAppend();
     for (Addition addition : additions) {
       RelationSchema schema = addition.schema();
-      var fresh = new DatasetEntry.StoredRelation(schema, List.of(), version, version);
+      var fresh = new DatasetEntry.StoredRelation(schema, version, addition.origin());
       DatasetEntry.StoredRelation old = byName.getOrDefault(schema.relation(), fresh);
       state.cachedFrom(old.tables()).stream()
           .filter(kept -> addition.replaces() || !kept.survivesAppends())
           .forEach(workingState::remove);
-      var extended = extend(dataset.owner(), addition.replaces() ? fresh : old, addition, version);
+      DatasetEntry.StoredRelation base = addition.replaces() ? fresh : old;
+      var extended =
+          extend(dataset.owner(), base, addition, version)
+              .from(addition.originAfter(base.origin(), state.rows(base) > 0));
+      boolean continues = !addition.replaces() || addition.origin() == RowOrigin.SIMULATED;
+      if (continues && extended.version() > old.version()) {
+        lastAppend = version;
+      }
       byName.put(schema.relation(), addition.key().map(extended::clusteredBy).orElse(extended));
     }
     workingState.logAfterCommit(caller.analyst() + " added to data set " + name);
     long grown = Footprint.of(simulation) - Footprint.of(dataset.simulation());
     budget.charge(dataset.owner(), Math.max(0, grown));
-    workingState.put(dataset.with(List.copyOf(byName.values()), version).recording(simulation));
+    workingState.put(
+        dataset
+            .with(List.copyOf(byName.values()), version)
+            .recording(simulation)
+            .appendedAt(lastAppend));
     return version;
   }
 
@@ -285,16 +328,14 @@ public final class DatasetManager {
     if (!old.tables().isEmpty() && addition.loadedRows() == 0) {
       return old;
     }
-    List<Long> more =
-        Stream.concat(
-                old.tables().stream().filter(_ -> old.loadedRows() > 0), Stream.of(table.id()))
-            .toList();
+    List<Long> more = new ArrayList<>(state.rows(old.tables()) > 0 ? old.tables() : List.of());
+    more.add(table.id());
     var span = new Table.Span(state.sourceOf(more.getFirst()), version, version);
     workingState.put(
         new TableDescription((table.inRuns() ? table : table.asLoaded()).spanning(span)));
     chargeFor(owner, table.id(), more);
     budget.charge(owner, old.tables().isEmpty() ? Footprint.of(old.schema()) : 0);
-    return old.in(more).grownBy(addition.loadedRows(), version);
+    return old.in(List.copyOf(more)).grownBy(addition.loadedRows(), version);
   }
 
   /** Drops one relation, or else all. A data set goes with its last one. */
@@ -387,7 +428,7 @@ public final class DatasetManager {
 
   void chargeFor(String analyst, long added, List<Long> relation) {
     Table table = state.table(added);
-    long rows = relation.stream().mapToLong(each -> state.table(each).statistics().rows()).sum();
+    long rows = state.rows(relation);
     Table thinned =
         table.withSampleOf(budget.tableSampleBytes(analyst, table.statistics().rows(), rows));
     if (thinned.statistics().sample().size() < table.statistics().sample().size()) {

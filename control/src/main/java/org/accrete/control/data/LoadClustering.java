@@ -76,7 +76,7 @@ record LoadClustering(
           stored.filter(old -> removals.rewrites(request, old));
       Optional<ColumnRanges> excluded =
           rewritten
-              .filter(old -> old.loadedRows() > 0)
+              .filter(old -> state.rows(old) > 0)
               .flatMap(old -> removals.excluded(request, old));
       // Staged blocks cannot be stored as they are.
       boolean needsLayout =

@@ -270,12 +270,7 @@ public final class LoadManager {
       if (!tables.stream().allMatch(replicaTracker::isSafe)) {
         return failIfBlocksHaveNoRoom(load);
       }
-      tags.check(request);
-      Optional<SimulationRecord> simulation = datasets.checkLoad(load.caller(), request);
-      SimulationRecords.checkNotOvertaken(load, state.find(DatasetEntry.class, request.dataset()));
-      tags.commit(load, datasets.additionsOf(load, tables), simulation);
-      UnrecordedSaves.outdate(workingState, datasets.named(request.dataset()), request);
-      recipes.adopt(load, Optional.empty());
+      store(load, tables);
       recipes.discard(load);
       usage.commit(load);
       clustering.end(load);
@@ -286,6 +281,26 @@ public final class LoadManager {
             .orElse(DatasetEntry.empty(request.dataset(), load.caller().analyst(), 0));
     LoadStatus cost = usage.status(registry.find(load.id()));
     return Optional.of(new LeaderReply.Datasets(List.of(datasets.status(dataset).afterLoad(cost))));
+  }
+
+  private void store(LoadEntry load, List<Long> tables) {
+    LoadRequest request = load.request();
+    Optional<DatasetEntry> before = state.find(DatasetEntry.class, request.dataset());
+    tags.check(request);
+    Optional<SimulationRecord> simulation = datasets.checkLoad(load.caller(), request);
+    SimulationRecords.checkNotOvertaken(load, before);
+    Optional<DatasetEntry> recognized = SimulationRecords.recognized(state, request);
+    List<DatasetManager.Addition> brought = datasets.additionsOf(load, tables);
+    List<DatasetManager.Addition> taken =
+        recognized
+            .or(() -> before)
+            .map(dataset -> new SnapshotCoverage(state, dataset, request).fitting(brought))
+            .orElse(brought);
+
+    recognized.ifPresent(workingState::put);
+    tags.commit(load, taken, simulation);
+    before.ifPresent(dataset -> UnrecordedSaves.outdate(workingState, dataset, request));
+    recipes.adopt(load, Optional.empty());
   }
 
   /** A load whose clustering has failed has waited for room once, and does not wait again. */

@@ -89,9 +89,10 @@ public final class RefreshResults {
   /** Refuses a query of the refresh that reads what no other query could. Returns its notes. */
   public List<String> checkReading(RefreshEntry refresh, Recipe recipe, List<Recipe.Input> read) {
     DatasetEntry dataset = refresh.work().orElseThrow().snapshot().getFirst();
-    for (StoredRelation output : outputsOf(dataset, recipe.version())) {
-      if (output.version() != output.created()) {
-        throw Refusal.failed("that would delete the rows that were appended to " + output.name());
+    for (StoredRelation output : outputsOf(datasets.named(dataset.name()), recipe.version())) {
+      Optional<String> loss = output.origin().lossOnRenewal(output.name());
+      if (loss.isPresent()) {
+        throw Refusal.failed(loss.get());
       }
     }
     if (!RenewalAdvice.canRunAgain(dataset.name(), recipe)) {

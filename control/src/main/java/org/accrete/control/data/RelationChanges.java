@@ -18,6 +18,7 @@ import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableDescription;
 import org.accrete.core.plan.Table;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.rows.RowOrigin;
 
 /** Gives a data set the segments and tombstones that a save or a refresh has derived. */
 record RelationChanges(WorkingState workingState, DatasetManager datasets) {
@@ -89,7 +90,7 @@ record RelationChanges(WorkingState workingState, DatasetManager datasets) {
     Map<String, StoredRelation> relations = byName(dataset.relations());
     Map<String, StoredRelation> intermediates = byName(dataset.intermediates());
     for (RelationChange change : changes) {
-      StoredRelation fresh = new StoredRelation(change.schema(), List.of(), version, version);
+      StoredRelation fresh = new StoredRelation(change.schema(), version, RowOrigin.SAVED);
       (change.isOutput() ? relations : intermediates)
           .compute(
               fresh.name(),

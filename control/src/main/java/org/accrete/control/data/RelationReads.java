@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.accrete.control.api.BackupFacts;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
@@ -16,6 +17,7 @@ import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.TablePin;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.Hashing;
+import org.accrete.core.rows.RelationHistory;
 import org.accrete.core.table.Part;
 
 /**
@@ -70,8 +72,8 @@ public final class RelationReads {
     return new QueryResult.Relation(stored.schema(), rows, name, parts, Optional.empty(), removed);
   }
 
-  /** Pins the data set as it is now. Returns the key of each relation for which one was chosen. */
-  public Map<String, String> beginBackup(Caller caller, String requestId, String name) {
+  /** Pins the data set as it is now. Returns what its backup is to record. */
+  public BackupFacts beginBackup(Caller caller, String requestId, String name) {
     DatasetEntry dataset = datasets.named(name);
     if (state.count(TablePin.class) >= MOST_PINS) {
       throw Refusal.unavailable(
@@ -91,12 +93,20 @@ public final class RelationReads {
             List.copyOf(tables),
             workingState.millis() + BACKUP_MILLIS + bytes / BACKUP_BYTES_PER_MILLI));
     Map<String, String> keys = new TreeMap<>();
+    Map<String, RelationHistory> histories = new TreeMap<>();
+    Staleness staleness = datasets.staleness();
     for (DatasetEntry.StoredRelation stored : dataset.relations()) {
+      String contradiction =
+          staleness
+              .reason(name, stored.name())
+              .filter(_ -> staleness.contradicts(name, stored.name()))
+              .orElse("");
+      histories.put(stored.name(), new RelationHistory(stored.origin(), contradiction));
       stored
           .clusterBy()
           .ifPresent(key -> keys.put(stored.name(), stored.schema().columns().get(key)));
     }
-    return keys;
+    return new BackupFacts(keys, histories);
   }
 
   public void endBackup(Caller caller, String requestId) {

@@ -15,6 +15,7 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.DatasetEntry.StoredRelation;
 import org.accrete.core.plan.ColumnRanges;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.rows.RowOrigin;
 import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.simulation.SnapshotColumn;
@@ -44,7 +45,8 @@ record Removals(Catalogue state, DatasetManager datasets) {
     }
     SnapshotList brought = SnapshotList.of(load.simulation().get().added().numbers());
     List<Integer> replaced =
-        dataset.find(SimulationLoad.SCALE).isEmpty()
+        dataset.simulation().isEmpty()
+                && dataset.find(SimulationLoad.SCALE).isEmpty()
                 && dataset.find(SimulationLoad.MEMBER).isEmpty()
             ? List.of()
             : among(dataset, brought);
@@ -94,8 +96,7 @@ record Removals(Catalogue state, DatasetManager datasets) {
   /** Whether the load's table is to be all of this relation. */
   boolean rewrites(LoadRequest load, StoredRelation relation) {
     return load.replacesRelations()
-        || (load.removal().isPresent()
-            && columnOf(datasets.named(load.dataset()), relation).isPresent());
+        || (load.removal().isPresent() && columnOf(relation).isPresent());
   }
 
   /** Of a relation that the load {@link #rewrites}, the rows that go. Empty if all do. */
@@ -104,13 +105,14 @@ record Removals(Catalogue state, DatasetManager datasets) {
     return load.replacesRelations()
             || load.removedSnapshots().equals(dataset.simulation().orElseThrow().numbers())
         ? Optional.empty()
-        : Optional.of(columnOf(dataset, relation).orElseThrow().rangesOf(load.removedSnapshots()));
+        : Optional.of(columnOf(relation).orElseThrow().rangesOf(load.removedSnapshots()));
   }
 
   /** A snapshot's new files may lack a field that its old ones had. */
   private LoadRequest removing(DatasetEntry dataset, LoadRequest load, Removal removal) {
+    dataset.relations().forEach(each -> requireUnmixed(dataset, each));
     List<StoredRelation> losing =
-        dataset.relations().stream().filter(each -> columnOf(dataset, each).isPresent()).toList();
+        dataset.relations().stream().filter(each -> columnOf(each).isPresent()).toList();
     Map<String, RelationSchema> changed = new LinkedHashMap<>();
     load.relations().forEach(each -> changed.put(each.relation(), each));
     losing.forEach(each -> changed.putIfAbsent(each.name(), each.schema()));
@@ -125,16 +127,22 @@ record Removals(Catalogue state, DatasetManager datasets) {
     return whole;
   }
 
-  /** A saved relation becomes stale instead. */
-  private Optional<SnapshotColumn> columnOf(DatasetEntry dataset, StoredRelation relation) {
-    return dataset
-        .simulation()
-        .filter(_ ->
-            state
-                .recipe(relation.created())
-                .filter(recipe -> !recipe.request().program().isEmpty())
-                .isEmpty())
-        .flatMap(run -> SnapshotColumn.of(relation.schema(), run));
+  /** A saved relation becomes stale instead, and a loaded one stays as it is. */
+  private static Optional<SnapshotColumn> columnOf(StoredRelation relation) {
+    return SnapshotColumn.of(relation.schema())
+        .filter(_ -> relation.origin() == RowOrigin.SIMULATED);
+  }
+
+  private static void requireUnmixed(DatasetEntry dataset, StoredRelation relation) {
+    if (relation.origin() == RowOrigin.SIMULATED_AND_LOADED) {
+      throw Refusal.badRequest(
+          "rows were appended to %s in data set %s, and nothing tells them from the simulation's; save it under another name and drop it, or load it again with --replace, which makes it your own"
+              .formatted(relation.name(), dataset.name()));
+    } else if (relation.origin() == RowOrigin.PERHAPS_SIMULATED) {
+      throw Refusal.badRequest(
+          "an earlier release did not record whether %s in data set %s is the simulation's or your own. If it is yours, say so by appending an empty file to it. Otherwise drop it, or load the run again"
+              .formatted(relation.name(), dataset.name()));
+    }
   }
 
   private static long decidedOn(DatasetEntry dataset, IfMatch ifMatch) {

@@ -11,6 +11,7 @@ import org.accrete.compiler.link.Linker;
 import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.Invocation;
 import org.accrete.control.api.Recipe;
+import org.accrete.core.rows.RowOrigin;
 
 /** Writes the commands that renew stale relations, each after those of its own stale inputs. */
 final class RenewalAdvice {
@@ -117,12 +118,16 @@ final class RenewalAdvice {
   private void warnOfAppendedRows(String dataset, Recipe recipe) {
     recipe.outputs().stream()
         .flatMap(output -> staleness.find(dataset, output).stream())
-        .filter(now -> now.created() == recipe.version() && now.version() > now.created())
+        .filter(now -> now.created() == recipe.version())
+        .filter(now -> now.origin().lossOnRenewal(now.name()).isPresent())
         .forEach(now ->
             remarks.add(
-                ("Rows were appended to %s in data set %s after it was saved. Renewing it deletes"
+                ("Rows %s appended to %s in data set %s after it was saved. Renewing it deletes"
                         + " them, so back the data set up first unless you can append them again.")
-                    .formatted(now.name(), dataset)));
+                    .formatted(
+                        now.origin() == RowOrigin.SAVED_AND_LOADED ? "were" : "may have been",
+                        now.name(),
+                        dataset)));
   }
 
   private String command(Recipe.Input relation, Recipe recipe) {

@@ -21,7 +21,9 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.StagedRecipe;
+import org.accrete.core.rows.RelationHistory;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.rows.RowOrigin;
 
 /**
  * Gives the saved relations of a backup their recipes again. A restore has new versions, and
@@ -57,11 +59,43 @@ final class RestoredRecipes {
     }
   }
 
-  /**
-   * Follows the commit of the load's own relations, or of a tag's. Each save gets a new version, in
-   * the order in which they were made.
-   */
+  /** Follows the commit of the load's own relations, or of a tag's. */
   void adopt(LoadEntry load, Optional<RestoredTag> tag) {
+    adoptRecipes(load, tag);
+    Map<String, RelationHistory> histories = load.request().histories();
+    if (histories.isEmpty()) {
+      return;
+    }
+    DatasetEntry dataset = datasets.named(load.request().dataset());
+    UnrecordedOrigins origins = new UnrecordedOrigins(state, dataset);
+    workingState.put(
+        dataset.withEach(each ->
+            each.origin() == RowOrigin.UNRECORDED
+                ? origins.of(each).map(each::from).orElse(each)
+                : each));
+    if (tag.isEmpty()) {
+      keepRefused(dataset.name(), histories);
+    }
+  }
+
+  /** The change for which a relation was refused may have left no trace in the backup. */
+  private void keepRefused(String dataset, Map<String, RelationHistory> histories) {
+    Staleness restored = new Staleness(state);
+    histories.forEach((relation, history) -> {
+      if (!history.contradiction().isEmpty() && !restored.contradicts(dataset, relation)) {
+        restored
+            .recipeOf(dataset, relation)
+            .ifPresent(recipe -> {
+              Map<String, String> changes = new TreeMap<>(recipe.pastChanges());
+              changes.put(dataset, history.contradiction());
+              workingState.put(new RecipeEntry(recipe.remembering(changes)));
+            });
+      }
+    });
+  }
+
+  /** Each save gets a new version, in the order in which they were made. */
+  private void adoptRecipes(LoadEntry load, Optional<RestoredTag> tag) {
     DatasetEntry dataset = datasets.named(load.request().dataset());
     List<RestoredRecipe> staged =
         state.all(StagedRecipe.class, load.id()).stream()

@@ -36,7 +36,7 @@ record RewritePolicy(Catalogue state, PlannerThresholds thresholds) {
 
   /** Whether the relation stays in its tables until it changes. */
   static boolean isFinal(DatasetEntry.StoredRelation relation, Catalogue state) {
-    return relation.loadedRows() == 0
+    return state.rows(relation) == 0
         || (relation.tables().size() == 1
             && relation.removed().size() <= 1
             && hasItsKey(relation, state.table(relation.tables().getFirst())));

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.accrete.compiler.planner.incremental.SavedChange;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.DatasetName;
@@ -47,7 +48,9 @@ public final class SavedRelations {
 
   /** Refuses a query that reads a relation which its data set has outgrown. Returns its notes. */
   public List<String> checkReading(List<Recipe.Input> inputs) {
-    return datasets.staleness().checkReading(inputs).stream()
+    return Stream.concat(
+            datasets.staleness().checkReading(inputs).stream(),
+            UnrecordedSaves.note(state, datasets.staleness(), inputs).stream())
         .map(note -> NameLimit.shortened(note, LONGEST_NOTE))
         .toList();
   }

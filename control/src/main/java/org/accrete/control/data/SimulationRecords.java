@@ -7,10 +7,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.rows.RowOrigin;
+import org.accrete.core.simulation.SimulationLoad;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.wire.Footprint;
 
@@ -41,6 +44,9 @@ final class SimulationRecords {
             .flatMap(found -> found.relations().stream())
             .map(DatasetEntry.StoredRelation::name)
             .collect(Collectors.toSet());
+    if (kept.isEmpty() && load.simulation().get().skipped().isEmpty()) {
+      dataset.ifPresent(found -> requireNoneOfForgottenRun(found, load.relations()));
+    }
     SimulationRecord merged;
     try {
       merged = load.simulation().get().addedTo(kept, relations);
@@ -81,12 +87,47 @@ final class SimulationRecords {
     }
   }
 
+  /**
+   * A data set to which a load gives its first record, with the snapshots that it had already, and
+   * the origins that follow from them. What is left of a forgotten run is no part of this one.
+   */
+  static Optional<DatasetEntry> recognized(Catalogue state, LoadRequest load) {
+    return state
+        .find(DatasetEntry.class, load.dataset())
+        .filter(found -> found.simulation().isEmpty())
+        .flatMap(found -> load.simulation().map(stated -> recognized(state, found, stated)));
+  }
+
+  private static DatasetEntry recognized(
+      Catalogue state, DatasetEntry found, SimulationLoad stated) {
+    if (stated.skipped().isEmpty()) {
+      return found.withEach(
+          each -> each.origin().followsSimulation() ? each.from(RowOrigin.LOADED) : each);
+    }
+    DatasetEntry dataset = found.recording(Optional.of(stated.added().with(stated.skipped())));
+    return dataset.withEach(
+        each -> each.from(new UnrecordedOrigins(state, dataset).onceStated(each)));
+  }
+
   /** The record that is left once these relations have rows that are not from the simulation. */
   static Optional<SimulationRecord> afterWriting(
       Optional<DatasetEntry> dataset, List<RelationSchema> written) {
     return dataset
         .flatMap(DatasetEntry::simulation)
         .filter(run -> written.stream().noneMatch(each -> run.describes(each.relation())));
+  }
+
+  private static void requireNoneOfForgottenRun(DatasetEntry dataset, List<RelationSchema> loaded) {
+    for (RelationSchema schema : loaded) {
+      if (dataset
+          .find(schema.relation())
+          .filter(each -> each.origin().followsSimulation())
+          .isPresent()) {
+        throw Refusal.badRequest(
+            "%s in data set %s holds snapshots that are not known to be of this run; drop it, or load the simulation into a data set of its own"
+                .formatted(schema.relation(), dataset.name()));
+      }
+    }
   }
 
   private static void requireNoneExtended(DatasetEntry dataset, List<RelationSchema> loaded) {

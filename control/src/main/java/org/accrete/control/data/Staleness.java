@@ -35,8 +35,6 @@ final class Staleness {
   /** Trees, because users choose the names, and so could make their hashes collide. */
   private final Map<String, Map<String, DatasetEntry.StoredRelation>> relations = new TreeMap<>();
 
-  private final Map<String, Long> lastAppends = new TreeMap<>();
-
   /** For each stale recipe, and each data set in which its inputs have changed, one such change. */
   private final Map<Long, NavigableMap<String, String>> changes = new HashMap<>();
 
@@ -162,15 +160,11 @@ final class Staleness {
   /** If its data set has grown since the save, the input may have grown before it was dropped. */
   private boolean wasOnlyDropped(Recipe.Input input, Recipe recipe) {
     return find(input.dataset(), input.relation()).isEmpty()
-        && lastAppends.computeIfAbsent(input.dataset(), this::lastAppend) < recipe.version();
+        && lastAppend(input.dataset()) < recipe.version();
   }
 
   private long lastAppend(String dataset) {
-    return relations.computeIfAbsent(dataset, this::byName).values().stream()
-        .filter(stored -> stored.version() > stored.created())
-        .mapToLong(DatasetEntry.StoredRelation::version)
-        .max()
-        .orElse(0);
+    return state.find(DatasetEntry.class, dataset).map(DatasetEntry::lastAppend).orElse(0L);
   }
 
   private String explain(List<Recipe.Input> stale) {

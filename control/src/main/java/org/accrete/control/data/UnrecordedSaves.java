@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.accrete.control.api.LoadRequest;
@@ -17,86 +18,113 @@ import org.accrete.control.api.Recipe;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.DatasetEntry.StoredRelation;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RecipeEntry;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.rows.RowOrigin;
 
 /**
- * Relations that were saved in a folder of format 3 or earlier, which kept no recipes. Any append
- * to their data set may have outdated them, so it makes them stale. So does a load after a drop.
+ * Relations that were saved in a folder of format 3 or earlier, which kept no recipes. Any load
+ * that changes a relation beside them may have outdated them, so it makes them stale. So does a
+ * load after a drop. Other changes give their readers a note.
  *
  * <p>A clustered load leaves a table like that of some saves, so it is taken for saved too. Its
  * owner corrects that by appending no rows to it.
  */
 final class UnrecordedSaves {
+  private static final Set<RowOrigin> IN_DOUBT =
+      Set.of(RowOrigin.PERHAPS_SAVED, RowOrigin.PERHAPS_SIMULATED, RowOrigin.UNRECORDED);
+
   private UnrecordedSaves() {}
 
   /** Follows a load's commit. Gives those relations a recipe that has no program. */
-  static void outdate(WorkingState workingState, DatasetEntry loadedInto, LoadRequest load) {
+  static void outdate(WorkingState workingState, DatasetEntry before, LoadRequest load) {
     Catalogue state = workingState.state();
     Set<String> loaded =
         load.relations().stream().map(RelationSchema::relation).collect(toCollection(TreeSet::new));
-    DatasetEntry dataset = confirm(workingState, loadedInto, loaded);
-    List<Recipe.Input> grown =
+    if (loaded.size() == 1 && load.simulation().isEmpty()) {
+      confirm(workingState, before.name(), load.relations().getFirst().relation());
+    }
+    DatasetEntry dataset = state.find(DatasetEntry.class, before.name()).orElseThrow();
+    Map<String, Long> created = new TreeMap<>();
+    before.relations().forEach(each -> created.put(each.name(), each.created()));
+    Predicate<StoredRelation> isSaved =
+        stored -> isUnmarked(stored, state) && !loaded.contains(stored.name());
+    List<StoredRelation> saved = dataset.relations().stream().filter(isSaved).toList();
+    long savedAt = saved.stream().mapToLong(StoredRelation::version).max().orElse(-1);
+    long ifNew = dataset.lastDrop() > dataset.created() ? 0 : Long.MAX_VALUE;
+    List<Recipe.Input> changed =
         dataset.relations().stream()
             .filter(stored -> stored.version() == dataset.version())
-            .filter(stored -> stored.created() == 0 || dataset.lastDrop() > 0)
-            .map(stored -> new Recipe.Input(dataset.name(), stored.name(), 0))
+            .filter(stored -> created.getOrDefault(stored.name(), ifNew) <= savedAt)
+            .map(stored -> new Recipe.Input(dataset.name(), stored.name(), savedAt))
             .toList();
-    if (grown.isEmpty()) {
-      return;
-    }
-    Set<Long> answers = savedAnswers(state);
-
-    Predicate<DatasetEntry.StoredRelation> isSaved =
-        stored ->
-            stored.version() == 0
-                && !loaded.contains(stored.name())
-                && (stored.wasComputed()
-                    || answers.contains(state.sourceOf(stored.tables().getFirst())));
-    List<String> saved =
-        dataset.relations().stream()
-            .filter(isSaved)
-            .map(DatasetEntry.StoredRelation::name)
-            .toList();
-    if (saved.isEmpty()) {
+    if (changed.isEmpty()) {
       return;
     }
     long version = workingState.issueVersion();
+    List<String> outputs = saved.stream().map(StoredRelation::name).toList();
     workingState.put(
-        new RecipeEntry(new Recipe(version, noProgram(dataset.name()), grown, saved, List.of())));
+        new RecipeEntry(
+            new Recipe(version, noProgram(dataset.name()), changed, outputs, List.of())));
     workingState.put(
-        dataset.with(
-            dataset.relations().stream()
-                .map(each -> isSaved.test(each) ? each.createdAt(version) : each)
-                .toList(),
-            version));
+        dataset
+            .with(dataset.relations(), version)
+            .withEach(each -> isSaved.test(each) ? each.createdAt(version) : each));
   }
 
-  /** Takes the presumed recipe from a load's only relation, if it has added no rows to it. */
-  private static DatasetEntry confirm(
-      WorkingState workingState, DatasetEntry dataset, Set<String> loaded) {
-    Predicate<DatasetEntry.StoredRelation> isConfirmed =
-        stored ->
-            loaded.equals(Set.of(stored.name()))
-                && stored.version() < dataset.version()
-                && workingState
-                    .state()
+  /** For a query that reads these relations, a note on those that may be stale unnoticed. */
+  static Optional<String> note(Catalogue state, Staleness staleness, List<Recipe.Input> inputs) {
+    List<String> doubtful =
+        inputs.stream()
+            .filter(input ->
+                staleness
+                    .find(input.dataset(), input.relation())
+                    .filter(stored -> mayBeStale(stored, input.dataset(), state))
+                    .isPresent())
+            .map(Staleness::nameOf)
+            .toList();
+    return doubtful.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "An earlier release kept no record of how these were made, and data has changed since: %s. If a query saved one, run that again with --replace. If one was loaded, say so by appending an empty file to it."
+                .formatted(String.join(", ", doubtful)));
+  }
+
+  private static boolean mayBeStale(StoredRelation stored, String name, Catalogue state) {
+    DatasetEntry dataset = state.find(DatasetEntry.class, name).orElseThrow();
+    if (dataset.isTag()) {
+      return false;
+    }
+    return stored.origin() == RowOrigin.UNRECORDED
+        ? dataset.relations().stream()
+            .anyMatch(
+                each -> each.version() > stored.version() && state.recipe(each.created()).isEmpty())
+        : isUnmarked(stored, state) && state.counters().lastVersion() > stored.version();
+  }
+
+  private static boolean isUnmarked(StoredRelation stored, Catalogue state) {
+    return stored.origin() == RowOrigin.PERHAPS_SAVED && state.recipe(stored.created()).isEmpty();
+  }
+
+  /** Takes a load's only relation to be loaded, if that was in doubt and it has gained no rows. */
+  private static void confirm(WorkingState workingState, String name, String relation) {
+    Catalogue state = workingState.state();
+    DatasetEntry dataset = state.find(DatasetEntry.class, name).orElseThrow();
+    dataset
+        .find(relation)
+        .filter(stored -> stored.version() < dataset.version())
+        .map(stored ->
+            state
                     .recipe(stored.created())
                     .filter(recipe -> recipe.request().program().isEmpty())
-                    .isPresent();
-    if (dataset.relations().stream().noneMatch(isConfirmed)) {
-      return dataset;
-    }
-    DatasetEntry confirmed =
-        dataset.with(
-            dataset.relations().stream()
-                .map(each -> isConfirmed.test(each) ? each.withoutRecipe() : each)
-                .toList(),
-            dataset.version());
-    workingState.put(confirmed);
-    return confirmed;
+                    .isPresent()
+                ? stored.withoutRecipe()
+                : stored)
+        .map(stored -> IN_DOUBT.contains(stored.origin()) ? stored.from(RowOrigin.LOADED) : stored)
+        .ifPresent(stored -> workingState.put(dataset.withRewritten(stored)));
   }
 
   /** The recipe of a query that was accepted before the upgrade. Its tables say what it read. */
@@ -129,7 +157,7 @@ final class UnrecordedSaves {
     return new QueryRequest("", "", "", Optional.empty(), Map.of(), Optional.of(dataset), 0, 0);
   }
 
-  private static Set<Long> savedAnswers(Catalogue state) {
+  static Set<Long> savedAnswers(Catalogue state) {
     return state.all(QueryOutcome.class).stream()
         .filter(outcome ->
             state.get(SubmissionEntry.class, outcome.query()).request().saveAs().isPresent())

@@ -2,7 +2,6 @@ package org.accrete.control.gateway;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -11,6 +10,7 @@ import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.accrete.control.api.BackupFacts;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
@@ -298,12 +298,12 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<Map<String, String>> beginBackup(
+  public CompletableFuture<BackupFacts> beginBackup(
       Caller caller, String requestId, String dataset) {
     return ask(
         new LeaderRequest.BeginBackup(caller, requestId, dataset),
-        LeaderReply.ChosenKeys.class,
-        LeaderReply.ChosenKeys::columns);
+        LeaderReply.BackupBegun.class,
+        LeaderReply.BackupBegun::facts);
   }
 
   @Override

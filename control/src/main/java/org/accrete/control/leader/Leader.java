@@ -292,7 +292,7 @@ public final class Leader {
                   reads.locate(r.dataset(), r.relation(), r.numbering())));
       case LeaderRequest.BeginBackup r ->
           DeferredReply.of(
-              new LeaderReply.ChosenKeys(
+              new LeaderReply.BackupBegun(
                   reads.beginBackup(r.caller(), r.requestId(), r.dataset())));
       case LeaderRequest.EndBackup r -> done(() -> reads.endBackup(r.caller(), r.requestId()));
       case LeaderRequest.Submit r -> queries.submit(r.caller(), r.query(), ifMatch);

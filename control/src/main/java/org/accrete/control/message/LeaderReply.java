@@ -1,8 +1,8 @@
 package org.accrete.control.message;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import org.accrete.control.api.BackupFacts;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusteringStatus;
@@ -95,8 +95,7 @@ public sealed interface LeaderReply {
 
   record StoredRelation(QueryResult.Relation relation) implements LeaderReply {}
 
-  /** By relation, the column that its owner chose to cluster it by. */
-  record ChosenKeys(Map<String, String> columns) implements LeaderReply {}
+  record BackupBegun(BackupFacts facts) implements LeaderReply {}
 
   record RuleCosts(Profile profile) implements LeaderReply {}
 

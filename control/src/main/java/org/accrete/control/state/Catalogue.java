@@ -249,6 +249,15 @@ public final class Catalogue {
     return get(TableDescription.class, table).table();
   }
 
+  /** How many rows its tables hold. A row that is in several segments counts each time. */
+  public long rows(DatasetEntry.StoredRelation relation) {
+    return rows(relation.tables()) - rows(relation.removed());
+  }
+
+  public long rows(List<Long> tables) {
+    return tables.stream().mapToLong(each -> table(each).statistics().rows()).sum();
+  }
+
   /** The nodes that are up, and those that are expected back. */
   public List<Member> members() {
     return all(Member.class).stream()

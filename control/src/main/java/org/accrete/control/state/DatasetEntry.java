@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.Tagging;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.rows.RowOrigin;
 import org.accrete.core.simulation.SimulationRecord;
 import org.accrete.core.wire.Tag;
 
@@ -31,6 +32,7 @@ import org.accrete.core.wire.Tag;
  * @param tagging present if this is a tag: an entry named {@code DATASET@TAG} that shares the data
  *     set's tables, and whose rows never change. It was made at the version {@code created}, which
  *     is later than its {@code version}.
+ * @param lastAppend the version at which a relation last gained rows or lost snapshots, or 0
  */
 @Tag(10)
 public record DatasetEntry(
@@ -43,7 +45,8 @@ public record DatasetEntry(
     @Tag(7) Optional<SimulationRecord> simulation,
     @Tag(8) long lastViewDrop,
     @Tag(9) List<StoredRelation> intermediates,
-    @Tag(10) Optional<Tagging> tagging)
+    @Tag(10) Optional<Tagging> tagging,
+    @Tag(11) long lastAppend)
     implements CatalogueEntry {
 
   public DatasetEntry {
@@ -64,10 +67,12 @@ public record DatasetEntry(
    * @param version that at which its rows last changed
    * @param loadedRows how many rows it was given, repeats included
    * @param clusterBy the column that its owner chose as its key, if any
-   * @param wasComputed whether a stage made its first table, in a format that kept no recipes
+   * @param wasComputed whether a stage made its first table, in a format that kept no recipes. Only
+   *     formats 5 and 6 set it.
    * @param removed tombstones, oldest first: the rows that refreshes have taken out. The relation
    *     is its segments less these. If there are any, each of their rows is in exactly one of them
    *     and one segment, no two segments share a row, and all were written in one layout.
+   * @param recordedOrigin absent only until an entry of format 6 or earlier has been upgraded
    */
   public record StoredRelation(
       @Tag(1) RelationSchema schema,
@@ -77,9 +82,37 @@ public record DatasetEntry(
       @Tag(5) long loadedRows,
       @Tag(6) Optional<Integer> clusterBy,
       @Tag(7) boolean wasComputed,
-      @Tag(8) List<Long> removed) {
-    public StoredRelation(RelationSchema schema, List<Long> tables, long created, long version) {
-      this(schema, tables, created, version, 0, Optional.empty(), false, List.of());
+      @Tag(8) List<Long> removed,
+      @Tag(9) Optional<RowOrigin> recordedOrigin) {
+    /** One that has no tables yet. */
+    public StoredRelation(RelationSchema schema, long version, RowOrigin origin) {
+      this(
+          schema,
+          List.of(),
+          version,
+          version,
+          0,
+          Optional.empty(),
+          false,
+          List.of(),
+          Optional.of(origin));
+    }
+
+    public RowOrigin origin() {
+      return recordedOrigin.orElse(RowOrigin.UNRECORDED);
+    }
+
+    public StoredRelation from(RowOrigin origin) {
+      return new StoredRelation(
+          schema,
+          tables,
+          created,
+          version,
+          loadedRows,
+          clusterBy,
+          wasComputed,
+          removed,
+          Optional.of(origin));
     }
 
     public String name() {
@@ -88,23 +121,39 @@ public record DatasetEntry(
 
     public StoredRelation withoutRecipe() {
       return new StoredRelation(
-          schema, tables, 0, version, loadedRows, clusterBy, wasComputed, removed);
+          schema, tables, 0, version, loadedRows, clusterBy, wasComputed, removed, recordedOrigin);
     }
 
     public StoredRelation createdAt(long next) {
       return new StoredRelation(
-          schema, tables, next, next, loadedRows, clusterBy, wasComputed, removed);
+          schema, tables, next, next, loadedRows, clusterBy, wasComputed, removed, recordedOrigin);
     }
 
     /** The same rows, in other tables. */
     public StoredRelation in(List<Long> segments) {
       return new StoredRelation(
-          schema, segments, created, version, loadedRows, clusterBy, wasComputed, removed);
+          schema,
+          segments,
+          created,
+          version,
+          loadedRows,
+          clusterBy,
+          wasComputed,
+          removed,
+          recordedOrigin);
     }
 
     public StoredRelation withRemoved(List<Long> tombstones) {
       return new StoredRelation(
-          schema, tables, created, version, loadedRows, clusterBy, wasComputed, tombstones);
+          schema,
+          tables,
+          created,
+          version,
+          loadedRows,
+          clusterBy,
+          wasComputed,
+          tombstones,
+          recordedOrigin);
     }
 
     /** Its segments and its tombstones. */
@@ -114,12 +163,28 @@ public record DatasetEntry(
 
     public StoredRelation grownBy(long rows, long next) {
       return new StoredRelation(
-          schema, tables, created, next, loadedRows + rows, clusterBy, wasComputed, removed);
+          schema,
+          tables,
+          created,
+          next,
+          loadedRows + rows,
+          clusterBy,
+          wasComputed,
+          removed,
+          recordedOrigin);
     }
 
     public StoredRelation clusteredBy(int column) {
       return new StoredRelation(
-          schema, tables, created, version, loadedRows, Optional.of(column), wasComputed, removed);
+          schema,
+          tables,
+          created,
+          version,
+          loadedRows,
+          Optional.of(column),
+          wasComputed,
+          removed,
+          recordedOrigin);
     }
   }
 
@@ -135,7 +200,8 @@ public record DatasetEntry(
         Optional.empty(),
         version,
         List.of(),
-        Optional.empty());
+        Optional.empty(),
+        0);
   }
 
   /** Its next version, in which relations have been added, extended or replaced. */
@@ -150,7 +216,8 @@ public record DatasetEntry(
         simulation,
         lastViewDrop,
         intermediates,
-        tagging);
+        tagging,
+        lastAppend);
   }
 
   /** The same version, in which a relation of the same rows takes the place of its namesake. */
@@ -160,9 +227,39 @@ public record DatasetEntry(
         .withIntermediates(intermediates.stream().map(swap).toList());
   }
 
+  /** The same version, in which more is known of the relations. */
+  public DatasetEntry withEach(UnaryOperator<StoredRelation> change) {
+    return with(relations.stream().map(change).toList(), version);
+  }
+
+  public DatasetEntry appendedAt(long append) {
+    return new DatasetEntry(
+        name,
+        owner,
+        relations,
+        created,
+        version,
+        lastDrop,
+        simulation,
+        lastViewDrop,
+        intermediates,
+        tagging,
+        append);
+  }
+
   public DatasetEntry withIntermediates(List<StoredRelation> all) {
     return new DatasetEntry(
-        name, owner, relations, created, version, lastDrop, simulation, lastViewDrop, all, tagging);
+        name,
+        owner,
+        relations,
+        created,
+        version,
+        lastDrop,
+        simulation,
+        lastViewDrop,
+        all,
+        tagging,
+        lastAppend);
   }
 
   /** Its relations and its intermediates. Their names all differ. */
@@ -186,7 +283,8 @@ public record DatasetEntry(
         simulation,
         lastViewDrop,
         List.of(),
-        Optional.of(then));
+        Optional.of(then),
+        lastAppend);
   }
 
   public boolean isTag() {
@@ -204,7 +302,8 @@ public record DatasetEntry(
         run,
         lastViewDrop,
         intermediates,
-        tagging);
+        tagging,
+        lastAppend);
   }
 
   /** Its next version, which lacks one relation. */
@@ -214,13 +313,33 @@ public record DatasetEntry(
     Optional<SimulationRecord> kept =
         simulation.filter(run -> rest.stream().anyMatch(stored -> run.describes(stored.name())));
     return new DatasetEntry(
-        name, owner, rest, created, next, next, kept, lastViewDrop, intermediates, tagging);
+        name,
+        owner,
+        rest,
+        created,
+        next,
+        next,
+        kept,
+        lastViewDrop,
+        intermediates,
+        tagging,
+        lastAppend);
   }
 
   /** Its next version, which has no cached views. */
   public DatasetEntry withoutViews(long next) {
     return new DatasetEntry(
-        name, owner, relations, created, next, lastDrop, simulation, next, intermediates, tagging);
+        name,
+        owner,
+        relations,
+        created,
+        next,
+        lastDrop,
+        simulation,
+        next,
+        intermediates,
+        tagging,
+        lastAppend);
   }
 
   public Optional<StoredRelation> find(String relation) {

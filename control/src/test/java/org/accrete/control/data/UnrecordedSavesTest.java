@@ -119,7 +119,7 @@ class UnrecordedSavesTest {
 
     UnrecordedSaves.outdate(
         workingState,
-        workingState.state().find(DatasetEntry.class, "box").orElseThrow(),
+        box.with(relations.stream().filter(each -> each.created() == 0).toList(), 0),
         new LoadRequest("id", "box", appended, true, List.of(), false, origin, Map.of()));
     Staleness staleness = new Staleness(workingState.state());
     return relations.stream()
@@ -137,6 +137,16 @@ class UnrecordedSavesTest {
     long table = workingState.issueTables(1);
     workingState.putTable(
         new Table(table, schema.types(), route, key, Statistics.counted(rows)), List.of());
-    relations.add(new DatasetEntry.StoredRelation(schema, List.of(table), 0, version));
+    relations.add(
+        new DatasetEntry.StoredRelation(
+            schema,
+            List.of(table),
+            0,
+            version,
+            0,
+            Optional.empty(),
+            false,
+            List.of(),
+            Optional.empty()));
   }
 }

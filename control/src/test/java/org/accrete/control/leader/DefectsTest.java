@@ -90,7 +90,7 @@ class DefectsTest {
       append(10);
       save("trees", REACH);
       cluster.ask(new LeaderRequest.AddTag(ADA, "tag", "sky", "v1"), LeaderReply.Done.class);
-      cluster.ask(new LeaderRequest.BeginBackup(ADA, "b", "sky"), LeaderReply.ChosenKeys.class);
+      cluster.ask(new LeaderRequest.BeginBackup(ADA, "b", "sky"), LeaderReply.BackupBegun.class);
       cluster.ask(new LeaderRequest.Explain(ADA, request(REACH)), LeaderReply.Text.class);
       long query = submit(ADA, request(COUNTING));
       outputStage(query);

@@ -79,7 +79,7 @@ class RewritingTest {
 
   @Test
   void aBackupKeepsItsSegmentsUntilItEnds() {
-    cluster.ask(new LeaderRequest.BeginBackup(ADA, "b", "sky"), LeaderReply.ChosenKeys.class);
+    cluster.ask(new LeaderRequest.BeginBackup(ADA, "b", "sky"), LeaderReply.BackupBegun.class);
     cluster.pass(2_000);
     finishMerge();
     cluster.replaceLeader();

@@ -56,6 +56,29 @@ public record SimulationRecord(
         || (subhaloes && relation.equals(SimulationLoad.RANKED));
   }
 
+  /** How many subhaloes or particles of one type are loaded from a snapshot, by their table. */
+  public long rowsOf(String table, SnapshotHeader snapshot) {
+    if (!loads(table)) {
+      return 0;
+    }
+    return table.equals(FieldPattern.SUBHALOES)
+        ? snapshot.haloes()
+        : snapshot.particlesOfType(typeOf(table));
+  }
+
+  /** Whether the fields of this table of the files can be loaded. */
+  public boolean loads(String table) {
+    return switch (table) {
+      case FieldPattern.GROUPS -> snapshots.stream().allMatch(snapshot -> snapshot.haloes() >= 0);
+      case FieldPattern.SUBHALOES -> subhaloes;
+      default -> types.isEmpty() || types.contains(typeOf(table));
+    };
+  }
+
+  private static int typeOf(String table) {
+    return Integer.parseInt(table.substring(FieldPattern.PARTICLES.length()));
+  }
+
   /** The same run, with other snapshots. */
   public SimulationRecord with(List<SnapshotHeader> others) {
     return new SimulationRecord(

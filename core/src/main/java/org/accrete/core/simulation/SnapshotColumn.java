@@ -15,14 +15,14 @@ import org.accrete.core.rows.RelationSchema;
 public record SnapshotColumn(int column, long valuesPerSnapshot) {
   public static final long IDS_PER_SNAPSHOT = 1_000_000_000_000L;
 
-  /** Empty unless the relation's rows come from the files of the run. */
-  public static Optional<SnapshotColumn> of(RelationSchema relation, SimulationRecord run) {
+  /** For a relation that a run gave. Empty if it has no such column. */
+  public static Optional<SnapshotColumn> of(RelationSchema relation) {
     int snapshot = relation.columns().indexOf("snapshot");
     return Optional.of(
             snapshot >= 0
                 ? new SnapshotColumn(snapshot, 1)
                 : new SnapshotColumn(0, IDS_PER_SNAPSHOT))
-        .filter(_ -> relation.arity() > 0 && isGivenBy(run, relation.relation()))
+        .filter(_ -> relation.arity() > 0)
         .filter(found -> relation.types().get(found.column) == Type.NUMBER);
   }
 
@@ -35,20 +35,5 @@ public record SnapshotColumn(int column, long valuesPerSnapshot) {
                 Stream.of(
                     range.first() * valuesPerSnapshot, (range.last() + 1L) * valuesPerSnapshot))
             .toList());
-  }
-
-  /** Users load their own relations under the names that a run leaves empty. */
-  private static boolean isGivenBy(SimulationRecord run, String relation) {
-    return switch (relation) {
-      case "header", "star" -> true;
-      case "catalogue", "position" -> run.snapshots().stream().anyMatch(each -> each.haloes() >= 0);
-      case "velocity" -> run.subhaloes();
-      case "stellar" -> !run.code().equals("SWIFT");
-      case FieldPattern.GROUPS -> !run.fields().isEmpty();
-      default ->
-          run.describes(relation)
-              || run.fields().stream()
-                  .anyMatch(pattern -> FieldPattern.parse(pattern).chooses(relation));
-    };
   }
 }

@@ -24,14 +24,17 @@ import org.accrete.core.simulation.SnapshotHeader;
 record FieldCoverage(SimulationRecord added, List<? extends List<? extends RowSource>> sources) {
   /**
    * Fails if a snapshot lacks a field that others have, or if a first load names one that none has.
+   *
+   * @param leftOut the relations that the load does not store
    */
-  void check(Optional<Map<String, Long>> stored) {
+  void check(Optional<Map<String, Long>> stored, Set<RelationSchema> leftOut) {
     List<FieldPattern> patterns = added.fields().stream().map(FieldPattern::parse).toList();
-    Set<String> relations =
-        new TreeSet<>(
-            stored
-                .map(Map::keySet)
-                .orElseGet(() -> namesOf(sources.stream().flatMap(List::stream))));
+    Set<String> relations = new TreeSet<>(stored.orElse(Map.of()).keySet());
+    relations.addAll(
+        namesOf(
+            sources.stream()
+                .flatMap(List::stream)
+                .filter(source -> !leftOut.contains(source.schema()))));
     relations.removeIf(relation -> patterns.stream().noneMatch(each -> each.chooses(relation)));
     for (int index = 0; index < sources.size(); index++) {
       Set<String> given = namesOf(sources.get(index).stream());
@@ -63,7 +66,7 @@ record FieldCoverage(SimulationRecord added, List<? extends List<? extends RowSo
   }
 
   private void requireYetToCome(FieldPattern pattern) {
-    List<String> loaded = pattern.tables().stream().filter(this::isLoaded).toList();
+    List<String> loaded = pattern.tables().stream().filter(added::loads).toList();
     if (loaded.isEmpty()
         || loaded.stream()
             .anyMatch(table ->
@@ -75,15 +78,6 @@ record FieldCoverage(SimulationRecord added, List<? extends List<? extends RowSo
     }
   }
 
-  private boolean isLoaded(String table) {
-    return switch (table) {
-      case FieldPattern.GROUPS ->
-          added.snapshots().stream().allMatch(snapshot -> snapshot.haloes() >= 0);
-      case FieldPattern.SUBHALOES -> added.subhaloes();
-      default -> added.types().isEmpty() || added.types().contains(typeOf(table));
-    };
-  }
-
   private boolean hasRows(String table, int index) {
     return table.equals(FieldPattern.GROUPS)
         ? sources.get(index).stream()
@@ -93,15 +87,7 @@ record FieldCoverage(SimulationRecord added, List<? extends List<? extends RowSo
   }
 
   private boolean hasRows(String table, SnapshotHeader snapshot) {
-    return isLoaded(table)
-        && (table.equals(FieldPattern.SUBHALOES)
-                ? snapshot.haloes()
-                : snapshot.particlesOfType(typeOf(table)))
-            > 0;
-  }
-
-  private static int typeOf(String table) {
-    return Integer.parseInt(table.substring(FieldPattern.PARTICLES.length()));
+    return added.rowsOf(table, snapshot) > 0;
   }
 
   private static Set<String> namesOf(Stream<? extends RowSource> sources) {

@@ -131,9 +131,10 @@ public record SimulationSurvey(
       Optional<Map<String, Long>> stored) {
     Set<RelationSchema> partial = PartialRelations.of(snapshots, sources, stored);
     FieldCoverage fields = new FieldCoverage(load.added(), sources);
-    fields.check(stored);
+
     recorded.ifPresent(run ->
         partial.removeIf(relation -> fields.beginsNow(relation, run, stored.orElse(Map.of()))));
+    fields.check(stored, partial);
     return partial;
   }
 

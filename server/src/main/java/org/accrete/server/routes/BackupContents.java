@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.Schema;
+import org.accrete.control.api.BackupFacts;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.DatasetName;
@@ -39,7 +40,7 @@ record BackupContents(List<Version> versions) {
       Map<String, QueryResult.Relation> relations,
       List<Save> saves,
       Optional<SimulationRecord> simulation,
-      Map<String, String> keys) {
+      BackupFacts facts) {
     String nameOf(String relation) {
       return tag.map(own -> DatasetName.ofTag(relation, own.name())).orElse(relation);
     }
@@ -65,12 +66,11 @@ record BackupContents(List<Version> versions) {
       String name =
           tag.map(own -> DatasetName.ofTag(begin.dataset(), own.name())).orElse(begin.dataset());
       Map<String, QueryResult.Relation> relations = relationsOf(name, service);
-      Map<String, String> keys =
-          await(service.beginBackup(caller, begin.target().requestId(), name));
+      BackupFacts facts = await(service.beginBackup(caller, begin.target().requestId(), name));
       versions.put(
           name,
           new Version(
-              tag, relations, await(service.saves(name)), await(service.simulation(name)), keys));
+              tag, relations, await(service.saves(name)), await(service.simulation(name)), facts));
     }
     if (!tags.equals(await(service.tags(begin.dataset())))
         || !versions.entrySet().stream()
@@ -154,7 +154,8 @@ record BackupContents(List<Version> versions) {
           pieces.add(
               new Piece(
                   (pieces.isEmpty() ? firstSchema(index, schema) : Schema.of(schema))
-                      .clusteredBy(version.keys().get(name)),
+                      .clusteredBy(version.facts().keys().get(name))
+                      .with(version.facts().histories().get(name)),
                   current.contains(name) ? name : schema.relation(),
                   own));
         });

@@ -118,7 +118,8 @@ final class ClusterResponses {
         relation.provenance().staleness().orElse(null),
         relation.layout().key(),
         relation.layout().segments(),
-        relation.provenance().lost());
+        relation.provenance().lost(),
+        relation.provenance().origin());
   }
 
   private static ClusterStatus.Member member(NodeStatus node, String address) {

@@ -3,6 +3,7 @@ package org.accrete.server.routes;
 import static org.accrete.server.routes.Futures.await;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -113,7 +114,8 @@ final class LoadRoutes {
             Schema.originOf(begin.relations()),
             Schema.keysOf(begin.relations()),
             Optional.empty(),
-            BackupContents.tagsOf(begin.relations()));
+            BackupContents.tagsOf(begin.relations()),
+            begin.append() ? Map.of() : Schema.historiesOf(begin.relations()));
     Origin origin = request.origin().withRequestId(begin.requestId());
     if (!Boolean.TRUE.equals(begin.replace())) {
       return new LoadApi(

@@ -18,6 +18,7 @@ import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.Json;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.RecipeInfo;
+import org.accrete.client.api.Schema;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.Refusal;
@@ -82,7 +83,8 @@ final class RecipeBackups {
                       folder, DatasetName.parse(manifest.dataset()).dataset(), relations, file));
           tasks.add(new LoadApi.Task(TASK_PREFIX + Base64.getEncoder().encodeToString(task)));
         });
-    return new LoadApi.Source(source.relations(), tasks, source.leftOut());
+    return new LoadApi.Source(
+        source.relations().stream().map(Schema::restored).toList(), tasks, source.leftOut());
   }
 
   static boolean isOwn(LoadApi.Task task) {

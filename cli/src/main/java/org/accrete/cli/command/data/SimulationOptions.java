@@ -76,6 +76,7 @@ final class SimulationOptions {
             recorded.map(SimulationRecord::numbers).orElse(List.copyOf(unrecorded.keySet())),
             existing.stream()
                 .flatMap(dataset -> dataset.relations().stream())
+                .filter(relation -> recorded.isEmpty() || relation.origin().followsSimulation())
                 .collect(
                     Collectors.toMap(DatasetInfo.Stored::name, DatasetInfo.Stored::loadedRows)),
             recorded.orElse(null),

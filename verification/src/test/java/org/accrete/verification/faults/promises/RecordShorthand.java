@@ -10,6 +10,7 @@ import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.Json;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.QueryStatus;
+import org.accrete.core.rows.RowOrigin;
 import org.accrete.verification.faults.history.Event.Exchange;
 
 /**
@@ -68,7 +69,8 @@ final class RecordShorthand {
                     null,
                     List.of(),
                     1,
-                    false))
+                    false,
+                    RowOrigin.LOADED))
             .toList();
     return new DatasetInfo(
         name, "vera", "1", stored, 0, 0, null, List.of(), null, null, null, null);

@@ -1,0 +1,66 @@
+"""Random histories of a data set, begun in a folder of each earlier format, agree with a model."""
+
+from __future__ import annotations
+
+import os
+from pathlib import Path
+
+import pytest
+from catalogue_model import History, Relation, numbers
+from stored_folders import stored_node
+from support import eventually
+
+pytest.importorskip("h5py")
+pytest.importorskip("pandas")
+
+from made_up_simulation import write_simulation  # noqa: E402
+
+pytestmark = pytest.mark.filterwarnings("ignore::accrete.ProgramWarning")
+
+FIRST_SEED = int(os.environ.get("ACCRETE_HISTORY_SEED", "0"))
+
+KEPT = {
+    "road": Relation(frozenset((i, i * 7 % 300, i + 0.5, f"road {i}") for i in range(300))),
+    "reach": Relation(numbers([1, 7, 49, 43])),
+}
+TWO = {"a": Relation(numbers(range(200, 220)))}
+
+#: By archive, a data set and its relations.
+STARTS = {
+    **{f"format-{number}": ("kept", KEPT) for number in range(2, 7)},
+    "origins-2": ("two", TWO),
+    "origins-6": ("two", TWO),
+}
+
+STEPS = {
+    "load": 7,
+    "append": 16,
+    "drop": 3,
+    "save": 7,
+    "refresh": 6,
+    "tag": 3,
+    "restore": 3,
+    "add_snapshot": 4,
+    "replace_snapshot": 1,
+    "drop_snapshot": 3,
+    "repartition": 1,
+}
+
+
+@pytest.mark.parametrize("seed, archive", enumerate(STARTS, FIRST_SEED))
+def test_rows_and_staleness_equal_a_models(seed: int, archive: str, tmp_path: Path) -> None:
+    write_simulation(tmp_path / "run")
+    with stored_node(archive, tmp_path) as node:
+        history = History(node.start(), *STARTS[archive], tmp_path, seed)
+        history.check()
+        steps = history.chance.sample(list(STEPS), sum(STEPS.values()), counts=STEPS.values())
+        for step in ["append", *steps]:
+            print(step)
+            if step == "repartition":
+                before = history.cluster.status()["partitions"]
+                history.cluster = node.start(threads=before // 2 + 1)
+                eventually(lambda: history.cluster.status()["partitions"] != before)
+            else:
+                getattr(history, step)()
+            history.check()
+        history.check_queries()

@@ -1,0 +1,20 @@
+# Saves of releases without recipes went stale in silence
+
+**Found by** a tester of 7143d708, and an independent review of it.
+
+**How it showed.** A count that d8849938 had saved was backed up by 0.2.0 and restored. After an append it read 20 in place of 30, with no note. Such a save also
+missed the replacement of its input, and any change in another data set.
+
+**Cause.** The backup omitted the evidence that a stage had made the table, and `UnrecordedSaves` looked only for version 0 and for appends.
+
+**Fix.** The upgrade records the origin `PERHAPS_SAVED`, which backups keep. Any load that changes an older relation beside it makes it stale. Once anything else in the
+cluster has changed, its readers get a note, as they do when a known input changes elsewhere. Relations of an earlier backup that have no recipe are `UNRECORDED`, and
+their readers get the note once a load has changed their data set.
+
+**Not chosen.** Making them stale at every save would have refused the clustered loads that the next save must read, in the middle of the documented upgrade.
+
+**What no fix can reach.** An old backup does not tell a save from a load, nor name its inputs. If a relation from one was made from another data set, changes of that go unnoticed.
+
+**Cost.** Relations that were only loaded may get the note, until an empty file is appended to them.
+
+**Tests.** `test_origins.py` and `UnrecordedSavesTest`.

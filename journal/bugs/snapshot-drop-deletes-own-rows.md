@@ -1,0 +1,21 @@
+# Dropping a snapshot deleted rows of the user's own relations
+
+**Found by** two testers of 7143d708.
+
+**How it showed.** After `--fields 'Subhalo/*'`, `drop --snapshots` and `--replace` also filtered a loaded `SubhaloMorphology`, or the user's own `stellar`.
+Such a relation also made appends fail, for lack of a field of its name.
+
+**Cause.** Nothing recorded which relations the run had given, so `SnapshotColumn` and `FieldCoverage` judged by name.
+
+**Fix.** Each relation has a `RowOrigin`, which `DatasetManager.put` keeps for loads, saves and restores alike. Tags and rewrites copy it with the relation, and a
+backup carries it inside the relation's schema, which every client passes on. Only `SIMULATED` relations lose snapshots. If the user has appended to one, nothing
+tells the rows apart, so the change is refused. Once the record of a run is deleted, its other relations take no snapshots that are not known to be its own.
+
+**Old records.** Refusing every old data set would have cost all users a reload. `UnrecordedOrigins` takes a relation to be the run's only if four things agree:
+its name, its exact columns, the commits that changed it, and its number of rows against the record's counts. If only some agree, changes of snapshots are refused until
+the owner decides. One case remains that no evidence separates. In an old backup, or a data set that 0.2.0 restored or dropped snapshots from, all relations have one commit. A user's relation
+with the run's name, columns and exact number of rows then passes for the run's. The count is only a bound for `header` and AREPO's `star`, and is unknown for snapshots that were recorded without their files.
+
+**Cost.** An append of snapshots no longer adds rows to a relation that the user has replaced. An old field that omitted rows with a NaN is in doubt.
+
+**Tests.** `test_origins.py` and `test_histories.py`.
