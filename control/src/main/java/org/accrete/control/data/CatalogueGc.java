@@ -210,8 +210,10 @@ public final class CatalogueGc {
     state.all(RefreshEntry.class).forEach(refresh -> tables.addAll(refresh.tables()));
     Set<Long> relations = tables.stream().map(state::sourceOf).collect(Collectors.toSet());
     state.all(TablePin.class).stream()
-        .flatMap(pin -> pin.tables().stream())
-        .filter(pinned -> relations.contains(state.sourceOf(pinned)))
+        .flatMap(pin ->
+            pin.tables().stream()
+                .filter(
+                    pinned -> pin.isUnconditional() || relations.contains(state.sourceOf(pinned))))
         .forEach(tables::add);
     state.all(Rewrite.class).forEach(rewrite -> tables.addAll(rewrite.tables()));
     state.all(LoadEntry.class).stream()

@@ -156,12 +156,18 @@ public final class DatasetBudget {
             .sum();
     List.of(entries, openEntries, datasetFiles, answerFiles).forEach(Ledger::clear);
     Set<Long> counted = new HashSet<>();
+    // Tags share tables and recipes.
+    Set<Long> tables = new HashSet<>();
+    Set<Long> recipes = new HashSet<>();
     for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
       charge(
           dataset.owner(),
           state.bytesOf(dataset)
-              + dataset.tables().stream().mapToLong(state::tableBytes).sum()
-              + dataset.recipes().stream().mapToLong(state::recipeBytes).sum());
+              + dataset.tables().stream().filter(tables::add).mapToLong(state::tableBytes).sum()
+              + dataset.recipes().stream()
+                  .filter(recipes::add)
+                  .mapToLong(state::recipeBytes)
+                  .sum());
       datasetFiles.add(dataset.owner(), newFileBytes(dataset.tables(), counted));
     }
     state.all(LoadEntry.class).forEach(load -> count(load, counted));

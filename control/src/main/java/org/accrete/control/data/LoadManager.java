@@ -270,7 +270,12 @@ public final class LoadManager {
       if (!tables.stream().allMatch(replicaTracker::isSafe)) {
         return failIfBlocksHaveNoRoom(load);
       }
-      store(load, tables);
+      try {
+        store(load, tables);
+      } catch (Refusal refusal) {
+        end(load, refusal);
+        return Optional.of(new LeaderReply.Refused(refusal.kind(), refusal.getMessage()));
+      }
       recipes.discard(load);
       usage.commit(load);
       clustering.end(load);

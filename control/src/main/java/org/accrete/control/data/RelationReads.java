@@ -17,6 +17,7 @@ import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.TablePin;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.Hashing;
+import org.accrete.core.query.FairShare;
 import org.accrete.core.rows.RelationHistory;
 import org.accrete.core.table.Part;
 
@@ -33,6 +34,9 @@ public final class RelationReads {
 
   private static final long BACKUP_BYTES_PER_MILLI = 5_000;
   private static final int MOST_PINS = 4096;
+
+  /** Leaves room for the pins of pages. */
+  private static final int MOST_BACKUPS = MOST_PINS / 2;
 
   private final WorkingState workingState;
   private final Catalogue state;
@@ -52,12 +56,12 @@ public final class RelationReads {
    */
   public QueryResult.Relation locate(String dataset, String relation, Optional<String> numbering) {
     DatasetEntry.StoredRelation stored = DatasetManager.stored(datasets.named(dataset), relation);
-    String prefix =
-        "pages/%d@%d/".formatted(state.sourceOf(stored.tables().getFirst()), stored.version());
+    String prefix = "pages/%s/%s@%d/".formatted(dataset, relation, stored.version());
     List<Long> tables =
         numbering
             .flatMap(earlier -> state.find(TablePin.class, prefix + earlier))
             .map(TablePin::tables)
+            .filter(pinned -> pinned.stream().allMatch(state::hasTable))
             .orElse(stored.allTables());
     long name = tables.stream().reduce(Hashing.SEED, Hashing::extend);
     if (!tables.equals(stored.allTables()) || !RewritePolicy.isFinal(stored, state)) {
@@ -75,11 +79,10 @@ public final class RelationReads {
   /** Pins the data set as it is now. Returns what its backup is to record. */
   public BackupFacts beginBackup(Caller caller, String requestId, String name) {
     DatasetEntry dataset = datasets.named(name);
-    if (state.count(TablePin.class) >= MOST_PINS) {
-      throw Refusal.unavailable(
-          "too many backups have been begun and not finished; try again later");
-    }
     String pin = backupPin(caller, requestId);
+    if (state.find(TablePin.class, pin).isEmpty()) {
+      checkShareOfBackups(caller);
+    }
     // An earlier copy of the request may be the one whose plan the client follows.
     Set<Long> tables = new TreeSet<>(dataset.tables());
     state.find(TablePin.class, pin).ifPresent(earlier -> tables.addAll(earlier.tables()));
@@ -87,11 +90,7 @@ public final class RelationReads {
         partsOf(tables.stream().filter(state::hasTable).toList()).stream()
             .mapToLong(Part::bytes)
             .sum();
-    workingState.put(
-        new TablePin(
-            pin,
-            List.copyOf(tables),
-            workingState.millis() + BACKUP_MILLIS + bytes / BACKUP_BYTES_PER_MILLI));
+    pin(pin, List.copyOf(tables), BACKUP_MILLIS + bytes / BACKUP_BYTES_PER_MILLI);
     Map<String, String> keys = new TreeMap<>();
     Map<String, RelationHistory> histories = new TreeMap<>();
     Staleness staleness = datasets.staleness();
@@ -113,6 +112,26 @@ public final class RelationReads {
     state.find(TablePin.class, backupPin(caller, requestId)).ifPresent(workingState::remove);
   }
 
+  private void checkShareOfBackups(Caller caller) {
+    List<String> open =
+        state.all(TablePin.class).stream()
+            .map(TablePin::name)
+            .filter(name -> name.startsWith("backup "))
+            .toList();
+    long own = open.stream().filter(name -> name.startsWith(backupPin(caller, ""))).count();
+    if (!FairShare.allows(own, open.size(), MOST_BACKUPS)) {
+      throw Refusal.unavailable(
+          "%d backups have been begun and not finished, %d of them yours; try again later"
+              .formatted(open.size(), own));
+    }
+  }
+
+  private void pin(String name, List<Long> tables, long millis) {
+    boolean isUnconditional =
+        state.find(TablePin.class, name).filter(TablePin::isUnconditional).isPresent();
+    workingState.put(new TablePin(name, tables, workingState.millis() + millis, isUnconditional));
+  }
+
   private static String backupPin(Caller caller, String requestId) {
     return RequestReceipt.name("backup", caller, requestId);
   }
@@ -123,9 +142,9 @@ public final class RelationReads {
         state
             .find(TablePin.class, name)
             .map(pin -> pin.untilMillis() - now < PAGE_MILLIS / 2)
-            .orElse(state.count(TablePin.class) < MOST_PINS / 2);
+            .orElse(state.count(TablePin.class) < MOST_PINS);
     if (isDue) {
-      workingState.put(new TablePin(name, tables, now + PAGE_MILLIS));
+      pin(name, tables, PAGE_MILLIS);
     }
   }
 

@@ -294,6 +294,10 @@ public final class RewriteManager {
     if (!rewrite.isMerge() && !relation.removed().isEmpty()) {
       // Its segments have lost rows, so nothing that was made of the old ones can follow them.
       span = new Table.Span(result.id(), relation.version(), relation.version());
+      Set<Long> sources = old.stream().map(state::sourceOf).collect(Collectors.toSet());
+      state.all(TablePin.class).stream()
+          .filter(pin -> pin.tables().stream().map(state::sourceOf).anyMatch(sources::contains))
+          .forEach(pin -> workingState.put(pin.unconditional()));
     }
     UnaryOperator<List<Long>> replacing =
         tables ->

@@ -109,6 +109,17 @@ public final class BackupFolder implements AutoCloseable {
     return new BackupFolder(allowed, target, analyst);
   }
 
+  /** Whether the attempt has claimed its folder, and is not finished. */
+  public static boolean isUnderWay(
+      AllowedFolders allowed, BackupApi.Target target, String analyst) {
+    try (BackupFolder folder = open(allowed, target, analyst)) {
+      folder.requireUnderWay();
+      return true;
+    } catch (Refusal | InputError _) {
+      return false;
+    }
+  }
+
   /** Writes a relation's file of that number, unless an earlier try has written the same. */
   public BackupApi.DataFile write(
       RelationSchema schema, String stem, int number, Iterator<RowBlock> blocks)

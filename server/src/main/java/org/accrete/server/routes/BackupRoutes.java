@@ -20,6 +20,7 @@ import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
+import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.core.wire.Codec;
@@ -89,6 +90,21 @@ final class BackupRoutes {
   private BackupApi.Plan begin(RouteRequest request) {
     request.room().await(TASK_HEAP_BYTES / 2);
     BackupApi.Begin begin = request.json(BackupApi.Begin.class);
+    try {
+      return plan(request, begin);
+    } catch (Refusal | InputError refused) {
+      // Another copy of this request may succeed, and then needs the pin.
+      boolean isRepeated =
+          refused instanceof Refusal refusal && refusal.kind() == Refusal.Kind.UNAVAILABLE;
+      if (!isRepeated
+          && !BackupFolder.isUnderWay(allowed, begin.target(), request.caller().analyst())) {
+        var _ = service.endBackup(request.caller(), begin.target().requestId());
+      }
+      throw refused;
+    }
+  }
+
+  private BackupApi.Plan plan(RouteRequest request, BackupApi.Begin begin) {
     List<BackupApi.Relation> relations = new ArrayList<>();
     List<String> tasks = new ArrayList<>();
     BackupContents contents = BackupContents.read(service, request.caller(), begin);
