@@ -17,7 +17,7 @@ import accrete
 
 ARCHIVES = Path(__file__).resolve().parents[3] / "verification/stored-formats"
 
-#: A stored node has a fixed address, so all tests on a machine take turns, as in StoredAddress.java.
+#: A stored node has a fixed address, so tests take turns, as in StoredAddress.java.
 _TURN = ("127.0.0.1", 17410)
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from catalogue_model import History, Relation, numbers
-from stored_folders import stored_node
+from stored_folders import StoredNode, stored_node
 from support import eventually
 
 pytest.importorskip("h5py")
@@ -47,6 +47,12 @@ STEPS = {
 }
 
 
+def repartition(history: History, node: StoredNode) -> None:
+    before = history.cluster.status()["partitions"]
+    history.cluster = node.start(threads=before // 2 + 1)
+    eventually(lambda: history.cluster.status()["partitions"] != before)
+
+
 @pytest.mark.parametrize("seed, archive", enumerate(STARTS, FIRST_SEED))
 def test_rows_and_staleness_equal_a_models(seed: int, archive: str, tmp_path: Path) -> None:
     write_simulation(tmp_path / "run")
@@ -57,9 +63,7 @@ def test_rows_and_staleness_equal_a_models(seed: int, archive: str, tmp_path: Pa
         for step in ["append", *steps]:
             print(step)
             if step == "repartition":
-                before = history.cluster.status()["partitions"]
-                history.cluster = node.start(threads=before // 2 + 1)
-                eventually(lambda: history.cluster.status()["partitions"] != before)
+                repartition(history, node)
             else:
                 getattr(history, step)()
             history.check()
