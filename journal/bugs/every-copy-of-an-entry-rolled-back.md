@@ -13,4 +13,4 @@ disks return, or the operator [gives the decision up](../../docs/operations/repa
 **Test.** `WrongStartTest` has the refusal, for one coordinator and for three. `CoordinatorLimitsTest.aDecisionSurvivesTheRollbackOfBothItsCopies` asks for the decision itself, and is expected to fail.
 `aDecisionThatTheThirdHasSurvivesTwoRollbacks` passes.
 
-**Since then.** This is stated as a limit: every copy is gone. The test is now `aDecisionIsLostWithBothItsCopies`, and the operator gives the decision up with [`accrete recover`](../decisions/init-and-recover.md).
+**Since then.** The operator gives the decision up with [`accrete recover`](../decisions/init-and-recover.md).

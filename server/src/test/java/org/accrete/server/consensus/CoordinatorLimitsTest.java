@@ -3,6 +3,7 @@ package org.accrete.server.consensus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.stream.IntStream;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.server.TestFolders;
 import org.accrete.server.process.Logs;
 import org.junit.jupiter.api.BeforeAll;
@@ -47,6 +49,20 @@ class CoordinatorLimitsTest {
   }
 
   @Test
+  void twoOfThreeGoOnAfterARestart() {
+    ExpectedFailure.of(
+        "bugs/restart-needs-every-coordinator.md",
+        "no leader",
+        () -> {
+          try (TestCoordinators group = new TestCoordinators(root, 3)) {
+            restartAllButTheLast(group, 3);
+            Thread.sleep(TEMPTATION);
+            assertTrue(group.findLeader().isPresent(), "no leader");
+          }
+        });
+  }
+
+  @Test
   void fourOfFiveGoOnAfterARestart() {
     try (TestCoordinators group = new TestCoordinators(root, 5)) {
       restartAllButTheLast(group, 5);
@@ -61,8 +77,11 @@ class CoordinatorLimitsTest {
 
   /** No log has it then. {@code WrongStartTest} shows that such coordinators serve nobody. */
   @Test
-  void aDecisionIsLostWithBothItsCopies() throws IOException {
-    assertEquals(List.of("early"), afterTwoRollbacks(false));
+  void aDecisionSurvivesTheRollbackOfBothItsCopies() {
+    ExpectedFailure.of(
+        "bugs/every-copy-of-an-entry-rolled-back.md",
+        "but was: <[early]>",
+        () -> assertEquals(List.of("early", "precious"), afterTwoRollbacks(false)));
   }
 
   /** The leader and one follower share a host, and the third is slow to get the entry. */
@@ -87,6 +106,23 @@ class CoordinatorLimitsTest {
       group.stop(2);
       group.commit("degraded");
     }
+  }
+
+  @Test
+  void theSmallerOfTwoHostsGoesOnAlone() {
+    ExpectedFailure.of(
+        "bugs/decision-on-one-host.md",
+        "no leader",
+        () -> {
+          try (TestCoordinators group =
+              new TestCoordinators(root, 3, member -> "host" + member / 2)) {
+            List.of(0, 1).forEach(group::stop);
+            Thread.sleep(TEMPTATION);
+            assertTrue(
+                TestCoordinators.succeeds(group.consensus(2).propose("load".getBytes(UTF_8))),
+                "no leader");
+          }
+        });
   }
 
   /** It cannot tell the other's loss from a cut link. */
