@@ -18,6 +18,7 @@ final class LeaderLifecycle {
   private @Nullable Leader leader;
   private long term;
   private long termsLed;
+  private boolean handedOver;
   private Optional<String> reasonNotToLead = Optional.empty();
   private long retryAt = Long.MIN_VALUE;
 
@@ -48,6 +49,21 @@ final class LeaderLifecycle {
     }
     if (leader != null) {
       leader.step();
+    }
+    handOverIfNotSynced();
+  }
+
+  /** Once in each outage, since the other coordinators may share the file system that hangs. */
+  private void handOverIfNotSynced() {
+    if (context.folder().reasonNotSynced().isEmpty()) {
+      handedOver = false;
+    } else if (leader != null && !handedOver) {
+      handedOver = true;
+      context.consensus().voters().voting().stream()
+          .filter(node -> !node.equals(context.self().id()))
+          .sorted()
+          .findFirst()
+          .ifPresent(context.consensus()::handOver);
     }
   }
 

@@ -150,6 +150,28 @@ class WrongStartTest {
     }
   }
 
+  /** A move could be recorded in the credentials while this node cannot see them. */
+  @Test
+  void noChangeIsAcknowledgedWhileTheCredentialsAreUnmounted() throws Exception {
+    try (InProcessCluster nodes = new InProcessCluster(root, 1, Encryption.OFF_LOOPBACK)) {
+      load(nodes, "early");
+      Path mountPoint = root.resolve("credentials");
+      Files.move(mountPoint, root.resolve("volume"));
+      HttpReply reply =
+          nodes.sendOnce(
+              0, nodes.operator(), "POST", "/api/v1/datasets/early/tags/v1", new byte[0]);
+      assertEquals(503, reply.status(), InProcessCluster.text(reply));
+      awaitRefusal(nodes, 1, "cannot use its credentials");
+
+      for (String file : List.of("origin", "secret")) {
+        Files.createDirectories(mountPoint);
+        Files.move(root.resolve("volume").resolve(file), mountPoint.resolve(file));
+      }
+      load(nodes, "later");
+      assertEquals(List.of("early", "later"), datasets(nodes));
+    }
+  }
+
   /** No coordinator may answer, and each must come to know the reason. */
   private static void awaitRefusal(InProcessCluster nodes, int count, String reason)
       throws Exception {

@@ -2,13 +2,9 @@ package org.accrete.cli.local;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.accrete.cli.terminal.CommandFailure;
-import org.accrete.control.port.ClusterLineage;
 import org.accrete.core.env.NodeId;
-import org.accrete.server.consensus.SurvivingLog;
 import org.accrete.server.identity.ClusterCreation;
 import org.accrete.server.identity.Survivor;
 import org.accrete.server.process.DataFolder;
@@ -41,14 +37,7 @@ record LocalIdentity(ClusterFolder folder, LocalClusterConfig config) {
   }
 
   Survivor latestLog() throws IOException {
-    ClusterLineage lineage = credentials().lineage();
-    List<Survivor> survivors = new ArrayList<>();
-    for (Path data : dataFolders()) {
-      Survivor.read(data, lineage).ifPresent(survivors::add);
-    }
-    return survivors.stream()
-        .max(Comparator.comparing(Survivor::log, SurvivingLog.BY_PROGRESS))
-        .orElseThrow(this::noLog);
+    return Survivor.latestOf(dataFolders(), credentials().lineage()).orElseThrow(this::noLog);
   }
 
   long recover(Survivor survivor) throws IOException {

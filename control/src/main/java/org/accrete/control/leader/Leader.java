@@ -142,8 +142,12 @@ public final class Leader {
   }
 
   public void ask(NodeId from, ControlMessage.Call call) {
-
-    if (!membership.isReadyForClients()) {
+    Optional<String> outage = context.folder().reasonNotSynced();
+    if (outage.isPresent()) {
+      // An ordinary reply would wait for that sync, and the client would never learn why.
+      LeaderReply refusal = new LeaderReply.Refused(Refusal.Kind.UNAVAILABLE, outage.get());
+      context.sender().send(from, new ControlMessage.CallReply(call.id(), refusal));
+    } else if (!membership.isReadyForClients()) {
       context
           .sender()
           .send(from, new ControlMessage.CallReply(call.id(), new LeaderReply.Working()));

@@ -16,9 +16,17 @@ public interface FolderIdentity {
    */
   void record(LastSeen latest);
 
-  /** Completes when a start on an older folder would no longer forget what has been recorded. */
+  /**
+   * Completes when a start on an older folder would no longer forget what has been recorded, and
+   * the cluster is known not to have moved without this node. That may take for ever.
+   */
   default CompletableFuture<Void> sync() {
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** Why a {@link #sync} is long overdue, if one is. */
+  default Optional<String> reasonNotSynced() {
+    return Optional.empty();
   }
 
   /**

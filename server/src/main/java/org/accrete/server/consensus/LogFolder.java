@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -74,9 +75,23 @@ record LogFolder(Path root, Path group) {
     return root.resolve("cut-off");
   }
 
-  /** Nothing, if that file is missing or damaged. */
+  /** Ratis's file and our copy of it, without which a lone coordinator would have only one. */
+  List<Path> configurationFiles() {
+    return List.of(configurationFile(), segments().resolve("raft-meta.conf.copy"));
+  }
+
+  /** Nothing, if Ratis's file is missing or damaged. */
   Optional<LogEntryProto> storedConfiguration() throws IOException {
-    byte[] stored = LogFiles.read(configurationFile());
+    return configurationIn(configurationFile());
+  }
+
+  /** As of the last snapshot, or later. Nothing, if the copy is missing or damaged. */
+  Optional<LogEntryProto> copiedConfiguration() throws IOException {
+    return configurationIn(configurationFiles().getLast());
+  }
+
+  static Optional<LogEntryProto> configurationIn(Path file) throws IOException {
+    byte[] stored = LogFiles.read(file);
     try {
       return Optional.of(LogEntryProto.parseFrom(stored)).filter(LogFolder::isSoundConfiguration);
     } catch (InvalidProtocolBufferException damaged) {
@@ -84,10 +99,12 @@ record LogFolder(Path root, Path group) {
     }
   }
 
-  /** Stores it, unless a later one is there. Ratis ignores a failure to write that file. */
+  /** Stores it, unless a later one is there. Ratis ignores a failure to write its file. */
   synchronized void keepConfiguration(LogEntryProto entry) throws IOException {
-    if (storedConfiguration().filter(stored -> stored.getIndex() >= entry.getIndex()).isEmpty()) {
-      LogFiles.replace(configurationFile(), entry.toByteArray());
+    for (Path file : configurationFiles()) {
+      if (configurationIn(file).filter(stored -> stored.getIndex() >= entry.getIndex()).isEmpty()) {
+        LogFiles.replace(file, entry.toByteArray());
+      }
     }
   }
 
@@ -116,24 +133,57 @@ record LogFolder(Path root, Path group) {
 
   /** Removes that second name, or makes it the first if Ratis has deleted the segment. */
   void releaseKeptSegment() throws IOException {
-    for (Path kept : LogFiles.list(segments())) {
-      String name = kept.toFile().getName();
-      if (name.startsWith(KEPT)) {
-        Path segment = kept.resolveSibling(name.substring(KEPT.length()));
-        long first = SegmentFile.named(segment).orElseThrow().first();
-        if (SegmentFile.in(segments()).stream().anyMatch(file -> file.first() >= first)) {
-          Files.delete(kept);
-        } else {
-          Files.move(kept, segment);
-        }
-        LogFiles.sync(segments());
+    for (Path kept : keptSegments()) {
+      if (segmentFiles().stream().anyMatch(file -> file.path().equals(kept))) {
+        Files.move(kept, firstNameOf(kept));
+      } else {
+        Files.delete(kept);
       }
+      LogFiles.sync(segments());
     }
   }
 
-  /** Newest first. */
+  /** In order, with the open segment even if only its second name is left. */
+  List<SegmentFile> segmentFiles() throws IOException {
+    List<SegmentFile> files = new ArrayList<>(SegmentFile.in(segments()));
+    for (Path kept : keptSegments()) {
+      SegmentFile named = SegmentFile.named(firstNameOf(kept)).orElseThrow();
+      if (files.stream().noneMatch(file -> file.first() >= named.first())) {
+        files.add(new SegmentFile(kept, named.first(), named.last()));
+      }
+    }
+    return files;
+  }
+
+  private List<Path> keptSegments() throws IOException {
+    return named(segments(), KEPT);
+  }
+
+  private static Path firstNameOf(Path kept) {
+    return kept.resolveSibling(kept.toFile().getName().substring(KEPT.length()));
+  }
+
+  /**
+   * Newest first. Ratis moves the old snapshot's folder away, and then moves the new one into its
+   * place.
+   */
+  List<Path> displacedSnapshots() throws IOException {
+    return named(group(), snapshots().getFileName() + ".tmp").reversed();
+  }
+
+  private static List<Path> named(Path folder, String prefix) throws IOException {
+    return LogFiles.list(folder).stream()
+        .filter(file -> file.toFile().getName().startsWith(prefix))
+        .toList();
+  }
+
+  /** Newest first, and from the displaced folder if a crash has left no other. */
   List<Path> snapshotFiles() throws IOException {
-    return LogFiles.list(snapshots()).stream()
+    Path folder =
+        Files.notExists(snapshots())
+            ? displacedSnapshots().stream().findFirst().orElse(snapshots())
+            : snapshots();
+    return LogFiles.list(folder).stream()
         .filter(file ->
             SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.toFile().getName()).matches())
         .sorted(

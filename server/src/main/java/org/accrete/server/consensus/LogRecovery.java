@@ -64,31 +64,33 @@ final class LogRecovery {
   /**
    * Also makes an empty log, if there is none.
    *
-   * @param alone whether no other coordinator has the log, so that only the operator can accept the
-   *     loss of entries
+   * @param knowsNoOther whether nothing outside the log shows that there is another coordinator. If
+   *     the log shows none either, only the operator can accept the loss of any of it.
    */
-  static Outcome run(LogFolder folder, boolean alone) throws IOException {
+  static Outcome run(LogFolder folder, boolean knowsNoOther) throws IOException {
     Files.createDirectories(folder.segments());
     folder.requireRoom();
     undoUnfinishedInstall(folder);
     folder.releaseKeptSegment();
     LogRecovery recovery = new LogRecovery(folder);
     recovery.read();
-    if (alone) {
-      recovery.requireNoLoss();
-    } else if (recovery.isUseless()) {
-      LOG.warning(
-          "the coordinators' log is damaged (%s); moved it to %s, and fetching it from the others"
-              .formatted(recovery.loss.orElse("it names no coordinators"), folder.setLogAside()));
-      return run(folder, false);
+    Optional<String> fault = recovery.whyUseless();
+    if (fault.isEmpty()) {
+      return recovery.repair();
+    } else if (knowsNoOther) {
+      throw new IOException(
+          fault.get()
+              + ", and as far as this node knows, no other coordinator has a copy; see 'A damaged"
+              + " log' in docs/operations/repair.md");
     }
-    return recovery.repair();
+    LOG.warning(
+        "the coordinators' log is damaged (%s); moved it to %s, and fetching it from the others"
+            .formatted(fault.get(), folder.setLogAside()));
+    return run(folder, false);
   }
 
-  /** Applies all of the log that can be read, committed or not, and repairs nothing. */
+  /** Applies all of the log that can be read, committed or not, and changes no file. */
   static SurvivingLog replay(LogFolder folder, Consensus.StateMachine machine) throws IOException {
-    undoUnfinishedInstall(folder);
-    folder.releaseKeptSegment();
     LogRecovery recovery = new LogRecovery(folder);
     recovery.read();
     AppliedState applied = new AppliedState(machine);
@@ -101,20 +103,12 @@ final class LogRecovery {
               LogFiles.read(each.file().path()),
               entry -> RatisStateMachine.applyChange(entry, applied));
     }
-    List<NodeId> coordinators =
-        Stream.ofNullable(recovery.configuration)
-            .flatMap(entry -> entry.getConfigurationEntry().getPeersList().stream())
-            .map(peer -> RatisIds.node(peer.getId()))
-            .toList();
-    return new SurvivingLog(recovery.lastTerm, recovery.next - 1, coordinators, recovery.loss);
+    return new SurvivingLog(
+        recovery.lastTerm, recovery.next - 1, recovery.coordinators(), recovery.loss);
   }
 
-  /** Ratis moves the old snapshot's folder away, and then moves the new one into its place. */
   private static void undoUnfinishedInstall(LogFolder folder) throws IOException {
-    for (Path each : LogFiles.list(folder.group()).reversed()) {
-      if (!each.toFile().getName().startsWith(folder.snapshots().getFileName() + ".tmp")) {
-        continue;
-      }
+    for (Path each : folder.displacedSnapshots()) {
       if (Files.notExists(folder.snapshots())) {
         Files.move(each, folder.snapshots());
       } else if (!folder.snapshotFiles().isEmpty()) {
@@ -156,7 +150,7 @@ final class LogRecovery {
 
   private void readSegments() throws IOException {
     next = snapshotIndex + 1;
-    for (SegmentFile file : SegmentFile.in(folder.segments())) {
+    for (SegmentFile file : folder.segmentFiles()) {
       if (file.last() <= snapshotIndex) {
         obsolete.add(file.path());
       } else if (loss.isEmpty() && (usable.isEmpty() ? file.first() <= next : follows(file))) {
@@ -199,26 +193,32 @@ final class LogRecovery {
    */
   private void readConfiguration() throws IOException {
     LogEntryProto logged = configuration;
+    Optional<LogEntryProto> copied = folder.copiedConfiguration();
     configuration =
         folder
             .storedConfiguration()
+            .or(() -> copied)
             .filter(_ -> snapshot.isPresent())
             .map(it -> it.toBuilder().setIndex(Math.min(it.getIndex(), snapshotIndex)).build())
             .filter(stored -> logged == null || logged.getIndex() < stored.getIndex())
             .orElse(logged);
   }
 
-  private boolean isUseless() {
-    return next == 0 ? loss.isPresent() : configuration == null;
+  /**
+   * A log that has lost entries and names no second coordinator would elect itself without them.
+   */
+  private Optional<String> whyUseless() {
+    if (configuration == null) {
+      return next == 0 ? loss : loss.or(() -> Optional.of("it names no coordinators"));
+    }
+    return loss.filter(_ -> coordinators().size() == 1);
   }
 
-  private void requireNoLoss() throws IOException {
-    if (loss.isPresent()) {
-      throw new IOException(
-          loss.get()
-              + ", and no other coordinator has a copy; see 'A damaged log' in"
-              + " docs/operations/repair.md");
-    }
+  private List<NodeId> coordinators() {
+    return Stream.ofNullable(configuration)
+        .flatMap(entry -> entry.getConfigurationEntry().getPeersList().stream())
+        .map(peer -> RatisIds.node(peer.getId()))
+        .toList();
   }
 
   private Outcome repair() throws IOException {
@@ -277,12 +277,14 @@ final class LogRecovery {
     Files.move(file.path(), file.pathEndingAt(prefix.next() - 1));
   }
 
-  /** The file is needed only for an entry that no segment will supply. */
+  /** The files are needed only for an entry that no segment will supply. */
   private void repairConfiguration() throws IOException {
-    if (configuration == null || configuration.getIndex() > snapshotIndex) {
-      Files.deleteIfExists(folder.configurationFile());
-    } else if (!folder.storedConfiguration().equals(Optional.of(configuration))) {
-      LogFiles.replace(folder.configurationFile(), configuration.toByteArray());
+    for (Path file : folder.configurationFiles()) {
+      if (configuration == null || configuration.getIndex() > snapshotIndex) {
+        Files.deleteIfExists(file);
+      } else if (!LogFolder.configurationIn(file).equals(Optional.of(configuration))) {
+        LogFiles.replace(file, configuration.toByteArray());
+      }
     }
   }
 

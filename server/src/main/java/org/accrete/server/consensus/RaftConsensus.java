@@ -57,6 +57,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   private volatile @Nullable ElectionMonitor monitor;
   private volatile boolean resting;
+  private volatile boolean wasCalled;
 
   private volatile long calledAtNanos = System.nanoTime();
   private volatile long standByAtNanos = System.nanoTime() - IDLE_NANOS;
@@ -303,6 +304,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
         || envelope.request() instanceof ConsensusRequest.Append
         || envelope.request() instanceof ConsensusRequest.Install) {
       calledAtNanos = System.nanoTime();
+      wasCalled = true;
       if (resting) {
         resting = false;
         LockSupport.unpark(watcher);
@@ -357,12 +359,11 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   }
 
   private RatisServer open() throws IOException {
-    boolean alone = seeds.equals(List.of(peers.self())) && knownCoordinators().size() <= 1;
-    LogRecovery.Outcome found = LogRecovery.run(folder, alone);
+    boolean knowsNoOther =
+        !wasCalled && knownCoordinators().stream().allMatch(peers.self()::equals);
+    LogRecovery.Outcome found = LogRecovery.run(folder, knowsNoOther);
     folder.keepReserve();
-    // The log's own configuration takes precedence, so this counts only while it has none.
-    List<NodeId> group = alone && found.snapshotIndex() >= 0 ? seeds : List.of();
-    return new RatisServer(folder, found, peers, group, applied.join());
+    return new RatisServer(folder, found, peers, applied.join());
   }
 
   /** Returns when the server should be closed, and opened again unless this node rests. */

@@ -55,16 +55,11 @@ final class RatisServer implements AutoCloseable {
   private long checkedAtNanos = System.nanoTime();
 
   /**
-   * Opens a log that {@link LogRecovery} has just been through.
-   *
-   * @param group the coordinators, unless the log says otherwise; none if they are not known
+   * Opens a log that {@link LogRecovery} has just been through. Ratis is given no coordinators:
+   * only a log may say who they are.
    */
   RatisServer(
-      LogFolder folder,
-      LogRecovery.Outcome expected,
-      CoordinatorPeers peers,
-      List<NodeId> group,
-      AppliedState applied)
+      LogFolder folder, LogRecovery.Outcome expected, CoordinatorPeers peers, AppliedState applied)
       throws IOException {
     this.folder = folder;
     this.peers = peers;
@@ -75,7 +70,7 @@ final class RatisServer implements AutoCloseable {
     server =
         RaftServer.newBuilder()
             .setServerId(RatisIds.id(peers.self()))
-            .setGroup(RaftGroup.valueOf(RatisIds.GROUP, RatisIds.peers(group)))
+            .setGroup(RaftGroup.valueOf(RatisIds.GROUP))
             .setStateMachine(reader)
             .setProperties(RatisSettings.of(folder.log(), peers.timeout()))
             .setParameters(LinkRpcType.parameters(new LinkRpc(peers, restartGuard, this)))

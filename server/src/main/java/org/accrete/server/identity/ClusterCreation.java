@@ -109,12 +109,16 @@ public final class ClusterCreation {
     return new FirstLog(DataFolder.consensusIn(data), cluster).isStaged();
   }
 
-  static DataFolder lock(Path data, ClusterLineage lineage) throws IOException {
+  private static DataFolder lock(Path data, ClusterLineage lineage) throws IOException {
     try {
       return new DataFolder(data, lineage);
     } catch (IOException e) {
-      throw new IOException("cannot use the folder " + data + ": " + e.getMessage(), e);
+      throw unusable(data, e);
     }
+  }
+
+  static IOException unusable(Path data, IOException cause) {
+    return new IOException("cannot use the folder " + data + ": " + cause.getMessage(), cause);
   }
 
   /**

@@ -6,11 +6,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.server.process.DataFolder;
+import org.accrete.server.process.FolderListing;
 import org.accrete.server.security.Credentials;
 
 /**
@@ -81,18 +80,14 @@ public record MoveMarker(String cluster, int number, String key, String address,
 
   /** The latest, since a backup that is unpacked over a folder leaves two. */
   private static Optional<MoveMarker> read(Path folder) throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      return files
-          .map(file -> NAME.matcher(file.toFile().getName()))
-          .filter(Matcher::matches)
-          .map(name ->
-              new MoveMarker(
-                  name.group(1),
-                  Integer.parseInt(name.group(2)),
-                  name.group(3),
-                  name.group(4),
-                  name.group(5)))
-          .max(Comparator.comparingInt(MoveMarker::number));
-    }
+    return FolderListing.matching(folder, NAME).stream()
+        .map(name ->
+            new MoveMarker(
+                name.group(1),
+                Integer.parseInt(name.group(2)),
+                name.group(3),
+                name.group(4),
+                name.group(5)))
+        .max(Comparator.comparingInt(MoveMarker::number));
   }
 }

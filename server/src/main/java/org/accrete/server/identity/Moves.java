@@ -3,16 +3,14 @@ package org.accrete.server.identity;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.accrete.server.process.ChecksummedFile;
+import org.accrete.server.process.FolderListing;
 import org.accrete.server.security.Credentials;
 
 /**
@@ -83,24 +81,14 @@ public record Moves(Credentials credentials) {
 
   /** Lists the folder, since NFS may answer from its cache that a single file is missing. */
   int count() throws IOException {
-    if (!namesIn(credentials.folder()).contains("moves")) {
+    if (!FolderListing.names(credentials.folder()).contains("moves")) {
       return 0;
     }
-    return namesIn(folder()).stream()
+    return FolderListing.names(folder()).stream()
         .filter(name -> name.matches("[0-9]{1,9}"))
         .mapToInt(Integer::parseInt)
         .max()
         .orElse(0);
-  }
-
-  private static List<String> namesIn(Path folder) throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      return files.map(file -> file.toFile().getName()).toList();
-    } catch (NoSuchFileException _) {
-      return List.of();
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
   }
 
   private Path folder() {

@@ -3,6 +3,8 @@ package org.accrete.server.identity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.control.port.ClusterLineage;
@@ -11,7 +13,9 @@ import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LogEntry;
 import org.accrete.server.consensus.SurvivingLog;
+import org.accrete.server.process.CoordinatorRecord;
 import org.accrete.server.process.DataFolder;
+import org.accrete.server.security.Credentials;
 
 /**
  * A stopped coordinator's folder, from which a cluster can be recovered.
@@ -31,19 +35,43 @@ public record Survivor(
     return SurvivingLog.formerIsIn(DataFolder.consensusIn(data));
   }
 
-  /** Nothing, if the folder has no log, or none of it can be read. */
+  /** Nothing, if the folder has no log, or none of it can be read. Changes no file. */
   public static Optional<Survivor> read(Path data, ClusterLineage lineage) throws IOException {
     if (!hasLog(data) && !hasFormerLog(data)) {
       return Optional.empty();
     }
-    try (DataFolder folder = ClusterCreation.lock(data, lineage)) {
-      CommittedState state = new CommittedState(System::nanoTime);
-      SurvivingLog log = SurvivingLog.replay(folder.consensus(), state);
-      HistoryPosition seen = folder.identity().lastSeen().position();
-      return Optional.of(state.position())
-          .filter(HistoryPosition::hasCluster)
-          .map(end -> new Survivor(data, end.cluster(), log, state.asLogEntry(), seen.version()));
+    try {
+      return DataFolder.inspect(data, lineage, seen -> replay(data, seen.position()));
+    } catch (IOException e) {
+      throw ClusterCreation.unusable(data, e);
     }
+  }
+
+  /** The one of these folders whose log has got furthest. */
+  public static Optional<Survivor> latestOf(List<Path> folders, ClusterLineage lineage)
+      throws IOException {
+    List<Survivor> survivors = new ArrayList<>();
+    for (Path data : folders) {
+      read(data, lineage).ifPresent(survivors::add);
+    }
+    return survivors.stream().max(Comparator.comparing(Survivor::log, SurvivingLog.BY_PROGRESS));
+  }
+
+  private static Optional<Survivor> replay(Path data, HistoryPosition seen) throws IOException {
+    CommittedState state = new CommittedState(System::nanoTime);
+    SurvivingLog log = SurvivingLog.replay(DataFolder.consensusIn(data), state);
+    return Optional.of(state.position())
+        .filter(HistoryPosition::hasCluster)
+        .map(end -> new Survivor(data, end.cluster(), log, state.asLogEntry(), seen.version()));
+  }
+
+  /**
+   * How many decisions the log is known to lack: up to the last that its own node acted on, or to
+   * the last saved change that a leader recorded in these credentials.
+   */
+  public long missingDecisions(Credentials credentials) throws IOException {
+    long saved = CoordinatorRecord.lastSavedVersion(credentials.folder(), cluster);
+    return Math.max(0, Math.max(seenVersion, saved) - state.version());
   }
 
   /** When the last decision was made, by its leader's clock. */

@@ -3,6 +3,7 @@ package org.accrete.server.process;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -30,8 +31,17 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
   private static final Logger LOG = Logger.getLogger(CoordinatorRecord.class.getName());
   private static final long BETWEEN_WRITES_NANOS = 100_000_000;
 
-  /** The credentials may be on a network file system, whose outage must not stop the cluster. */
+  /** Ends the key of a leader's second record, which is of its last saved change. */
+  private static final String SAVED = "-saved";
+
+  /** After so long, the credentials' file system is reported as hung. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(5);
+
+  /** Runs after a leader's record is written, and before anything is acknowledged. */
+  public interface Fence {
+    /** Throws unless this node is known to be of the cluster as it now is. */
+    void check() throws IOException;
+  }
 
   private final ScheduledExecutorService writer;
   private final Duration longestWait;
@@ -39,8 +49,9 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
   private final AtomicBoolean failing = new AtomicBoolean();
   private final FolderIdentity folder;
   private final RecordFile file;
+  private final RecordFile savedFile;
   private final NodeId self;
-  private final Runnable fence;
+  private final Fence fence;
   private final Optional<HistoryPosition> inForce;
   private final LastSeen atStart;
 
@@ -52,9 +63,9 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
   /**
    * Adds to what the node's folder says of itself.
    *
-   * @param fence runs after each write, before anything is acknowledged
+   * @throws IOException if the records cannot be read, since the folder may then be an old one
    */
-  public CoordinatorRecord(DataFolder data, Path credentials, NodeId self, Runnable fence)
+  public CoordinatorRecord(DataFolder data, Path credentials, NodeId self, Fence fence)
       throws IOException {
     this(
         data,
@@ -70,7 +81,7 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
       DataFolder data,
       Path credentials,
       NodeId self,
-      Runnable fence,
+      Fence fence,
       ScheduledExecutorService writer,
       Duration longestWait)
       throws IOException {
@@ -80,6 +91,7 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
     this.longestWait = longestWait;
     folder = data.identity();
     file = new RecordFile(credentials, data.id(self));
+    savedFile = new RecordFile(credentials, data.id(self) + SAVED);
     LastSeen own = folder.lastSeen();
     inForce = read().filter(position -> position.cluster() == own.position().cluster());
     keepsRecord = inForce.isPresent();
@@ -88,6 +100,15 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
             .filter(position -> position.version() > own.position().version())
             .map(position -> new LastSeen(position, own.coordinators()))
             .orElse(own);
+  }
+
+  /** The last change to a data set or to the policy that a leader recorded there, or 0. */
+  public static long lastSavedVersion(Path credentials, long cluster) throws IOException {
+    return RecordFile.readAll(credentials, SAVED).stream()
+        .filter(position -> position.cluster() == cluster)
+        .mapToLong(HistoryPosition::version)
+        .max()
+        .orElse(0);
   }
 
   @Override
@@ -108,25 +129,33 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
       keepsRecord = true;
     }
     if (keepsRecord && !writeQueued.getAndSet(true)) {
-      var _ = writer.schedule(this::write, writeAtNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      var _ =
+          writer.schedule(
+              this::writeInBackground, writeAtNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
   }
 
   @Override
   public CompletableFuture<Void> sync() {
-    if (!overdue.isDone()) {
-      // The write that record() has queued follows as soon as the outage ends.
-      return CompletableFuture.completedFuture(null);
-    }
-    CompletableFuture<Void> written = CompletableFuture.runAsync(this::write, writer);
-    return written
-        .copy()
-        .orTimeout(longestWait.toNanos(), TimeUnit.NANOSECONDS)
-        .exceptionally(failure -> {
-          overdue = written;
-          warnOnce(failure);
-          return null;
-        });
+    CompletableFuture<Void> passed = new CompletableFuture<>();
+    writer.execute(() -> passFence(passed));
+    var _ =
+        passed
+            .copy()
+            .orTimeout(longestWait.toNanos(), TimeUnit.NANOSECONDS)
+            .exceptionally(_ -> {
+              if (overdue.isDone()) {
+                LOG.warning(describeOutage());
+              }
+              overdue = passed;
+              return null;
+            });
+    return passed;
+  }
+
+  @Override
+  public Optional<String> reasonNotSynced() {
+    return overdue.isDone() ? Optional.empty() : Optional.of(describeOutage());
   }
 
   @Override
@@ -139,27 +168,48 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
     }
   }
 
-  private Optional<HistoryPosition> read() {
+  private Optional<HistoryPosition> read() throws IOException {
     try {
       return file.read();
     } catch (IOException e) {
-      warnOnce(e);
-      return Optional.empty();
+      throw new IOException(
+          "%s cannot be read, so nothing shows that this is not an old folder: %s"
+              .formatted(file.folder(), e),
+          e);
     }
   }
 
-  private void write() {
-    writeQueued.set(false);
+  private void passFence(CompletableFuture<Void> passed) {
+    write(List.of(file, savedFile));
     try {
-      if (joined) {
-        file.write(folder.lastSeen().position());
+      fence.check();
+      passed.complete(null);
+    } catch (IOException unknown) {
+      var _ = writer.schedule(() -> passFence(passed), BETWEEN_WRITES_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void writeInBackground() {
+    writeQueued.set(false);
+    write(List.of(file));
+  }
+
+  private void write(List<RecordFile> files) {
+    try {
+      for (RecordFile each : joined ? files : List.<RecordFile>of()) {
+        each.write(folder.lastSeen().position());
       }
       failing.set(false);
     } catch (IOException e) {
       warnOnce(e);
     }
-    fence.run();
     writeAtNanos = System.nanoTime() + BETWEEN_WRITES_NANOS;
+  }
+
+  private String describeOutage() {
+    return ("the leader %s cannot use its credentials in %s, which would show whether the cluster"
+            + " has moved. It serves no client until that folder is back")
+        .formatted(self, file.folder().getParent());
   }
 
   private void warnOnce(Throwable cause) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.UUID;
 import org.accrete.control.port.ClusterLineage;
 import org.accrete.control.port.FolderIdentity;
+import org.accrete.control.port.LastSeen;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.security.OwnerOnly;
 
@@ -19,6 +20,7 @@ import org.accrete.server.security.OwnerOnly;
 public final class DataFolder implements AutoCloseable {
 
   private static final String ID_PREFIX = "folder-id.";
+  private static final String TABLES = "store";
 
   private final Path root;
   private final FileChannel lock;
@@ -27,20 +29,35 @@ public final class DataFolder implements AutoCloseable {
   /** Refuses, and leaves untouched, a folder that this build or these credentials cannot use. */
   public DataFolder(Path root, ClusterLineage lineage) throws IOException {
     this.root = Files.createDirectories(root).toAbsolutePath().normalize();
-    List<Path> subfolders = List.of(tables(), consensus().resolve("log"));
+    List<Path> subfolders = subfoldersOf(this.root);
     IdentityFiles.readCluster(this.root, subfolders, lineage);
     OwnerOnly.folder(this.root);
     lock =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (!tryLock()) {
-      lock.close();
-      throw new IOException("another node is using it");
-    }
     try {
+      take(lock, false);
       identity = new IdentityFiles(this.root, subfolders, lineage);
     } catch (IOException e) {
       lock.close();
       throw e;
+    }
+  }
+
+  /** Reads from a folder, given how far its node had followed the cluster. */
+  public interface Inspection<T> {
+    T read(LastSeen seen) throws IOException;
+  }
+
+  /** Reads a stopped node's folder and changes nothing in it, not even an older format. */
+  public static <T> T inspect(Path root, ClusterLineage lineage, Inspection<T> inspection)
+      throws IOException {
+    Path file = root.resolve("lock");
+    try (FileChannel lock = Files.notExists(file) ? null : FileChannel.open(file)) {
+      if (lock != null) {
+        take(lock, true);
+      }
+      long cluster = IdentityFiles.readCluster(root, subfoldersOf(root), lineage);
+      return inspection.read(new LastSeenFiles(root).read(cluster));
     }
   }
 
@@ -58,7 +75,7 @@ public final class DataFolder implements AutoCloseable {
   }
 
   public Path tables() {
-    return root.resolve("store");
+    return root.resolve(TABLES);
   }
 
   public Path consensus() {
@@ -100,11 +117,18 @@ public final class DataFolder implements AutoCloseable {
     lock.close();
   }
 
-  private boolean tryLock() throws IOException {
+  private static List<Path> subfoldersOf(Path root) {
+    return List.of(root.resolve(TABLES), consensusIn(root).resolve("log"));
+  }
+
+  private static void take(FileChannel lock, boolean shared) throws IOException {
     try {
-      return lock.tryLock() != null;
+      if (lock.tryLock(0, Long.MAX_VALUE, shared) != null) {
+        return;
+      }
     } catch (OverlappingFileLockException _) {
-      return false;
+      // The other node is in this process.
     }
+    throw new IOException("another node is using it");
   }
 }

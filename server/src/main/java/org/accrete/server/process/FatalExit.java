@@ -61,7 +61,10 @@ public final class FatalExit {
 
   /** Another process may have this node's name by now. */
   public static void afterMove() {
-    halt("the cluster has moved; start this node again at the address that it has now", null);
+    halt(
+        "the cluster has moved, or was recovered; start this node again at the address that it has"
+            + " now",
+        null);
   }
 
   private static void halt(String reason, @Nullable Throwable failure) {

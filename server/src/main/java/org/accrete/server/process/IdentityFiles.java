@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -63,7 +62,7 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
     lastSeenFiles = new LastSeenFiles(root);
     marked = Stream.concat(Stream.of(root), subfolders.stream()).toList();
     mark(cluster);
-    latest = lastSeenFiles.read(cluster);
+    latest = cluster == 0 ? lastSeenFiles.forget(cluster) : lastSeenFiles.read(cluster);
   }
 
   /**
@@ -178,11 +177,8 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
     return clusters;
   }
 
-  private static List<Matcher> markers(Path folder) {
-    return Stream.of(Objects.requireNonNullElse(folder.toFile().list(), new String[0]))
-        .map(MARKER::matcher)
-        .filter(Matcher::matches)
-        .toList();
+  private static List<Matcher> markers(Path folder) throws IOException {
+    return FolderListing.matching(folder, MARKER);
   }
 
   private static boolean holdsFiles(Path folder) throws IOException {

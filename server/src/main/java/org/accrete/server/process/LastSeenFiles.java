@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
 import org.accrete.core.wire.MalformedMessage;
@@ -60,7 +59,7 @@ final class LastSeenFiles {
       stored = LastSeen.only(cluster);
     }
     if (cluster == 0) {
-      return forget(cluster);
+      return LastSeen.only(cluster);
     }
     LastSeen own = stored.position().cluster() == cluster ? stored : LastSeen.only(cluster);
     return named
@@ -122,12 +121,7 @@ final class LastSeenFiles {
   }
 
   private List<Matcher> markers() throws IOException {
-    try (Stream<Path> files = Files.list(root)) {
-      return files
-          .map(each -> MARKER.matcher(each.getFileName().toString()))
-          .filter(Matcher::matches)
-          .toList();
-    }
+    return FolderListing.matching(root, MARKER);
   }
 
   private static HistoryPosition positionOf(long cluster, Matcher marker) {

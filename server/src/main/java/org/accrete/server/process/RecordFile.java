@@ -1,9 +1,7 @@
 package org.accrete.server.process;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
@@ -12,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.accrete.control.port.HistoryPosition;
 
 /**
@@ -20,6 +17,9 @@ import org.accrete.control.port.HistoryPosition;
  * still change. The name begins with the id of the node's folder.
  */
 final class RecordFile {
+  private static final String POSITION =
+      "\\.cluster-([0-9a-f]{16})\\.term-([0-9a-f]{16})\\.version-([0-9]{1,18})";
+
   private final Path folder;
   private final String key;
   private final Pattern names;
@@ -27,11 +27,20 @@ final class RecordFile {
 
   RecordFile(Path credentials, String key) {
     this.key = key;
-    folder = credentials.toAbsolutePath().resolve("founded");
-    names =
-        Pattern.compile(
-            Pattern.quote(key)
-                + "\\.cluster-([0-9a-f]{16})\\.term-([0-9a-f]{16})\\.version-([0-9]{1,18})");
+    folder = folderIn(credentials);
+    names = Pattern.compile(Pattern.quote(key) + POSITION);
+  }
+
+  /** The positions under every key that has this ending. */
+  static List<HistoryPosition> readAll(Path credentials, String ending) throws IOException {
+    Pattern names = Pattern.compile(".*" + Pattern.quote(ending) + POSITION);
+    return FolderListing.matching(folderIn(credentials), names).stream()
+        .map(RecordFile::positionOf)
+        .toList();
+  }
+
+  private static Path folderIn(Path credentials) {
+    return credentials.toAbsolutePath().resolve("founded");
   }
 
   Path folder() {
@@ -85,16 +94,7 @@ final class RecordFile {
   }
 
   private List<Matcher> ownFiles() throws IOException {
-    try (Stream<Path> files = Files.list(folder)) {
-      return files
-          .map(file -> names.matcher(file.toFile().getName()))
-          .filter(Matcher::matches)
-          .toList();
-    } catch (NoSuchFileException _) {
-      return List.of();
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
+    return FolderListing.matching(folder, names);
   }
 
   private static HistoryPosition positionOf(Matcher name) {

@@ -54,7 +54,7 @@ class LateChunkTest {
             FolderIdentity.inMemory(),
             HeartbeatSettings.DEFAULT,
             new HistoryCheck(SELF, () -> applied));
-    server = new RatisServer(folder, LogRecovery.run(folder, false), peers, List.of(), applied);
+    server = new RatisServer(folder, LogRecovery.run(folder, false), peers, applied);
     server.restartGuard().admit(server.restartGuard().openingId());
   }
 

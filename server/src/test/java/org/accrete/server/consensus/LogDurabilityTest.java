@@ -149,7 +149,7 @@ class LogDurabilityTest {
             FolderIdentity.inMemory(),
             HeartbeatSettings.DEFAULT,
             new HistoryCheck(self, () -> applied));
-    return new RatisServer(folder, found, peers, List.of(self), applied);
+    return new RatisServer(folder, found, peers, applied);
   }
 
   private static long directBytes() {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.logging.Level;
 import java.util.stream.Stream;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
 import org.accrete.server.process.Logs;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -131,6 +132,54 @@ class LogRecoveryTest {
           file, bytes.replaceFirst("coordinator0", "coordinator1"), StandardCharsets.ISO_8859_1);
       group.start(0);
       assertEquals(entries, group.confirmed(0));
+    }
+  }
+
+  /** It was told of no coordinator but itself, and remembers none, or only itself. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCoordinatorThatHasLostItsListDoesNotLeadAlone(boolean remembersItself) throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit(group.outrunTheLog("x").getLast());
+      group.confirmed(0);
+      group.stop(0);
+      group.commit("missed");
+      for (Path file : group.files(0, "raft-meta.conf")) {
+        Files.write(file, new byte[(int) Files.size(file)]);
+      }
+      if (remembersItself) {
+        group.identity(0).record(new LastSeen(HistoryPosition.NONE, List.of(group.id(0))));
+      }
+      group.cutOff(0);
+      group.start(0, group.folder(0), List.of(group.id(0)));
+      RaftConsensus damaged = group.consensus(0);
+      TestCoordinators.await(
+          "a verdict", () -> damaged.caughtUp() || damaged.obstacle().isPresent());
+      assertFalse(damaged.caughtUp(), "it elected itself");
+
+      group.heal();
+      assertEquals("missed", group.confirmed(0).getLast());
+    }
+  }
+
+  /** The folder is as a crash leaves it, while Ratis installs a snapshot and opens the log. */
+  @Test
+  void aReplayReadsAnInterruptedLogAndChangesNoFile() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 1)) {
+      group.commit("kept");
+      group.stop(0);
+      LogFolder folder = new LogFolder(group.folder(0));
+      Files.move(folder.snapshots(), folder.group().resolve("sm.tmp20270101-000000_000"));
+      Files.createDirectories(folder.incoming().resolve("chunks"));
+      Path segment = group.files(0, "log_inprogress_").getFirst();
+      folder.keepSegment(segment);
+      Files.delete(segment);
+      List<Path> before = group.files(0, "");
+
+      TestCoordinators.Entries read = new TestCoordinators.Entries(() -> {});
+      SurvivingLog.replay(group.folder(0), read);
+      assertEquals(List.of("kept"), read.applied.stream().distinct().toList());
+      assertEquals(before, group.files(0, ""));
     }
   }
 

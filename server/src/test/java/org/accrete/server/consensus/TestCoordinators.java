@@ -204,6 +204,10 @@ final class TestCoordinators implements AutoCloseable {
 
   /** Takes the member's place at once. Its earlier life, if any, is heard no more. */
   void start(int member, Path folder) {
+    start(member, folder, ids.subList(0, size));
+  }
+
+  void start(int member, Path folder, List<NodeId> seeds) {
     Entries entries = new Entries(() -> beforeRestore.run());
     Network network = (to, _, frame) -> deliver(member, entries, ids.indexOf(to), frame);
     RaftConsensus consensus =
@@ -211,7 +215,7 @@ final class TestCoordinators implements AutoCloseable {
             folder,
             ids.get(member),
             hosts.apply(member),
-            ids.subList(0, size),
+            seeds,
             identity(member),
             network,
             timings,

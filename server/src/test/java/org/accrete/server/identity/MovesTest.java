@@ -90,6 +90,19 @@ class MovesTest {
   }
 
   @Test
+  void aNodeThatWasLeftRunningThroughARecoveryStops() throws IOException {
+    AtomicBoolean stopped = new AtomicBoolean();
+    Credentials keys = moves.credentials();
+    try (MoveFence fence = new MoveFence(keys, moves.latest(), () -> stopped.set(true))) {
+      Path data = root.resolve("data");
+      Survivor survivor = Survivor.read(data, keys.lineage()).orElseThrow();
+      ClusterCreation.recover(survivor, data, keys, List.of(A, B));
+      assertThrows(IOException.class, fence::check);
+    }
+    assertTrue(stopped.get());
+  }
+
+  @Test
   void aCopyThatWasStartedBeforeTheMoveIsStillACopy() throws IOException {
     copy("keys", "own");
     enter("data", "own", "a:1");

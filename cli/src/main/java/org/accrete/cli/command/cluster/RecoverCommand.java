@@ -1,10 +1,12 @@
 package org.accrete.cli.command.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.accrete.cli.local.LocalCluster;
 import org.accrete.cli.local.UserHome;
@@ -17,6 +19,7 @@ import org.accrete.core.env.NodeId;
 import org.accrete.server.identity.ClusterCreation;
 import org.accrete.server.identity.Moves;
 import org.accrete.server.identity.Survivor;
+import org.accrete.server.process.FolderListing;
 import org.accrete.server.security.Credentials;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -60,6 +63,11 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
   @Option(names = "--dry-run", description = "Only say how far the log goes.")
   private boolean dryRun;
 
+  @Option(
+      names = "--accept-loss",
+      description = "Use this log although another coordinator had later decisions.")
+  private boolean acceptLoss;
+
   /**
    * What was recovered.
    *
@@ -95,7 +103,7 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
     }
     Survivor survivor = cluster.latestLog();
     List<String> cautions =
-        cautions(survivor, new Credentials(cluster.folder().credentials()).lineage(), List.of());
+        cautions(survivor, new Credentials(cluster.folder().credentials()), List.of());
     if (dryRun) {
       return report(survivor, cautions, null, "");
     }
@@ -110,7 +118,7 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
     Credentials renewed =
         new Credentials(credentials != null ? credentials : UserHome.credentialsFor(coordinators));
     Survivor survivor =
-        Survivor.read(folder, renewed.lineage())
+        Survivor.latestOf(candidates(folder), renewed.lineage())
             .orElseThrow(() ->
                 CommandFailure.badInput(
                     folder + " has no log that can be read. Run this on another coordinator."));
@@ -118,19 +126,44 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
         coordinators.isEmpty()
             ? survivor.log().coordinators()
             : new Moves(renewed).latest().nodesAt(InitCommand.ids(coordinators));
-    List<String> cautions = cautions(survivor, renewed.lineage(), chosen);
+    List<String> cautions = cautions(survivor, renewed, chosen);
     if (dryRun) {
       return report(survivor, cautions, null, "");
     } else if (chosen.isEmpty()) {
       throw CommandFailure.badInput(
           "this log has lost its list of coordinators. Give --coordinators.");
     }
+    requireNoLaterLog(survivor, renewed);
+    // The first log must lie with one of the coordinators that it names.
+    Path first = coordinators.isEmpty() ? survivor.data() : folder;
     return report(
         survivor,
         cautions,
-        ClusterCreation.recover(survivor, folder, renewed, chosen),
+        ClusterCreation.recover(survivor, first, renewed, chosen),
         "Copy %s to every machine, and start the nodes. It needs all of its coordinators, %s, to begin."
             .formatted(renewed.folder(), chosen));
+  }
+
+  /** All nodes of a Slurm job have their folders side by side, and any may have had the votes. */
+  private static List<Path> candidates(Path folder) throws IOException {
+    Path job = folder.toAbsolutePath().normalize().resolve("..").normalize();
+    List<Path> folders = new ArrayList<>(List.of(folder));
+    if (Files.isDirectory(job.resolve("runs")) && Files.exists(job.resolve("locks/machines"))) {
+      FolderListing.matching(job, Pattern.compile("node[0-9]+"))
+          .forEach(name -> folders.add(job.resolve(name.group())));
+    }
+    return folders;
+  }
+
+  private void requireNoLaterLog(Survivor survivor, Credentials credentials) throws IOException {
+    long missing = survivor.missingDecisions(credentials);
+    if (missing > 0 && survivor.log().coordinators().size() != 1 && !acceptLoss) {
+      throw CommandFailure.badInput(
+          ("the log in %s lacks at least %s of the cluster. Nothing was changed. Run this on the"
+                  + " coordinator whose log --dry-run shows to be the latest. If no later log is"
+                  + " left, add --accept-loss.")
+              .formatted(survivor.data(), Units.plural(missing, "decision")));
+    }
   }
 
   private int report(
@@ -167,8 +200,15 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
 
   /** What is wrong with the choice of this log and these coordinators. */
   private static List<String> cautions(
-      Survivor survivor, ClusterLineage lineage, List<NodeId> coordinators) {
+      Survivor survivor, Credentials credentials, List<NodeId> coordinators) throws IOException {
     List<String> cautions = new ArrayList<>();
+    long missing = survivor.missingDecisions(credentials);
+    if (missing > 0) {
+      cautions.add(
+          "This log lacks at least %s of the cluster. Another coordinator may have them."
+              .formatted(Units.plural(missing, "decision")));
+    }
+    ClusterLineage lineage = credentials.lineage();
     if (lineage.replaced().contains(survivor.cluster())) {
       cautions.add(
           "This log is from before the recovery that made cluster %s, and has nothing of that cluster. Use one of its logs, if any is left."
@@ -189,12 +229,6 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
         ("Whatever was loaded, saved or answered after %s may be lost: the nodes will delete its"
                 + " files. Whatever was dropped since is listed again, but cannot be read.")
             .formatted(decided));
-    long lacking = survivor.seenVersion() - survivor.state().version();
-    if (lacking > 0) {
-      losses.add(
-          "This log lacks at least %s that its node has seen. Another coordinator may have them."
-              .formatted(Units.plural(lacking, "decision")));
-    }
     survivor.log().damage().ifPresent(cause -> losses.add("The log is cut short: " + cause + "."));
     return losses;
   }

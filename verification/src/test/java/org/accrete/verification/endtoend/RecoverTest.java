@@ -1,0 +1,60 @@
+package org.accrete.verification.endtoend;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code recover} gives nothing up that it could have kept, and a dry run only reads. */
+class RecoverTest {
+  private final Shell shell;
+
+  RecoverTest(@TempDir Path folder) {
+    shell = new Shell(folder);
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    shell.run("cluster stop");
+  }
+
+  @Test
+  void aDryRunChangesNoFileOfAnEarlierRelease() throws Exception {
+    Path sample = Path.of("stored-formats/format-3.tar.gz").toAbsolutePath();
+    shell.script("mkdir cluster; tar -C cluster -xzf " + sample).expect(0);
+    String before = listing();
+    assertEquals(
+        "kept",
+        shell
+            .json("recover --dry-run --data cluster/data --credentials cluster/keys")
+            .at("/datasets/0")
+            .asText());
+    assertEquals(before, listing());
+  }
+
+  /** The log of node0 is put back, as if it had been away or had lost its vote. */
+  @Test
+  void aLogThatLacksALoadIsUsedOnlyIfTheOperatorAcceptsThat() throws Exception {
+    shell.json("cluster start --dir cluster --nodes 3 --threads 1 --memory 512M");
+    shell.script("accrete cluster stop; cp -a cluster/node0 old; accrete cluster start").expect(0);
+    shell.json("generate graph --rows 1k --dataset later");
+    shell.script("accrete cluster stop; rm -r cluster/node0; mv old cluster/node0").expect(0);
+    String recover = "recover --data %s/node0 --credentials %<s/credentials";
+
+    String before = listing();
+    shell.run(recover.formatted("cluster")).expect(2, "lacks at least", "--accept-loss");
+    assertEquals(before, listing());
+
+    shell.script("cp -a cluster job; mkdir job/runs job/locks; touch job/locks/machines").expect(0);
+    assertEquals("later", shell.json(recover.formatted("job")).at("/datasets/0").asText());
+    assertTrue(
+        shell.json(recover.formatted("cluster") + " --accept-loss").get("datasets").isEmpty());
+  }
+
+  private String listing() throws Exception {
+    return shell.script("find cluster -printf '%p %m %s %T@\\n' | sort").expect(0).out();
+  }
+}
