@@ -2,6 +2,8 @@ package org.accrete.server.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.locks.LockSupport;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.accrete.control.port.ClusterLineage;
@@ -122,17 +125,30 @@ class CoordinatorRecordTest {
       CoordinatorRecord identity =
           new CoordinatorRecord(data, root, SELF, () -> {}, writer, Duration.ofMillis(10));
       identity.record(new LastSeen(at(1), FOUNDERS));
-      identity.sync().join();
-      assertTrue(identity.sync().isDone(), "a second change waits for the same outage");
+      CompletableFuture<Void> first = identity.sync();
+      while (identity.reasonNotSynced().isEmpty() && !first.isDone()) {
+        LockSupport.parkNanos(1_000_000);
+      }
+      assertFalse(first.isDone() || identity.sync().isDone(), "a change passed the fence");
       assertEquals(1, warnings.size());
-      assertTrue(warnings.getFirst().contains("cannot write"), warnings.toString());
+      assertTrue(warnings.getFirst().contains("cannot use its credentials"), warnings.toString());
       assertTimeoutPreemptively(Duration.ofMinutes(1), identity::close);
+      outage.complete(null);
+      first.join();
     } finally {
       outage.complete(null);
       writer.close();
       log.setFilter(null);
       log.setLevel(null);
     }
+  }
+
+  @Test
+  void recordsThatCannotBeReadKeepTheNodeFromStarting() throws IOException {
+    rollBack(10, 20);
+    Files.move(root.resolve("founded"), root.resolve("elsewhere"));
+    Files.createFile(root.resolve("founded"));
+    assertThrows(IOException.class, () -> positionAtStart("successor", SELF));
   }
 
   private DataFolder open(String folder) throws IOException {
