@@ -1,14 +1,10 @@
 package org.accrete.control.data;
 
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -35,23 +31,12 @@ import org.accrete.control.state.TableParts;
 import org.accrete.control.state.TablePin;
 import org.accrete.control.state.TimelineEntry;
 import org.accrete.control.state.UncopiedStage;
-import org.accrete.core.query.FairShare;
 
 /**
  * Deletes what is no longer wanted. A table lives for as long as a data set, a load, a query, a
  * stage or a snapshot names it, so nothing has to count references or free in the right order.
- *
- * <p>A result is kept for a week, unless its analyst has too many. Then those that took under ten
- * seconds go first, oldest first, once they are a minute old.
  */
 public final class CatalogueGc {
-  private static final long RESULT_MILLIS = Duration.ofDays(7).toMillis();
-  private static final int MOST_RESULTS_EACH = 1000;
-
-  /** Beyond this many, the analysts who have most may keep fewer. */
-  private static final int MOST_RESULTS = 5000;
-
-  private static final long SURPLUS_RESULT_MILLIS = 60_000;
   private static final long SNAPSHOT_MILLIS = 120_000;
 
   private static final int MOST_CACHED_INDEXES = 1000;
@@ -63,12 +48,14 @@ public final class CatalogueGc {
 
   private final WorkingState workingState;
   private final Catalogue state;
+  private final AnswerRetention retention;
   private long sweptAtMillis;
   private long sweptEditCount;
 
   public CatalogueGc(WorkingState workingState) {
     this.workingState = workingState;
     this.state = workingState.state();
+    retention = new AnswerRetention(workingState);
   }
 
   public void step() {
@@ -84,7 +71,8 @@ public final class CatalogueGc {
     }
     sweptAtMillis = now;
     sweptEditCount = workingState.editCount();
-    expireResults(now);
+    retention.logReports();
+    retention.expired().forEach(this::forget);
     removeIf(PublishedSnapshot.class, published -> now - published.atMillis() > SNAPSHOT_MILLIS);
     removeIf(
         RequestReceipt.class,
@@ -147,54 +135,13 @@ public final class CatalogueGc {
     state.all(PublishedSnapshot.class, outcome.query()).forEach(workingState::remove);
   }
 
-  /**
-   * Deletes an analyst's ended queries until so many bytes are freed, cheap ones first and then the
-   * oldest. Each has had a minute to be fetched.
-   */
+  /** Deletes an analyst's expendable queries until so many bytes are freed, or none is left. */
   public void freeResults(String analyst, long bytes, LongUnaryOperator bytesOfQuery) {
-    List<QueryOutcome> candidates =
-        state.all(QueryOutcome.class).stream()
-            .filter(outcome -> workingState.millis() - outcome.atMillis() > SURPLUS_RESULT_MILLIS)
-            .filter(outcome -> submission(outcome).caller().analyst().equals(analyst))
-            .sorted(
-                Comparator.comparing(outcome ->
-                    outcome.atMillis() - submission(outcome).atMillis()
-                        >= RunningStage.LONG_MILLIS))
-            .toList();
-    long freed = 0;
-    for (int i = 0; i < candidates.size() && freed < bytes; i++) {
-      freed += bytesOfQuery.applyAsLong(candidates.get(i).query());
-      forget(candidates.get(i));
-    }
+    retention.toFree(analyst, bytes, bytesOfQuery).forEach(this::forget);
   }
 
-  private SubmissionEntry submission(QueryOutcome outcome) {
-    return state.get(SubmissionEntry.class, outcome.query());
-  }
-
-  private void expireResults(long now) {
-    Map<String, List<QueryOutcome>> byAnalyst = new TreeMap<>();
-    for (QueryOutcome outcome : state.all(QueryOutcome.class)) {
-      byAnalyst
-          .computeIfAbsent(submission(outcome).caller().analyst(), _ -> new ArrayList<>())
-          .add(outcome);
-    }
-    List<Long> counts = byAnalyst.values().stream().map(own -> (long) own.size()).toList();
-    long kept = Math.min(MOST_RESULTS_EACH, FairShare.level(counts, MOST_RESULTS));
-    byAnalyst.values().forEach(own -> expire(own, kept, now));
-  }
-
-  private void expire(List<QueryOutcome> outcomes, long kept, long now) {
-    long surplus = outcomes.size() - kept;
-    for (QueryOutcome outcome : outcomes) {
-      long age = now - outcome.atMillis();
-      long took = outcome.atMillis() - submission(outcome).atMillis();
-      if (age > RESULT_MILLIS
-          || (surplus > 0 && took < RunningStage.LONG_MILLIS && age > SURPLUS_RESULT_MILLIS)) {
-        forget(outcome);
-        surplus--;
-      }
-    }
+  public AnswerRetention retention() {
+    return retention;
   }
 
   private boolean isOfKeptQuery(RequestReceipt receipt) {

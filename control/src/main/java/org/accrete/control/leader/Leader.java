@@ -200,6 +200,9 @@ public final class Leader {
     return () -> {
       Optional<LeaderReply> ready = reply.poll();
       ready.ifPresent(_ -> requireRightFolders(call));
+      if (ready.isPresent() && request instanceof LeaderRequest.Await await) {
+        catalogueGc.retention().reported(await.query(), call.origin().map(Origin::caller));
+      }
       return ready;
     };
   }

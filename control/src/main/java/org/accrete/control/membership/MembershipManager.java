@@ -382,10 +382,6 @@ public final class MembershipManager {
     long budgetBytes = ClusterView.catalogueBytes(joiner.memoryBytes());
     return budgetBytes < state.view().catalogueBytes()
         && joiner.memoryBytes() < context.self().memoryBytes()
-        && state
-            .find(Member.class, joiner.id().address())
-            .filter(earlier -> earlier.identity().memoryBytes() <= joiner.memoryBytes())
-            .isEmpty()
         && !queriesFitIn.test(budgetBytes);
   }
 

@@ -218,6 +218,7 @@ final class QueryFinisher {
             notes,
             smallAnswers,
             sharedProgram,
-            Map.of()));
+            Map.of(),
+            0));
   }
 }

@@ -131,6 +131,7 @@ public final class QueryManager implements ClusteringQueries {
                   RECOUNT_MILLIS,
                   LONGEST_RECOUNT_MILLIS);
       budget.recount(queryScheduler.all());
+      budget.countKept(catalogueGc.retention()::isExpendable);
       budget.reclaim((analyst, bytes) -> catalogueGc.freeResults(analyst, bytes, budget::bytesOf));
       budget
           .toFail(queryScheduler.all())
@@ -317,6 +318,7 @@ public final class QueryManager implements ClusteringQueries {
     notes.addAll(snapshots.notes());
     SaveTarget target = saves.prepare(caller, request, binding.read(), compiled.outputs(), ifMatch);
     datasets.budget().checkRoomForAnswer(caller);
+    budget.checkRoomForAnswer(caller.analyst());
     QueryLimitPolicy.check(caller, request, stored, state);
     return add(caller, request, compiled, binding, target, notes, atMillis);
   }

@@ -4,10 +4,12 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.WorkingState;
@@ -29,7 +31,7 @@ import org.accrete.core.wire.Footprint;
 /**
  * Bounds the bytes that queries put on the coordinators' heaps, and shares them between analysts. A
  * request that does not fit is told to try again, and a stage waits. What grows after that is held
- * back in turn: samples shrink, ended queries are deleted, and last a running query fails.
+ * back in turn: samples shrink, expendable queries are deleted, and last a running query fails.
  */
 final class SubmissionBudget {
 
@@ -42,6 +44,11 @@ final class SubmissionBudget {
   private final Ledger all = new Ledger();
   private final Ledger ended = new Ledger();
   private final Map<Long, Long> bytesByQuery = new HashMap<>();
+
+  /** The ended queries that may not be deleted, as of the last count, and what they take. */
+  private List<Long> keptQueries = List.of();
+
+  private Ledger kept = new Ledger();
 
   /** The least that ended queries have taken in this term. */
   private long inheritedBytes = Long.MAX_VALUE;
@@ -115,7 +122,8 @@ final class SubmissionBudget {
   /**
    * Has those whose ended queries take most free what all of them take beyond half the capacity. An
    * earlier build charged less for the same queries. So a leader keeps all that it finds until room
-   * is wanted, and then up to an eighth of the capacity more than usual.
+   * is wanted, and then up to an eighth of the capacity more than usual. Answers that may not be
+   * deleted always leave the rest a sixteenth.
    */
   void reclaim(ObjLongConsumer<String> free) {
     inheritedBytes = Math.min(inheritedBytes, ended.total());
@@ -123,7 +131,44 @@ final class SubmissionBudget {
       return;
     }
     long room = Math.clamp(inheritedBytes, capacityBytes() / 2, capacityBytes() * 5 / 8);
-    ended.forEachExcess(room, free);
+    ended.forEachExcess(Math.max(room, kept.total() + capacityBytes() / 16), free);
+  }
+
+  /** Follows each {@link #recount}. */
+  void countKept(Predicate<QueryOutcome> isExpendable) {
+    keptQueries =
+        state.all(QueryOutcome.class).stream()
+            .filter(isExpendable.negate())
+            .map(QueryOutcome::query)
+            .toList();
+    sumKept();
+  }
+
+  /** Refuses a query of an analyst whose answers, which may not be deleted, take their share. */
+  void checkRoomForAnswer(String analyst) {
+    if (isFullOfAnswers(analyst)) {
+      sumKept(); // Some may just have been dropped.
+    }
+    if (isFullOfAnswers(analyst)) {
+      throw Refusal.failed(
+          ("the records of your answers take %d MiB on the coordinators, which is your share; drop"
+                  + " some with `accrete drop --query ID`, or give the nodes more --memory")
+              .formatted(kept.heldBy(analyst) >> 20));
+    }
+  }
+
+  private boolean isFullOfAnswers(String analyst) {
+    return kept.heldBy(analyst) > kept.level(capacityBytes() * 9 / 16);
+  }
+
+  private void sumKept() {
+    kept =
+        Ledger.of(
+            keptQueries.stream()
+                .flatMap(query -> state.find(SubmissionEntry.class, query).stream())
+                .toList(),
+            each -> each.caller().analyst(),
+            each -> bytesOf(each.query()));
   }
 
   /** Whether, as of the last count, this capacity would cost no answer and no running query. */

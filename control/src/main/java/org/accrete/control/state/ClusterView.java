@@ -20,6 +20,7 @@ public final class ClusterView {
   private final int wantedCopies;
   private final int irreplaceableCopies;
   private final boolean spansDomains;
+  private final long leastMemoryBytes;
 
   public ClusterView(Epoch epoch, List<Member> members, List<ReplicaSet> placement) {
     this.epoch = epoch;
@@ -30,6 +31,11 @@ public final class ClusterView {
     this.coordinators = members.stream().filter(Member::coordinator).map(Member::id).toList();
     live.forEach(member -> byId.put(member.id(), member));
     List<Member> staying = members.stream().filter(each -> !each.draining()).toList();
+    leastMemoryBytes =
+        Stream.concat(live.stream(), staying.stream())
+            .mapToLong(member -> member.identity().memoryBytes())
+            .min()
+            .orElse(0);
     spansDomains = Member.domains(staying.stream()) > 1;
     long hosts = staying.stream().map(Member::host).distinct().count();
     wantedCopies = Math.max(wantedCopies(live), wantedCopies(staying));
@@ -132,11 +138,11 @@ public final class ClusterView {
 
   /**
    * What queries may keep in the catalogue, beside which data sets may keep half as much, and kept
-   * indexes a quarter. It follows the smallest node, since any may become a coordinator.
+   * indexes a quarter. It follows the smallest node, since any may become a coordinator. A node
+   * that is down counts until it is drained, or its return would shrink the budget.
    */
   public long catalogueBytes() {
-    return catalogueBytes(
-        live.stream().mapToLong(member -> member.identity().memoryBytes()).min().orElse(0));
+    return catalogueBytes(leastMemoryBytes);
   }
 
   /** The same, if the smallest node had this much memory. */

@@ -15,7 +15,7 @@ import org.accrete.core.table.Part;
 import org.accrete.core.wire.Tag;
 
 /**
- * How a query ended. It never changes.
+ * How a query ended. Nothing changes later but {@code reportedAtMillis}.
  *
  * @param answers by output or counted relation, its table; none unless the query is complete, or
  *     only its save was refused
@@ -24,6 +24,7 @@ import org.accrete.core.wire.Tag;
  * @param smallAnswers what a small query has in place of {@code answers}
  * @param sharedProgram if present, the submission has no text, and the history no costs of rules
  * @param savedAnswers what a query of a refresh has in place of {@code answers}
+ * @param reportedAtMillis when the owner of a cheap answer was told of it; 0 if that is not known
  */
 @Tag(15)
 public record QueryOutcome(
@@ -36,7 +37,8 @@ public record QueryOutcome(
     @Tag(7) List<String> notes,
     @Tag(8) Map<String, SmallAnswer> smallAnswers,
     @Tag(9) Optional<SharedProgram.Difference> sharedProgram,
-    @Tag(10) Map<String, SavedAnswer> savedAnswers)
+    @Tag(10) Map<String, SavedAnswer> savedAnswers,
+    @Tag(11) long reportedAtMillis)
     implements CatalogueEntry {
   /** Every listing has the reason, and programs choose what is quoted in it. */
   public static final int LONGEST_REASON = 4000;
@@ -90,7 +92,8 @@ public record QueryOutcome(
         notes,
         Map.of(),
         Optional.empty(),
-        Map.of());
+        Map.of(),
+        0);
   }
 
   /** Also shortens what an earlier build has stored. */
@@ -100,6 +103,10 @@ public record QueryOutcome(
   }
 
   public QueryOutcome with(Map<String, SavedAnswer> saved) {
+    return with(saved, reportedAtMillis);
+  }
+
+  private QueryOutcome with(Map<String, SavedAnswer> saved, long reportedAt) {
     return new QueryOutcome(
         query,
         state,
@@ -110,7 +117,12 @@ public record QueryOutcome(
         notes,
         smallAnswers,
         sharedProgram,
-        saved);
+        saved,
+        reportedAt);
+  }
+
+  public QueryOutcome reportedAt(long millis) {
+    return with(savedAnswers, millis);
   }
 
   /** The tables that hold the answer, shared or not. */

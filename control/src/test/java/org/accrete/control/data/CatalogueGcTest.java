@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.accrete.control.api.Caller;
@@ -22,6 +23,7 @@ import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class CatalogueGcTest {
@@ -56,7 +58,27 @@ class CatalogueGcTest {
 
     sweepAfter(Duration.ofSeconds(10));
     assertEquals(dear, results().subList(0, 3));
-    assertEquals(cheap.subList(5, 1002), results().subList(3, results().size()));
+    assertEquals(cheap.subList(2, 1002), results().subList(3, results().size()));
+  }
+
+  @Test
+  void noAnswerGoesEarlyUntilAMinuteAfterItsOwnerHasHeardOfIt() {
+    List<Long> detached = completeUnseen("ada", 1010, CHEAP);
+    detached.forEach(query -> tell("bob", query));
+    sweepAfter(Duration.ofDays(6));
+    detached.forEach(query -> tell("ada", query));
+    sweepAfter(Duration.ofMinutes(1));
+    assertEquals(detached, results());
+  }
+
+  @Test
+  void cheapAnswersThatWereSeenAreKeptForAWeekToo() {
+    complete(1001, CHEAP);
+    sweepAfter(Duration.ofDays(1));
+    ExpectedFailure.of(
+        "bugs/answers-vanish-early.md",
+        "but was: <1000>",
+        () -> assertEquals(1001, results().size()));
   }
 
   @Test
@@ -103,6 +125,16 @@ class CatalogueGcTest {
   }
 
   private List<Long> complete(String analyst, int count, Duration took) {
+    List<Long> queries = completeUnseen(analyst, count, took);
+    queries.forEach(query -> tell(analyst, query));
+    return queries;
+  }
+
+  private void tell(String analyst, long query) {
+    catalogueGc.retention().reported(query, Optional.of(new Caller(analyst, false)));
+  }
+
+  private List<Long> completeUnseen(String analyst, int count, Duration took) {
     long began = workingState.millis();
     clock.advance(took.toMillis());
     List<Long> queries =

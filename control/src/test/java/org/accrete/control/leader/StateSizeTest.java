@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.Refusal;
@@ -185,6 +186,43 @@ class StateSizeTest extends QueryScenario {
     queries.forEach(query -> cluster.send(new LeaderRequest.Forget(ADA, query)));
     cluster.start(small);
     assertTrue(cluster.state().view().isLive(small.id()));
+  }
+
+  @Test
+  void costlyAnswersAreKeptAndFurtherQueriesAreRefused() {
+    String program = ONE + "//" + "x".repeat(900_000);
+    List<Long> queries = new ArrayList<>();
+    while (queries.size() < 60
+        && cluster.ask(new LeaderRequest.Submit(ADA, request(program)), LeaderReply.class)
+            instanceof LeaderReply.Queries accepted) {
+      queries.add(accepted.statuses().getFirst().id());
+      cluster.pass(11_000);
+      finish(queries.getLast());
+      cluster.pass(2_000);
+    }
+    cluster.pass(70_000);
+    assertEquals(queries.size(), cluster.state().count(QueryOutcome.class));
+    assertTrue(
+        cluster
+            .refusal(new LeaderRequest.Submit(ADA, request(ONE)))
+            .message()
+            .contains("drop --query"));
+    submit(BOB, request(ONE));
+
+    queries.subList(0, 2).forEach(query -> cluster.send(new LeaderRequest.Forget(ADA, query)));
+    submit(ADA, request(ONE));
+  }
+
+  @Test
+  void theBudgetDoesNotGrowWhileTheSmallestMemberIsAway() {
+    cluster.start(new NodeIdentity(Members.id(9), "small", 1, 448 << 20, 9, 9, "data", "", 3, ""));
+    long bytes = cluster.state().view().catalogueBytes();
+    cluster.kill(9);
+    cluster.pass(5_000);
+    assertEquals(bytes, cluster.state().view().catalogueBytes());
+
+    cluster.send(new LeaderRequest.Drain(Caller.OPERATOR, Members.id(9), true));
+    assertEquals(capacityBytes, cluster.state().view().catalogueBytes());
   }
 
   /** As after an upgrade to a build that charges more for the same entries. */
