@@ -133,8 +133,10 @@ final class CoordinatorReplacer {
 
   /** How many coordinators there should be, which is more than there are while they grow. */
   int wanted(List<NodeId> members) {
+    List<Member> able =
+        eligible().filter(node -> node.sickness().isEmpty() || members.contains(node.id())).toList();
     return context.consensus().isResizable()
-        ? Math.max(members.size(), CoordinatorSpread.wantedAmong(eligible().toList()))
+        ? Math.max(members.size(), CoordinatorSpread.wantedAmong(able))
         : members.size();
   }
 
@@ -193,13 +195,20 @@ final class CoordinatorReplacer {
         .toList();
   }
 
-  /** A sick coordinator keeps its vote unless a healthy worker can take it. */
+  /**
+   * A sick coordinator keeps its vote unless a healthy worker is free. If that worker would give a
+   * rack the majority, the others do without the vote.
+   */
   private boolean replaceSick(Consensus.Voters voters) {
     return voters.members().size() >= CoordinatorSpread.FEW
         && voters.members().stream()
-            .filter(node -> sickNodes.sickMillis(node) >= SICK_MILLIS_BEFORE_REPLACEMENT)
-            .anyMatch(
-                node -> successor(node, voters).filter(next -> replace(node, next)).isPresent());
+            .filter(this::isLongSick)
+            .filter(node -> successorsInAnyRack(node, voters.members()).findAny().isPresent())
+            .anyMatch(node -> release(node, voters));
+  }
+
+  private boolean isLongSick(NodeId node) {
+    return sickNodes.sickMillis(node) >= SICK_MILLIS_BEFORE_REPLACEMENT;
   }
 
   private boolean isDraining(NodeId node) {
@@ -218,6 +227,7 @@ final class CoordinatorReplacer {
     if (members.size() < wanted(members)) {
       List<Member> others = described(members);
       return candidates(members, others, crowding -> crowding.host() == 0)
+          .filter(node -> !CoordinatorSpread.overfillsRack(node, others))
           .findFirst()
           .filter(node -> add(node.id()))
           .isPresent();
@@ -231,6 +241,7 @@ final class CoordinatorReplacer {
     List<Member> expected =
         state.members().stream()
             .filter(node -> !node.draining() && !longAbsent.contains(node.id()))
+            .filter(node -> members.contains(node.id()) || !isLongSick(node.id()))
             .toList();
     return mostCrowdedFirst.stream().anyMatch(node -> moveApart(node, members))
         || (members.size() > CoordinatorSpread.FEW
@@ -282,8 +293,16 @@ final class CoordinatorReplacer {
     return successors(lost, voters.members()).map(Member::id).findFirst();
   }
 
-  /** Never a worker that would put more coordinators on a host than the lost one's had. */
+  /** Never a worker that would give a rack the majority, where fewer coordinators would not. */
   private Stream<Member> successors(NodeId lost, List<NodeId> members) {
+    List<Member> staying = without(lost, members);
+    boolean mayShrink = canDoWithout(lost, members);
+    return successorsInAnyRack(lost, members)
+        .filter(node -> !mayShrink || !CoordinatorSpread.overfillsRack(node, staying));
+  }
+
+  /** Never a worker that would put more coordinators on a host than the lost one's had. */
+  private Stream<Member> successorsInAnyRack(NodeId lost, List<NodeId> members) {
     long most = crowding(lost, members).host();
     return candidates(members, without(lost, members), crowding -> crowding.host() <= most);
   }

@@ -36,6 +36,11 @@ public final class CoordinatorSpread {
 
   private CoordinatorSpread() {}
 
+  /** Whether these coordinators are in three racks, and this one would be its rack's third. */
+  public static boolean overfillsRack(Member node, List<Member> others) {
+    return Member.domains(others.stream()) >= FEW && Crowding.of(node, others).rack() >= MANY / 2;
+  }
+
   /** How many of these nodes should be coordinators. */
   public static int wantedAmong(List<Member> nodes) {
     return wanted(

@@ -1,5 +1,7 @@
 package org.accrete.control.leader;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -112,6 +114,26 @@ class CoordinatorGrowthTest {
       assertTrue(cluster.coordinators.stream().filter(members::contains).count() <= 2);
     }
     assertEquals(Optional.empty(), status().redundancyWarning());
+  }
+
+  /** The first rack has the nodes 0, 3 and 4, and node 5 of the second is lost or drained. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noReplacementGivesARackTheMajority(boolean drained) {
+    cluster.restartOnly(
+        IntStream.range(0, 6).mapToObj(n -> node(n, "host" + n, "r" + "abcaab".charAt(n), "")).toList());
+    cluster.pass(30_000);
+    assertEquals(5, cluster.coordinators.size());
+    if (drained) {
+      cluster.send(new LeaderRequest.Drain(Caller.OPERATOR, Members.id(5), true));
+    } else {
+      cluster.kill(5);
+    }
+    for (int look = 0; look < 60; look++) {
+      assertTrue(cluster.coordinators.stream().filter(Members.ids(0, 3, 4)::contains).count() < 3);
+      cluster.pass(500);
+    }
+    assertEquals(Members.ids(0, 1, 2), cluster.state().view().coordinators());
   }
 
   @Test
