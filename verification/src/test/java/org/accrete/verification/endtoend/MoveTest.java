@@ -68,6 +68,7 @@ class MoveTest {
     assertEquals(cluster, status.get("cluster_id").asText());
     assertEquals(sorted(third.stream()), fields(status, "id"));
     assertEquals(sorted(first.stream()), fields(status, "name"));
+    assertTrue(client.run("cluster drain " + first.getLast()).expect(0).out().contains("is drained"));
     client.json("cluster drain " + third.getLast());
   }
 

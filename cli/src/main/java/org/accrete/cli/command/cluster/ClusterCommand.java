@@ -1,5 +1,6 @@
 package org.accrete.cli.command.cluster;
 
+import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -108,7 +109,7 @@ public final class ClusterCommand {
   static final class Drain extends OfCluster {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-    @Parameters(paramLabel = "NODE", description = "Its id in `cluster status`.")
+    @Parameters(paramLabel = "NODE", description = "Its id or its name in `cluster status`.")
     private String node;
 
     @Override
@@ -117,15 +118,18 @@ public final class ClusterCommand {
       client.drain(node);
       while (true) {
         ClusterStatus status = client.cluster();
-        Optional<ClusterStatus.Member> member =
-            status.nodes().stream().filter(each -> each.id().equals(node)).findAny();
-        int left = member.map(ClusterStatus.Member::held).orElse(0);
-        boolean votes = member.filter(ClusterStatus.Member::coordinator).isPresent();
+        // After a move, one node's address can be the name of another that is gone.
+        List<ClusterStatus.Member> named =
+            status.nodes().stream()
+                .filter(each -> each.id().equals(node) || each.name().equals(node))
+                .toList();
+        int left = named.stream().mapToInt(ClusterStatus.Member::held).sum();
+        boolean votes = named.stream().anyMatch(ClusterStatus.Member::coordinator);
         if (left == 0 && !votes && status.underReplicated() == 0) {
           // Of a node whose folder conflicts with the log, only its objection is given up.
           return done(
               status,
-              member.filter(ClusterStatus.Member::draining).isPresent()
+              named.stream().anyMatch(ClusterStatus.Member::draining)
                   ? node + " is drained, and can be stopped."
                   : "The cluster goes on without " + node + ", which can be stopped.");
         }
