@@ -96,7 +96,6 @@ class GrowthTest {
   @ValueSource(booleans = {true, false})
   void allCrashWhileTheThirdIsAdded(boolean joint) {
     try (TestCoordinators group = founded()) {
-      int leader = group.leader();
       AtomicBoolean reached = new AtomicBoolean();
       group.passes =
           (_, request) -> {
@@ -109,7 +108,7 @@ class GrowthTest {
       TestCoordinators.await(
           "the change",
           () -> {
-            group.consensus(leader).add(group.id(2));
+            group.findLeader().ifPresent(leader -> group.consensus(leader).add(group.id(2)));
             return reached.get();
           });
 
@@ -125,12 +124,15 @@ class GrowthTest {
   @Test
   void aChangeIsNotReportedBeforeItsLastEntryIsCommitted() {
     try (TestCoordinators group = founded()) {
-      RaftConsensus leader = group.consensus(group.leader());
       AtomicReference<List<NodeId>> reported = new AtomicReference<>();
       group.passes =
           (_, request) -> {
             if (namesThreeCoordinators(request, false)) {
-              reported.compareAndSet(null, leader.voters().members());
+              group
+                  .findLeader()
+                  .ifPresent(leader ->
+                      reported.compareAndSet(null, group.consensus(leader).voters().members()));
+              return false;
             }
             return reported.get() == null;
           };

@@ -257,6 +257,11 @@ class InterruptedReplacementTest {
     TestCoordinators.await(
         step.toString(),
         () -> {
+          // A pause of this process may have moved the lead before the replacement began.
+          group
+              .findLeader()
+              .filter(other -> other != leader && addressed.isEmpty())
+              .ifPresent(other -> group.consensus(other).handOver(group.id(leader)));
           group.consensus(leader).replace(leaving, group.id(SUCCESSOR));
           return !addressed.isEmpty();
         });

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
+import java.util.stream.IntStream;
 import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.server.process.Logs;
 import org.junit.jupiter.api.BeforeAll;
@@ -137,6 +138,25 @@ class LeaderLossTest {
           };
       Thread.sleep(Duration.ofSeconds(10)); // The failure timeout can grow to six.
       assertFalse(follower.hearsALeader());
+    }
+  }
+
+  /** The tests that fill a log rely on this when a busy machine pauses their leader. */
+  @Test
+  void aLongRunOfEntriesOutlivesItsLeader() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      int first = group.leader();
+      group.passes =
+          (_, _) -> {
+            if (group.entries(first).size() > 100) {
+              group.cutOff(first);
+            }
+            return true;
+          };
+      List<String> entries = IntStream.range(0, 600).mapToObj(Integer::toString).toList();
+      group.commitAll(entries);
+      group.passes = (_, _) -> true;
+      assertEquals(entries, group.confirmed(group.leader()));
     }
   }
 

@@ -63,10 +63,11 @@ class LogUpkeepTest {
     }
   }
 
+  /** A log begins with a snapshot at index 1. */
   private static boolean hasDeletedItsFirstEntry(Path folder) {
     try {
       return SegmentFile.in(new LogFolder(folder).segments()).stream()
-          .noneMatch(segment -> segment.first() == 0);
+          .noneMatch(segment -> segment.first() <= 2);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -211,11 +212,7 @@ class ReconfigurationTest {
       // A new term closes the segment, so that a snapshot of only one chunk can take its place.
       group.stop(group.leader());
       group.commit("new term");
-      RaftConsensus leader = group.consensus(group.leader());
-      IntStream.range(0, 3 * RatisSettings.ENTRIES_PER_SNAPSHOT)
-          .mapToObj(_ -> leader.propose("x".repeat(10).getBytes(UTF_8)))
-          .toList()
-          .forEach(CompletableFuture::join);
+      group.commitAll(Collections.nCopies(3 * RatisSettings.ENTRIES_PER_SNAPSHOT, "x".repeat(10)));
       Path list = new LogFolder(group.folder(behind)).configurationFile();
       Path obstacle = Files.createDirectories(Path.of(list + ".tmp", "obstacle"));
       group.heal();

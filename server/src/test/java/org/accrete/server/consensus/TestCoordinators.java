@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** Real Ratis servers on real folders, joined by a network that a test can cut. */
 final class TestCoordinators implements AutoCloseable {
   private static final int SPARES = 4;
+  private static final int ENTRIES_AT_ONCE = 256;
   private static final int HEADER_BYTES = 1 + Long.BYTES;
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
@@ -280,12 +281,27 @@ final class TestCoordinators implements AutoCloseable {
         IntStream.range(0, 3 * RatisSettings.ENTRIES_PER_SNAPSHOT)
             .mapToObj(i -> i + filling.repeat(4000))
             .toList();
-    RaftConsensus leader = consensus(leader());
-    entries.stream()
-        .map(entry -> leader.propose(entry.getBytes(UTF_8)))
-        .toList()
-        .forEach(CompletableFuture::join);
+    commitAll(entries);
     return entries;
+  }
+
+  /** Commits many entries in order. If the leader changes, some may be repeated. */
+  void commitAll(List<String> entries) {
+    for (int from = 0; from < entries.size(); from += ENTRIES_AT_ONCE) {
+      List<String> batch = entries.subList(from, Math.min(entries.size(), from + ENTRIES_AT_ONCE));
+      await(
+          "a batch of entries",
+          () -> {
+            RaftConsensus leader = consensus(leader());
+            return CompletableFuture.allOf(
+                    batch.stream()
+                        .map(entry -> leader.propose(entry.getBytes(UTF_8)))
+                        .toArray(CompletableFuture[]::new))
+                .orTimeout(PATIENCE.toSeconds() / 3, TimeUnit.SECONDS)
+                .handle((_, failure) -> failure == null)
+                .join();
+          });
+    }
   }
 
   /** Asks until the successor, which must be running, votes in the other's place. */
