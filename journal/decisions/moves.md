@@ -47,4 +47,4 @@ The first snapshot afterwards had 1,541,018, and the count then rose by under 90
 
 ## What stays impossible
 
-An image of a disk keeps its inodes. A whole copy that cannot see the original knows of no move. And while the credentials' file system hangs, a leader acknowledges without the fence, since that outage must not stop the cluster.
+A whole copy or an image that cannot see the original knows of no move. Only [its clients can tell](../bugs/two-histories.md). At first a leader also acknowledged changes [while the fence could not be read](../bugs/unreadable-fence.md).

@@ -12,6 +12,7 @@ import uuid
 import zlib
 from urllib.parse import quote, urlencode
 
+from . import positions
 from .errors import InputError, Unavailable, from_problem
 from .link import Link
 
@@ -54,6 +55,7 @@ class Connection:
     def __init__(self, whereabouts, patience):
         self._token = whereabouts.token
         self._tls = whereabouts.certificate and _trusting(whereabouts.certificate)
+        self._memory = positions.PositionMemory(self._token)
         self._patience = patience
         self._lock = threading.Lock()
         self._addresses = list(whereabouts.addresses)
@@ -136,9 +138,12 @@ class Connection:
         link = Link(address, self._tls, silence, is_working)
         try:
             bearer = self._token if self._tls else self._handshake(link)
-            response, answer = link.exchange(*_in_api(*request), bearer)
+            response, answer = link.exchange(
+                *_in_api(*request), bearer, position=self._memory.furthest
+            )
         finally:
             link.close()
+        self._memory.note(response.getheader(positions.HEADER, ""))
         if response.status != 200:
             raise _refusal(response.status, answer)
         self._answered = True

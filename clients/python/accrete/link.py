@@ -6,6 +6,7 @@ import ipaddress
 import socket
 import zlib
 
+from . import positions
 from .errors import Unavailable
 
 _KEEPALIVE_SECONDS = 30
@@ -35,11 +36,13 @@ class Link:
             host = ":".join(f"{int(group, 16):x}" for group in ip.exploded.split(":"))
         return f"{host}:{port}"
 
-    def exchange(self, method, target, body, bearer, challenge=None):
+    def exchange(self, method, target, body, bearer, challenge=None, position=""):
         self._connect()
         headers = {"Authorization": "Bearer " + bearer}
         if challenge:
             headers["Accrete-Challenge"] = challenge
+        if position:
+            headers[positions.HEADER] = position
         if self._is_plain:
             headers[_CHECKSUM] = _checksum(f"{method} {target} {len(body or b'')}")
         self._http.request(method, target, body, headers)

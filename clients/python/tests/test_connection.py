@@ -6,6 +6,7 @@ import itertools
 import json
 import threading
 import zlib
+from pathlib import Path
 
 import pytest
 
@@ -40,6 +41,8 @@ def listener():
             self.send_header("Content-Length", str(len(body)))
             checksum = zlib.crc32((b"401 " if refuses else b"200 ") + body)
             self.send_header("Accrete-Checksum", str(checksum))
+            server.positions.append(self.headers["Accrete-Position"])
+            self.send_header("Accrete-Position", server.position)
             if server.is_node and not self.is_impostor:
                 text = f"reply {server.address} {self.headers['Accrete-Challenge']}"
                 proof = hmac.new(TOKEN.encode(), text.encode(), "sha256")
@@ -54,6 +57,7 @@ def listener():
     server.address = f"127.0.0.1:{server.server_port}"
     server.shown, server.probes, server.is_node = [], threading.Semaphore(0), False
     server.refusals = iter([])
+    server.position, server.positions = "", []
     threading.Thread(target=server.serve_forever, daemon=True).start()
     yield server
     server.shutdown()
@@ -110,3 +114,18 @@ def test_with_a_certificate_plain_text_is_not_tried(tmp_path):
     certificate.touch()
     assert whereabouts.find("127.0.0.1:1", TOKEN, certificate).certificate == certificate
     assert whereabouts.find("http://127.0.0.1:1", TOKEN, certificate).certificate is None
+
+
+def test_the_furthest_sound_position_outlives_a_connection(
+    listener: http.server.HTTPServer, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def position(version: int) -> str:
+        fields = f"{7:016x}.{9:016x}.{version}"
+        return f"{fields}.{zlib.crc32(fields.encode())}"
+
+    monkeypatch.setenv("HOME", str(tmp_path))
+    listener.is_node = True
+    for told in (position(20), position(10), position(30).replace(".30.", ".31."), ""):
+        listener.position = told
+        connect(listener.address, 10).json("GET", "datasets")
+    assert listener.positions[-1] == position(20)

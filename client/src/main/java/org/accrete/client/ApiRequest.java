@@ -30,7 +30,7 @@ public record ApiRequest(
   private static final String JSON = "application/json";
   private static final Duration BRIEF = Duration.ofMillis(400);
 
-  static final ApiRequest HEALTH =
+  public static final ApiRequest HEALTH =
       new ApiRequest("GET", "/health", JSON, new byte[0], BRIEF, false);
 
   /** A request with no id of its own. */

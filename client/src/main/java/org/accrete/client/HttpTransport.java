@@ -2,6 +2,7 @@ package org.accrete.client;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -24,9 +25,15 @@ public final class HttpTransport implements ClientTransport {
 
   private final String token;
   private final Optional<SSLSocketFactory> tls;
+  private final PositionMemory memory;
   private volatile boolean tokenIsGenuine;
 
   public HttpTransport(String token, Optional<SSLContext> tls) {
+    this(token, tls, PositionMemory.temporary());
+  }
+
+  public HttpTransport(String token, Optional<SSLContext> tls, PositionMemory memory) {
+    this.memory = memory;
     this.token = token;
     this.tls = tls.map(SSLContext::getSocketFactory);
   }
@@ -55,15 +62,18 @@ public final class HttpTransport implements ClientTransport {
   private HttpReply send(ConnectionPool.Session session, ApiRequest request, RequestAttempt attempt)
       throws IOException {
     attempt.onAbandon(session.connection()::close);
-    Map<String, String> headers = Map.of(AUTHORIZATION, "Bearer " + session.bearer());
-    HttpReply reply = session.connection().exchange(request, headers).reply();
+    Map<String, String> headers =
+        new HashMap<>(Map.of(AUTHORIZATION, "Bearer " + session.bearer()));
+    memory.furthest().ifPresent(seen -> headers.put(SeenPosition.HEADER, seen.text()));
+    ClientConnection.Response response = session.connection().exchange(request, headers);
+    SeenPosition.parse(response.header(SeenPosition.HEADER)).ifPresent(memory::note);
     attempt.onAbandon(() -> {});
     if (attempt.abandoned()) {
       session.connection().close();
     } else {
       POOL.put(session);
     }
-    return reply;
+    return response.reply();
   }
 
   /** Returns the token that is bound to the node, if the node proves that it knows the token. */

@@ -34,7 +34,11 @@ record ListenerConfig(
     Credentials credentials = new Credentials(settings.credentials());
     try {
       if (loopback && predatesInit(credentials, settings.data())) {
+        boolean secretIsNew = !credentials.exist();
         Credentials.createWithTls(credentials.folder());
+        if (secretIsNew) {
+          credentials.markOneHost();
+        }
       } else if (!credentials.exist() || (encrypted && !credentials.haveTls())) {
         throw new StartFailure(
             ("there are no credentials%s in %s. Copy the cluster's there, or name them with"

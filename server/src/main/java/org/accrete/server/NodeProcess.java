@@ -16,6 +16,7 @@ import org.accrete.control.Node;
 import org.accrete.control.api.Caller;
 import org.accrete.control.port.ClusterLineage;
 import org.accrete.control.port.FolderIdentity;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.consensus.RaftConsensus;
@@ -134,7 +135,13 @@ public final class NodeProcess implements AutoCloseable {
     Supplier<Optional<String>> obstacle =
         () -> transport.obstacle().or(nodeRuntime.node()::obstacle).or(consensus::obstacle);
 
-    publish(nodeRuntime, port.tokens(), port.url(settings.advertise()), allowed, obstacle);
+    publish(
+        nodeRuntime,
+        port.tokens(),
+        port.url(settings.advertise()),
+        allowed,
+        obstacle,
+        identity::followed);
     boolean insecure = settings.encryption() == ServerSettings.Encryption.INSECURE_PLAINTEXT;
     HttpServer http = own(new HttpServer(api.join(), insecure));
     FrameDispatcher dispatcher =
@@ -170,7 +177,13 @@ public final class NodeProcess implements AutoCloseable {
     node.complete(nodeRuntime.node());
     consensus.start(nodeRuntime.node().stateMachine());
     nodeRuntime.threads().startAgents();
-    publish(nodeRuntime, TokenSigner.random(), "", AllowedFolders.NONE, Optional::empty);
+    publish(
+        nodeRuntime,
+        TokenSigner.random(),
+        "",
+        AllowedFolders.NONE,
+        Optional::empty,
+        Optional::empty);
   }
 
   private void publish(
@@ -178,7 +191,8 @@ public final class NodeProcess implements AutoCloseable {
       TokenSigner tokens,
       String url,
       AllowedFolders allowed,
-      Supplier<Optional<String>> obstacle) {
+      Supplier<Optional<String>> obstacle,
+      Supplier<Optional<HistoryPosition>> followed) {
     LocalNode localNode =
         new LocalNode(
             settings.self(),
@@ -194,7 +208,8 @@ public final class NodeProcess implements AutoCloseable {
             nodeRuntime.node()::takeRollCall,
             nodeRuntime.node()::isRelieved);
     api.complete(
-        new HttpApi(nodeRuntime.node().service(), nodeRuntime.reader(), tokens, localNode));
+        new HttpApi(
+            nodeRuntime.node().service(), nodeRuntime.reader(), tokens, localNode, followed));
   }
 
   private AllowedFolders allowedFolders() throws StartFailure {

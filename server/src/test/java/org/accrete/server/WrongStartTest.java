@@ -1,16 +1,25 @@
 package org.accrete.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.client.ApiRequest;
+import org.accrete.client.HttpTransport;
+import org.accrete.client.PositionMemory;
+import org.accrete.client.RequestAttempt;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.HttpReply;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.server.ServerSettings.Encryption;
 import org.accrete.server.security.Credentials;
 import org.accrete.workloads.GeneratorSpec;
@@ -150,6 +159,57 @@ class WrongStartTest {
     }
   }
 
+  /** Its folder, its credentials and its records are all put back, so only a client can tell. */
+  @Test
+  void aMachineThatIsRestoredWholeRefusesAClientThatHasSeenMore() throws Exception {
+    try (InProcessCluster nodes = new InProcessCluster(root, 1, Encryption.OFF_LOOPBACK)) {
+      copyFolders(nodes, 1, "old");
+      load(nodes, "precious");
+      assertEquals(200, askRemembering(nodes, "GET", "datasets").status());
+      nodes.stop(0);
+      FileUtils.deleteFully(root.resolve("credentials/founded"));
+      startOn(nodes, 1, "old");
+      for (int each = 0; each < 4; each++) {
+        load(nodes, "other" + each);
+      }
+
+      assertEquals(200, askRemembering(nodes, "GET", "cluster").status());
+      for (HttpReply reply :
+          List.of(
+              askRemembering(nodes, "GET", "datasets"),
+              askRemembering(nodes, "GET", "queries/1"),
+              askRemembering(nodes, "POST", "datasets/other0/tags/v1"))) {
+        String text = InProcessCluster.text(reply);
+        assertTrue(text.contains("this client has seen decisions"), text);
+      }
+      ExpectedFailure.of(
+          "bugs/two-histories.md",
+          "but was: <200>",
+          () ->
+              assertEquals(
+                  503,
+                  nodes
+                      .send(0, nodes.operator(), "GET", "/api/v1/datasets", new byte[0])
+                      .status()));
+    }
+  }
+
+  /** The credentials of release 0.1 name no cluster. */
+  @Test
+  void aLoneHostOfAnEarlyClusterServesOnlyOnceItIsSaidNeverToHaveGrown() throws Exception {
+    try (InProcessCluster nodes = new InProcessCluster(root, 1, Encryption.OFF_LOOPBACK)) {
+      load(nodes, "early");
+      nodes.stop(0);
+      Path secret = root.resolve("credentials/secret");
+      Files.write(secret, Files.readAllLines(secret).subList(0, 1));
+      nodes.start(0);
+      awaitRefusal(nodes, 1, "one-host");
+
+      Files.createFile(root.resolve("credentials/one-host"));
+      assertEquals(List.of("early"), datasets(nodes));
+    }
+  }
+
   /** A move could be recorded in the credentials while this node cannot see them. */
   @Test
   void noChangeIsAcknowledgedWhileTheCredentialsAreUnmounted() throws Exception {
@@ -170,6 +230,28 @@ class WrongStartTest {
       load(nodes, "later");
       assertEquals(List.of("early", "later"), datasets(nodes));
     }
+  }
+
+  /** As a new process of one user does. */
+  private HttpReply askRemembering(InProcessCluster nodes, String method, String path) {
+    HttpTransport transport =
+        new HttpTransport(
+            nodes.operator(),
+            Optional.empty(),
+            PositionMemory.in(root.resolve("seen"), nodes.operator()));
+    ApiRequest request =
+        new ApiRequest(
+            method, "/api/v1/" + path, "application/json", new byte[0], Duration.ZERO, false);
+    CompletableFuture<HttpReply> reply = new CompletableFuture<>();
+    var _ =
+        RequestAttempt.start(attempt -> {
+          try {
+            reply.complete(transport.exchange(nodes.address(0), request, attempt));
+          } catch (IOException e) {
+            reply.completeExceptionally(e);
+          }
+        });
+    return reply.join();
   }
 
   /** No coordinator may answer, and each must come to know the reason. */

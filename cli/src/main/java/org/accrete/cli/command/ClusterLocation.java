@@ -16,6 +16,7 @@ import org.accrete.cli.terminal.Units;
 import org.accrete.client.Client;
 import org.accrete.client.ClientTransport;
 import org.accrete.client.HttpTransport;
+import org.accrete.client.PositionMemory;
 import org.accrete.server.security.Credentials;
 import org.accrete.server.security.Tls;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +66,11 @@ public record ClusterLocation(List<String> addresses, boolean tls, Optional<Clus
   }
 
   private ClientTransport transport(Credentials credentials) throws IOException {
+    String token = token(credentials);
     return new HttpTransport(
-        token(credentials), tls ? Optional.of(trust(credentials)) : Optional.empty());
+        token,
+        tls ? Optional.of(trust(credentials)) : Optional.empty(),
+        PositionMemory.in(UserHome.seenPositions(), token));
   }
 
   /** Whoever has one never tries plain text, which anybody on a dead node's port could answer. */

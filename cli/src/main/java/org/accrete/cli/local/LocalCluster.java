@@ -144,6 +144,9 @@ public final class LocalCluster {
       if (down.size() == config.nodes().size()) {
         new LocalIdentity(folder, config).requireALog();
       }
+      if (config.nodes().stream().map(LocalClusterConfig.Node::host).distinct().count() == 1) {
+        new Credentials(folder.credentials()).markOneHost();
+      }
       down.forEach(launcher -> requireFreePort(launcher.node()));
       OwnerOnly.folder(folder.logs());
       folder.claimPids();

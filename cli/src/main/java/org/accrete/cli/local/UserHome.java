@@ -32,6 +32,11 @@ public final class UserHome {
     return folder().resolve("jobs");
   }
 
+  /** Holds how far this user has seen each cluster get. The Python client shares it. */
+  public static Path seenPositions() {
+    return folder().resolve("seen");
+  }
+
   public static Path signInPage() {
     return folder().resolve("sign-in.html");
   }

@@ -191,6 +191,7 @@ public final class Leader {
             workingState.state().policy().checkToken(origin.caller(), origin.tokenSerial()));
     LeaderRequest request = call.request();
     requireRightFolders(call);
+    requireClientsHistory(call);
     IfMatch ifMatch = call.origin().map(Origin::ifMatch).orElse(IfMatch.NOT_REQUIRED);
     Supplier<DeferredReply> begin = () -> begin(from, request, ifMatch);
     DeferredReply reply =
@@ -224,6 +225,18 @@ public final class Leader {
     if (analyst || !neededToResolve) {
       membership.requireNoConflict();
     }
+  }
+
+  /** A node's objection says more than the client's, and the status must still show it. */
+  private void requireClientsHistory(ControlMessage.Call call) {
+    call.origin()
+        .flatMap(Origin::seen)
+        .filter(_ -> !(call.request() instanceof LeaderRequest.DescribeCluster))
+        .flatMap(workingState.state().history()::reasonNotToServe)
+        .ifPresent(reason -> {
+          membership.requireNoConflict();
+          throw Refusal.unavailable(reason);
+        });
   }
 
   /** The reply to a copy of a request that has a receipt, with this number. */

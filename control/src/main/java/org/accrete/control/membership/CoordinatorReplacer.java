@@ -134,7 +134,9 @@ final class CoordinatorReplacer {
   /** How many coordinators there should be, which is more than there are while they grow. */
   int wanted(List<NodeId> members) {
     List<Member> able =
-        eligible().filter(node -> node.sickness().isEmpty() || members.contains(node.id())).toList();
+        eligible()
+            .filter(node -> node.sickness().isEmpty() || members.contains(node.id()))
+            .toList();
     return context.consensus().isResizable()
         ? Math.max(members.size(), CoordinatorSpread.wantedAmong(able))
         : members.size();

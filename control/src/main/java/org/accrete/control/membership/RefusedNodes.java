@@ -141,7 +141,16 @@ final class RefusedNodes {
 
   /** Why no client may be served, if that is so. */
   Optional<String> reasonNotToServe() {
-    return unwaived().findFirst().map(this::describe);
+    return unwaived().findFirst().map(this::describe).or(this::reasonNotToServeFromOneHost);
+  }
+
+  private Optional<String> reasonNotToServeFromOneHost() {
+    Catalogue state = workingState.state();
+    boolean alone =
+        state.view().coordinators().stream()
+            .map(state::hostOf)
+            .allMatch(context.self().host()::equals);
+    return alone ? context.folder().reasonToDistrustOneHost() : Optional.empty();
   }
 
   /** Asks again, in case the evidence was a late reply from a process that has been replaced. */
@@ -162,6 +171,7 @@ final class RefusedNodes {
     if (reasons.size() > MOST_WARNINGS) {
       warnings.add(reasons.size() + " nodes in all stay out");
     }
+    reasonNotToServeFromOneHost().ifPresent(warnings::add);
     return warnings;
   }
 

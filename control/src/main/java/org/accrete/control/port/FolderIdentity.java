@@ -29,6 +29,11 @@ public interface FolderIdentity {
     return Optional.empty();
   }
 
+  /** Why coordinators that are all on this host may be an old image of a larger cluster, if so. */
+  default Optional<String> reasonToDistrustOneHost() {
+    return Optional.empty();
+  }
+
   /**
    * A position that was recorded outside the folder, and that the node must not lead without.
    * {@link #lastSeen} may have a higher version and yet lack it, if a restore gave that folder up.

@@ -1,7 +1,5 @@
 package org.accrete.control.leader;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,6 +14,8 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 0 to 3 are on four hosts. */
 class CoordinatorGrowthTest {
@@ -121,7 +121,9 @@ class CoordinatorGrowthTest {
   @ValueSource(booleans = {false, true})
   void noReplacementGivesARackTheMajority(boolean drained) {
     cluster.restartOnly(
-        IntStream.range(0, 6).mapToObj(n -> node(n, "host" + n, "r" + "abcaab".charAt(n), "")).toList());
+        IntStream.range(0, 6)
+            .mapToObj(n -> node(n, "host" + n, "r" + "abcaab".charAt(n), ""))
+            .toList());
     cluster.pass(30_000);
     assertEquals(5, cluster.coordinators.size());
     if (drained) {

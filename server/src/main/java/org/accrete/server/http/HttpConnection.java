@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.accrete.client.BoundToken;
 import org.accrete.client.HttpChecksum;
+import org.accrete.client.SeenPosition;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.Caller;
@@ -53,6 +54,8 @@ final class HttpConnection {
 
   /** For the reply to the request that is being answered. */
   private Optional<String> proof = Optional.empty();
+
+  private Optional<SeenPosition> position = Optional.empty();
 
   HttpConnection(
       Channel channel,
@@ -126,7 +129,7 @@ final class HttpConnection {
                   "this request may take %d MiB; load large relations into a data set"
                       .formatted(maxBodyBytes >> 20)));
         } else {
-          handler.answer(caller, head, new PendingExchange((int) length));
+          handler.answer(caller, head, new PendingExchange((int) length, request.position()));
         }
       }
     }
@@ -143,10 +146,22 @@ final class HttpConnection {
 
   private final class PendingExchange implements RequestHandler.Exchange {
     private final int bodyBytes;
+    private final String seen;
     private boolean unread = true;
 
-    PendingExchange(int bodyBytes) {
+    PendingExchange(int bodyBytes, String seen) {
       this.bodyBytes = bodyBytes;
+      this.seen = seen;
+    }
+
+    @Override
+    public Optional<SeenPosition> clientsPosition() {
+      return SeenPosition.parse(seen);
+    }
+
+    @Override
+    public void tellPosition(SeenPosition reached) {
+      position = Optional.of(reached);
     }
 
     @Override
@@ -215,6 +230,8 @@ final class HttpConnection {
             BoundToken.PROOF + ", " + HttpChecksum.HEADER)
         .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600);
     proof.ifPresent(each -> response.headers().set(BoundToken.PROOF, each));
+    position.ifPresent(each -> response.headers().set(SeenPosition.HEADER, each.text()));
+    position = Optional.empty();
     if (!reply.version().isEmpty()) {
       response.headers().set(HttpHeaderNames.ETAG, "\"" + reply.version() + "\"");
     }

@@ -3,6 +3,7 @@ package org.accrete.server.http;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
+import org.accrete.client.SeenPosition;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.Caller;
 
@@ -30,6 +31,12 @@ public interface RequestHandler {
 
     /** False if the client closed its connection before this call. */
     boolean isClientConnected() throws InterruptedException;
+
+    /** The furthest that the client says that it has seen. */
+    Optional<SeenPosition> clientsPosition();
+
+    /** Has the reply tell the client of a position to remember. */
+    void tellPosition(SeenPosition position);
 
     /** Skips the body if it has not been read. */
     void reply(HttpReply reply) throws IOException, InterruptedException;

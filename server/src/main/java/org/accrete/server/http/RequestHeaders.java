@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.accrete.client.BoundToken;
 import org.accrete.client.HttpChecksum;
+import org.accrete.client.SeenPosition;
 
 /** What a node needs of a request's first line and headers, which can take far more heap. */
 record RequestHeaders(
@@ -19,6 +20,7 @@ record RequestHeaders(
     String challenge,
     String checksum,
     String ifMatch,
+    String position,
     long length,
     boolean chunked,
     boolean expectsContinue,
@@ -56,6 +58,7 @@ record RequestHeaders(
         request.headers().get(BoundToken.CHALLENGE, ""),
         request.headers().get(HttpChecksum.HEADER, ""),
         String.join(",", request.headers().getAll(HttpHeaderNames.IF_MATCH)),
+        request.headers().get(SeenPosition.HEADER, ""),
         HttpUtil.getContentLength(request, 0L),
         HttpUtil.isTransferEncodingChunked(request),
         HttpUtil.is100ContinueExpected(request),

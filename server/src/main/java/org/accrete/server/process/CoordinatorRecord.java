@@ -1,6 +1,7 @@
 package org.accrete.server.process;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
 import org.accrete.core.env.NodeId;
+import org.accrete.server.security.Credentials;
 
 /**
  * A coordinator's high-water mark, kept outside its folder. If all coordinators were started on old
@@ -55,6 +57,8 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
   private final Optional<HistoryPosition> inForce;
   private final LastSeen atStart;
 
+  private final Path oneHostMarker;
+  private volatile boolean mayHaveOutgrownAHost;
   private volatile boolean keepsRecord;
   private volatile boolean joined;
   private volatile CompletableFuture<Void> overdue = CompletableFuture.completedFuture(null);
@@ -92,6 +96,8 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
     folder = data.identity();
     file = new RecordFile(credentials, data.id(self));
     savedFile = new RecordFile(credentials, data.id(self) + SAVED);
+    oneHostMarker = new Credentials(credentials).oneHostMarker().toAbsolutePath();
+    mayHaveOutgrownAHost = new Credentials(credentials).mayHaveOutgrownAHost();
     LastSeen own = folder.lastSeen();
     inForce = read().filter(position -> position.cluster() == own.position().cluster());
     keepsRecord = inForce.isPresent();
@@ -119,6 +125,25 @@ public final class CoordinatorRecord implements FolderIdentity, AutoCloseable {
   @Override
   public Optional<HistoryPosition> recordedElsewhere() {
     return inForce.filter(_ -> !joined);
+  }
+
+  /** What this process has heard from a leader, and not merely read from its folder. */
+  public Optional<HistoryPosition> followed() {
+    return joined ? Optional.of(folder.lastSeen().position()) : Optional.empty();
+  }
+
+  @Override
+  public Optional<String> reasonToDistrustOneHost() {
+    if (!mayHaveOutgrownAHost || Files.exists(oneHostMarker)) {
+      mayHaveOutgrownAHost = false;
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("this cluster was made by release 0.1, and has all its coordinators on one host, which may"
+             + " be an old image of a cluster that has grown since. No client is served until a"
+             + " node of another host has returned. If the cluster never had another host, create"
+             + " the empty file %s")
+            .formatted(oneHostMarker));
   }
 
   @Override

@@ -6,24 +6,30 @@ import static org.accrete.server.routes.Futures.await;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.accrete.client.SeenPosition;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.server.http.RequestHandler;
 import org.accrete.server.security.TokenSigner;
 
 /**
  * Has the leader let each request in. This node may have been paused or cut off, so it knows
  * neither whether the token has been revoked, nor whether the client has had its answer elsewhere.
+ *
+ * @param followed how far this process has followed a leader
  */
-record Admission(ClusterService service) {
+record Admission(ClusterService service, Supplier<Optional<HistoryPosition>> followed) {
   /** These take the token to the leader themselves, and have something to say if there is none. */
   private static final Pattern EXEMPT =
       Pattern.compile("(/api/v1/queries/[^/?]+|/api/v1/cluster|/metrics)(\\?.*)?");
 
   /**
-   * Refuses a revoked token, and a change whose client has gone.
+   * Refuses a revoked token, a client of another history, and a change whose client has gone.
    *
    * @param content the body, as far as it tells this request from others
    */
@@ -33,9 +39,15 @@ record Admission(ClusterService service) {
       byte[] content,
       RequestHandler.Exchange exchange)
       throws InterruptedException {
-    Origin origin = Origin.of(token.caller(), token.serial());
+    Origin origin =
+        Origin.of(token.caller(), token.serial())
+            .havingSeen(
+                exchange
+                    .clientsPosition()
+                    .map(seen -> new HistoryPosition(seen.cluster(), seen.term(), seen.version())));
     if (head.method().equals("GET")) {
-      if (!token.caller().operator() && !EXEMPT.matcher(head.target()).matches()) {
+      if ((!token.caller().operator() || !isOfThisTerm(origin))
+          && !EXEMPT.matcher(head.target()).matches()) {
         await(service.from(origin).admit());
       }
       return origin;
@@ -46,6 +58,28 @@ record Admission(ClusterService service) {
     }
     Origin known = origin.withDigest(digest(head, content));
     return head.ifMatch().isEmpty() ? known : known.decidedOn(RouteRequest.version(head.ifMatch()));
+  }
+
+  /**
+   * Gives an admitted client this node's position. One that the leader may not have checked is
+   * given none, or it would forget another history on being told of this one.
+   */
+  void tellPosition(Origin origin, RequestHandler.Head head, RequestHandler.Exchange exchange) {
+    if (isOfThisTerm(origin) || !EXEMPT.matcher(head.target()).matches()) {
+      followed
+          .get()
+          .map(own -> new SeenPosition(own.cluster(), own.term(), own.version()))
+          .ifPresent(exchange::tellPosition);
+    }
+  }
+
+  /** Also true of a client that has seen nothing. */
+  private boolean isOfThisTerm(Origin origin) {
+    return origin.seen().isEmpty()
+        || origin
+            .seen()
+            .map(HistoryPosition::term)
+            .equals(followed.get().map(HistoryPosition::term));
   }
 
   private static String digest(RequestHandler.Head head, byte[] content) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
@@ -16,6 +17,7 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.InputError;
 import org.accrete.server.http.RequestHandler;
@@ -63,9 +65,13 @@ public final class HttpApi implements RequestHandler {
   private final LocalNode localNode;
 
   public HttpApi(
-      ClusterService service, PartRowReader reader, TokenSigner tokens, LocalNode localNode) {
+      ClusterService service,
+      PartRowReader reader,
+      TokenSigner tokens,
+      LocalNode localNode,
+      Supplier<Optional<HistoryPosition>> followed) {
     authenticator = new Authenticator(tokens, service, InstantSource.system(), System::nanoTime);
-    admission = new Admission(service);
+    admission = new Admission(service, followed);
     ProgramCompiler compiler = new ProgramCompiler(localNode);
     this.localNode = localNode;
     heap = new RequestHeap(localNode.heap(), HEAP_TIMEOUT);
@@ -143,6 +149,7 @@ public final class HttpApi implements RequestHandler {
       byte[] content = BLOCK.matcher(head.target()).matches() ? new byte[0] : body;
       Origin origin = admission.admit(authenticator.verify(head), head, content, exchange);
       HttpReply reply = answer(origin, head.method(), head.target(), body, room);
+      admission.tellPosition(origin, head, exchange);
       // A client that reads slowly keeps its reply on the heap.
       room.resize(reply.body().length);
       return reply;

@@ -76,15 +76,41 @@ public record Credentials(Path folder) {
 
   /** As {@link #claimOriginal}, but credentials with no record may be a copy. */
   public boolean areOriginal() throws IOException {
-    return origin().stream().limit(1).anyMatch(inodes()::equals);
+    return haveOriginalInodes() && originalIfVisible().equals(this);
+  }
+
+  /** False of credentials that are older than {@code accrete move}, and have never taken one. */
+  public boolean nameTheirOriginal() {
+    return Files.exists(originFile());
+  }
+
+  /**
+   * Whether the cluster may have begun on one host and then left it under this secret, as it could
+   * before {@code accrete init}. Only the operator's {@link #oneHostMarker} rules that out.
+   */
+  public boolean mayHaveOutgrownAHost() throws IOException {
+    return exist() && lineage().cluster() == 0 && !Files.exists(oneHostMarker());
+  }
+
+  public Path oneHostMarker() {
+    return folder.resolve("one-host");
+  }
+
+  /** Records that no cluster under this secret has left its first host. */
+  public void markOneHost() throws IOException {
+    if (mayHaveOutgrownAHost()) {
+      writeOnce(oneHostMarker(), "");
+    }
   }
 
   /** The credentials that these are a copy of, if this machine can read them, or else these. */
   public Credentials originalIfVisible() throws IOException {
     for (String path : origin().stream().skip(1).toList()) {
       Credentials original = new Credentials(Path.of(path));
-      if (!areOriginal()
-          && original.exist()
+      // An image of a disk keeps the inodes, so of two that have them, the path decides.
+      if (original.exist()
+          && !Files.isSameFile(folder, original.folder())
+          && (!haveOriginalInodes() || original.haveOriginalInodes())
           && Files.mismatch(secretFile(), original.secretFile()) < 0) {
         return original;
       }
@@ -155,6 +181,10 @@ public record Credentials(Path folder) {
   /** The original's {@link #inodes}, and its path. */
   private List<String> origin() throws IOException {
     return Files.exists(originFile()) ? Files.readAllLines(originFile()) : List.of();
+  }
+
+  private boolean haveOriginalInodes() throws IOException {
+    return origin().stream().limit(1).anyMatch(inodes()::equals);
   }
 
   /** The folder's counts too, since a copy may hold a hard link to the secret. */

@@ -1,10 +1,9 @@
 package org.accrete.cli.command.cluster;
 
-import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.accrete.cli.command.ClusterLocation;
 import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.command.Subcommand;

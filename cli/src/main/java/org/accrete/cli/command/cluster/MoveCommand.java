@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.local.UserHome;
 import org.accrete.cli.terminal.CommandFailure;
@@ -42,13 +43,22 @@ public final class MoveCommand extends Subcommand {
       description = "Default: $ACCRETE_CREDENTIALS, or ~/.accrete/credentials.")
   private @Nullable Path credentials;
 
+  @Option(
+      names = "--only-copy",
+      description = "For credentials older than `move`: no other copy of them takes a move.")
+  private boolean onlyCopy;
+
   @Override
   public Integer call() {
     Map<String, String> changes = changes();
     Path folder = credentials != null ? credentials : UserHome.credentialsFor(List.of());
     AddressBook book;
     try {
-      book = new Moves(new Credentials(folder)).add(changes);
+      Moves moves = new Moves(new Credentials(folder));
+      if (moves.credentials().exist()) {
+        requireNoRival(moves, changes.keySet());
+      }
+      book = moves.add(changes);
     } catch (IOException e) {
       throw CommandFailure.badInput(e.getMessage() + ".");
     }
@@ -56,6 +66,26 @@ public final class MoveCommand extends Subcommand {
         Map.of("move", book.number(), "addresses", book.addresses()),
         "Recorded the move. Copy %s to every machine that does not share it, and start the nodes."
             .formatted(folder));
+  }
+
+  private void requireNoRival(Moves moves, Set<String> nodes) throws IOException {
+    if (!moves.credentials().nameTheirOriginal() && !onlyCopy) {
+      throw CommandFailure.badInput(
+          "these credentials are too old to show whether they are a copy, and two copies that are"
+              + " each moved make two clusters. If no other copy has been moved or will be, add"
+              + " --only-copy. Otherwise run `accrete recover` first.");
+    }
+    // An image of the credentials' disk passes for the original, and would not stop these nodes.
+    AddressBook book = moves.latest();
+    List<String> running =
+        RunningNodes.among(
+            nodes.stream().map(book::nodeAt).map(book::addressOf).toList(), moves.credentials());
+    if (!running.isEmpty()) {
+      throw CommandFailure.badInput(
+          ("this cluster is running at %s. Stop every node first. To run a copy beside it, give the"
+                  + " copy an identity of its own with `accrete recover`.")
+              .formatted(String.join(", ", running)));
+    }
   }
 
   private Map<String, String> changes() {
