@@ -155,6 +155,8 @@ class CoordinatorsTest {
             .valueStream()
             .filter(node -> !node.get("coordinator").asBoolean())
             .toList();
+    // A client that remembered the right history would be refused for that alone.
+    Folders.delete(shell.path(".accrete/seen"));
     String drain = "cluster drain " + workers.getFirst().get("id").asText();
     shell.run(drain).expect(CommandFailure.FAILED, "accrete recover");
 
@@ -162,6 +164,7 @@ class CoordinatorsTest {
     // tables.
     killStarted();
     kill(workers.getLast());
+    Folders.delete(shell.path(".accrete/seen"));
     Folders.delete(shell.path("cluster/credentials/founded"));
     String seeds = seeds(coordinators(status));
     for (JsonNode node : coordinators(status)) {
@@ -212,6 +215,7 @@ class CoordinatorsTest {
 
     killStarted();
     // The operator let that history go on, and so must give it up too.
+    Folders.delete(shell.path(".accrete/seen"));
     Folders.delete(shell.path("cluster/credentials/founded"));
     for (JsonNode node : coordinators(status)) {
       Folders.delete(folder(node));

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.server.identity.Moves;
+import org.accrete.server.security.Credentials;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,7 +70,8 @@ class MoveTest {
     assertEquals(cluster, status.get("cluster_id").asText());
     assertEquals(sorted(third.stream()), fields(status, "id"));
     assertEquals(sorted(first.stream()), fields(status, "name"));
-    assertTrue(client.run("cluster drain " + first.getLast()).expect(0).out().contains("is drained"));
+    assertTrue(
+        client.run("cluster drain " + first.getLast()).expect(0).out().contains("is drained"));
     client.json("cluster drain " + third.getLast());
   }
 
@@ -101,7 +104,11 @@ class MoveTest {
     started.clear();
     start(before, MoveTest::originals).json(LOAD + "later");
 
-    List<String> after = move(before);
+    List<String> after = addresses(3);
+    shell.run("move " + pairs(before, after)).expect(CommandFailure.BAD_INPUT, "is running");
+    // As the command does when it cannot reach the nodes.
+    new Moves(new Credentials(shell.path("site/keys")))
+        .add(IntStream.range(0, 3).boxed().collect(Collectors.toMap(before::get, after::get)));
     for (Process predecessor : started) {
       assertTrue(predecessor.waitFor(5, TimeUnit.MINUTES));
     }
@@ -163,6 +170,14 @@ class MoveTest {
     assertEquals(answer, client.json(QUERY).get("outputs"));
     killNodes();
     shell.run(node(before, 1, withOldKeys)).expect(CommandFailure.BAD_INPUT, "copy them again");
+  }
+
+  @Test
+  void credentialsThatMayBeACopyMoveOnlyOnTheOperatorsWord() throws Exception {
+    String move = "move " + pairs(init(3), addresses(3));
+    shell.script("rm site/keys/origin").expect(0);
+    shell.run(move).expect(CommandFailure.BAD_INPUT, "--only-copy", "accrete recover");
+    shell.json(move + " --only-copy");
   }
 
   /** Returns the nodes' addresses. The first three are the coordinators. */
