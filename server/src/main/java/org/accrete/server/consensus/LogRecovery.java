@@ -72,6 +72,7 @@ final class LogRecovery {
     folder.requireRoom();
     undoUnfinishedInstall(folder);
     folder.releaseKeptSegment();
+    new LogMirror(folder).restore();
     LogRecovery recovery = new LogRecovery(folder);
     recovery.read();
     Optional<String> fault = recovery.whyUseless();
@@ -100,7 +101,7 @@ final class LogRecovery {
     for (Usable each : recovery.usable) {
       each.file()
           .parse(
-              LogFiles.read(each.file().path()),
+              new LogMirror(folder).read(each.file()),
               entry -> RatisStateMachine.applyChange(entry, applied));
     }
     return new SurvivingLog(
@@ -137,8 +138,10 @@ final class LogRecovery {
     for (Path file : folder.snapshotFiles()) {
       if (snapshot.isPresent()) {
         obsolete.add(file);
-      } else if (ChecksummedFile.isIntact(file)) {
-        snapshot = Optional.of(file);
+        continue;
+      }
+      snapshot = new LogMirror(folder).intact(file);
+      if (snapshot.isPresent()) {
         snapshotIndex = termIndex(file).getIndex();
         lastTerm = termIndex(file).getTerm();
       } else {
@@ -169,7 +172,7 @@ final class LogRecovery {
   private void readSegment(SegmentFile file) throws IOException {
     SegmentFile.Prefix prefix =
         file.parse(
-            LogFiles.read(file.path()),
+            new LogMirror(folder).read(file),
             entry -> {
               lastTerm = Math.max(lastTerm, entry.getTerm());
               configuration = entry.hasConfigurationEntry() ? entry : configuration;

@@ -377,6 +377,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     ElectionMonitor current = new ElectionMonitor(peers, server);
     LogScrubber scrubber = new LogScrubber(folder, server, serving);
     LogCompactor compactor = new LogCompactor(folder, server, serving);
+    LogMirror mirror = new LogMirror(folder);
     boolean wasListed = wasCoordinator();
     monitor = current;
     try {
@@ -389,12 +390,14 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
             server.leads()
                 && (replacement.isUnderWay() || voters.voting().size() < voters.members().size()));
         compactor.step();
+        mirror.step(server);
         LockSupport.parkNanos(current.round());
         // A successor that is cut off may not have heard that it is one, and must keep its vote.
         wasListed |= wasCoordinator();
         boolean mayBeNew = !wasListed && server.configuration().contains(peers.self());
         resting = isUnneeded() && !(server.restartGuard().proven() && mayBeNew);
       }
+      mirror.update(server);
     } finally {
       monitor = null;
     }

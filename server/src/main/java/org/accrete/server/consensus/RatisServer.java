@@ -132,7 +132,11 @@ final class RatisServer implements AutoCloseable {
   }
 
   boolean isCommitted(VoterConfiguration configuration) {
-    return configuration.index() <= division.getRaftLog().getLastCommittedIndex();
+    return configuration.index() <= committedIndex();
+  }
+
+  long committedIndex() {
+    return division.getRaftLog().getLastCommittedIndex();
   }
 
   long term() {

@@ -264,6 +264,23 @@ class LogRecoveryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"log_inprogress_", "snapshot."})
+  void theOnlyCoordinatorMendsAnyOneFileFromItsMirror(String name) throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 1)) {
+      List<String> entries = List.of("first", "last");
+      entries.forEach(group::commit);
+      group.stop(0);
+      Files.write(group.files(0, name).getFirst(), "rot".repeat(30).getBytes(UTF_8), StandardOpenOption.WRITE);
+
+      TestCoordinators.Entries read = new TestCoordinators.Entries(() -> {});
+      assertEquals(Optional.empty(), SurvivingLog.replay(group.folder(0), read).damage());
+      assertEquals(entries, read.applied.stream().distinct().toList());
+      group.start(0);
+      assertEquals(entries, group.confirmed(0));
+    }
+  }
+
   @Test
   void theOnlyCoordinatorGivesUpCommittedEntriesOnlyOnTheOperatorsWord() throws IOException {
     try (TestCoordinators group = new TestCoordinators(root, 1)) {

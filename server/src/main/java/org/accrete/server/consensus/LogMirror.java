@@ -1,0 +1,154 @@
+package org.accrete.server.consensus;
+
+import java.io.RandomAccessFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.accrete.server.process.ChecksummedFile;
+import org.apache.ratis.util.FileUtils;
+
+/**
+ * A second copy of the log's files, for a coordinator that has no other to fetch them from.
+ *
+ * <p>Invariant: a copy of a segment is a prefix of that segment. A lone coordinator only appends to
+ * its log, and the copies are deleted whenever the log is opened, or has a second coordinator. They
+ * are not synced, and are checked when they are needed.
+ */
+final class LogMirror {
+  private static final long PERIOD_NANOS = 1_000_000_000;
+
+  /** The copies never take the last of a disk. */
+  private static final long SPARE_BYTES = 64 << 20;
+
+  private final LogFolder folder;
+  private final Path copies;
+  private long updateAtNanos = System.nanoTime();
+  private long copiedIndex = -1;
+  private List<Path> copiedSnapshots = List.of();
+
+  LogMirror(LogFolder folder) {
+    this.folder = folder;
+    copies = folder.group().resolve("mirror");
+  }
+
+  void step(RatisServer server) {
+    if (System.nanoTime() - updateAtNanos >= 0) {
+      update(server);
+      updateAtNanos = System.nanoTime() + PERIOD_NANOS;
+    }
+  }
+
+  void update(RatisServer server) {
+    try {
+      if (server.configuration().all().size() == 1) {
+        copyUpTo(server.committedIndex());
+      } else if (copiedIndex >= 0) {
+        FileUtils.deleteFully(copies);
+        copiedIndex = -1;
+      }
+    } catch (IOException _) {
+      // Ratis has renamed a file, or the disk is full. The next update is another chance.
+    }
+  }
+
+  /** The segment's bytes, mended from the copy if that has more good entries. */
+  byte[] read(SegmentFile segment) throws IOException {
+    byte[] own = LogFiles.read(segment.path());
+    byte[] copy = LogFiles.read(copyOf(segment));
+    SegmentFile.Prefix good = segment.parse(copy, _ -> {});
+    if (copy.length == 0 || good.next() <= segment.parse(own, _ -> {}).next()) {
+      return own;
+    }
+    byte[] mended = Arrays.copyOf(own, Math.max(own.length, good.bytes()));
+    System.arraycopy(copy, 0, mended, 0, good.bytes());
+    return mended;
+  }
+
+  /** The snapshot itself, or else its copy. Nothing, if neither is intact. */
+  Optional<Path> intact(Path snapshot) throws IOException {
+    if (ChecksummedFile.isIntact(snapshot)) {
+      return Optional.of(snapshot);
+    }
+    Path copy = copyOf(snapshot);
+    return Files.exists(copy) && ChecksummedFile.isIntact(copy) ? Optional.of(copy) : Optional.empty();
+  }
+
+  /** Mends the log's own files, and deletes the copies. */
+  void restore() throws IOException {
+    if (Files.notExists(copies)) {
+      return;
+    }
+    for (Path snapshot : folder.snapshotFiles()) {
+      Optional<Path> copy = intact(snapshot).filter(file -> !file.equals(snapshot));
+      if (copy.isPresent()) {
+        LogFiles.sync(copy.get());
+        Files.move(copy.get(), snapshot, StandardCopyOption.ATOMIC_MOVE);
+      }
+    }
+    for (SegmentFile segment : folder.segmentFiles()) {
+      byte[] mended = read(segment);
+      if (!Arrays.equals(mended, LogFiles.read(segment.path()))) {
+        LogFiles.replace(segment.path(), mended);
+      }
+    }
+    FileUtils.deleteFully(copies);
+  }
+
+  private void copyUpTo(long index) throws IOException {
+    List<Path> snapshots = folder.snapshotFiles();
+    if (index == copiedIndex && snapshots.equals(copiedSnapshots)) {
+      return;
+    }
+    Path draft = Files.createDirectories(copies).resolve("draft");
+    Set<Path> wanted = new HashSet<>();
+    for (Path snapshot : snapshots) {
+      wanted.add(copyOf(snapshot));
+      if (Files.notExists(copyOf(snapshot)) && hasRoomFor(snapshot)) {
+        Files.copy(snapshot, draft, StandardCopyOption.REPLACE_EXISTING);
+        Files.move(draft, copyOf(snapshot), StandardCopyOption.ATOMIC_MOVE);
+      }
+    }
+    for (SegmentFile segment : folder.segmentFiles()) {
+      wanted.add(copyOf(segment));
+      if (segment.last() > copiedIndex && hasRoomFor(segment.path())) {
+        extend(segment);
+      }
+    }
+    for (Path file : LogFiles.list(copies)) {
+      if (!wanted.contains(file)) {
+        Files.delete(file);
+      }
+    }
+    copiedIndex = index;
+    copiedSnapshots = snapshots;
+  }
+
+  /** Only appends, so that damage to the segment never reaches what has been copied. */
+  private void extend(SegmentFile segment) throws IOException {
+    byte[] bytes = LogFiles.read(segment.path());
+    int end = segment.parse(bytes, _ -> {}).bytes();
+    try (RandomAccessFile copy = new RandomAccessFile(copyOf(segment).toFile(), "rw")) {
+      int from = (int) Math.min(copy.length(), end);
+      copy.seek(from);
+      copy.write(bytes, from, end - from);
+    }
+  }
+
+  private boolean hasRoomFor(Path file) throws IOException {
+    return copies.toFile().getUsableSpace() > Files.size(file) + SPARE_BYTES;
+  }
+
+  private Path copyOf(SegmentFile segment) {
+    return copies.resolve("of-segment." + segment.first());
+  }
+
+  private Path copyOf(Path snapshot) {
+    return copies.resolve("of-" + snapshot.getFileName());
+  }
+}
