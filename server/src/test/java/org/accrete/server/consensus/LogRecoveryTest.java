@@ -288,7 +288,9 @@ class LogRecoveryTest {
       group.stop(0);
       Path segment = group.files(0, "log_inprogress_").getFirst();
       String bytes = Files.readString(segment, StandardCharsets.ISO_8859_1);
-      Files.writeString(segment, bytes.replace("rotten", "Rotten"), StandardCharsets.ISO_8859_1);
+      for (Path copy : List.of(segment, group.files(0, "of-segment.").getFirst())) {
+      Files.writeString(copy, bytes.replace("rotten", "Rotten"), StandardCharsets.ISO_8859_1);
+      }
       group.start(0);
       awaitObstacle(group, 0, "no other coordinator has a copy");
       assertEquals(Optional.empty(), group.findLeader());
