@@ -36,11 +36,13 @@ sealed interface ConsensusRequest {
   /**
    * A request as it travels.
    *
+   * @param addressee the name that was dialled, since two names can lead to one process
    * @param cluster the id of the sender's cluster, or 0 if it has never joined one
    * @param applied see {@link HistoryCheck}
    * @param configuration the coordinators as the sender knows them
    */
   record Envelope(
+      NodeId addressee,
       long cluster,
       HistoryPosition applied,
       VoterConfiguration configuration,

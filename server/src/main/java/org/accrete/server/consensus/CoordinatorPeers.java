@@ -36,7 +36,7 @@ record CoordinatorPeers(
   CompletableFuture<byte[]> ask(
       NodeId other, VoterConfiguration own, ConsensusRequest request, Duration timeout) {
     ConsensusRequest.Envelope envelope =
-        new ConsensusRequest.Envelope(cluster(), histories.position(), own, request);
+        new ConsensusRequest.Envelope(other, cluster(), histories.position(), own, request);
     return rpc.call(other, Codec.encode(ConsensusRequest.Envelope.class, envelope), timeout)
         .thenApply(bytes -> open(other, Codec.decode(ConsensusRequest.Answer.class, bytes)));
   }

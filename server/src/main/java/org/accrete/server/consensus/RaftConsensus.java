@@ -265,6 +265,9 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   private byte[] serve(NodeId from, byte[] bytes) throws IOException {
     ConsensusRequest.Envelope envelope = Codec.decode(ConsensusRequest.Envelope.class, bytes);
+    if (!envelope.addressee().equals(peers.self())) {
+      throw new IOException(peers.self() + " does not answer for " + envelope.addressee());
+    }
     peers.histories().requireSameCluster(from, envelope.cluster(), peers.cluster());
 
     ConsensusRequest.Answer answer =

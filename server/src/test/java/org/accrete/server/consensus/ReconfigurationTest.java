@@ -381,6 +381,19 @@ class ReconfigurationTest {
     }
   }
 
+  /** As when it restarts under its host name, and its IP address still leads to it. */
+  @Test
+  void aRenamedCoordinatorReplacesItsFormerName() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("kept");
+      group.stop(2);
+      group.aliases.put(2, 3);
+      group.start(3, group.folder(2));
+      group.replace(2, 3);
+      assertEquals(List.of("kept"), group.confirmed(3));
+    }
+  }
+
   @Test
   void coordinatorsAtNewAddressesSayWhatToDo() {
     try (TestCoordinators group = new TestCoordinators(root, 3)) {

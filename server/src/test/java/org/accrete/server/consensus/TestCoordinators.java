@@ -116,6 +116,9 @@ final class TestCoordinators implements AutoCloseable {
   /** How late frames of a kilobyte or more arrive, as if the disks were slow to write them. */
   volatile Duration writeDelay = Duration.ZERO;
 
+  /** Names that lead to another member's process. */
+  final Map<Integer, Integer> aliases = new ConcurrentHashMap<>();
+
   volatile Replacement.Timer timer = Replacement.Timer.REAL;
 
   /** Whether a request is delivered to the member that it is for. */
@@ -367,7 +370,7 @@ final class TestCoordinators implements AutoCloseable {
     byte[] body =
         Codec.encode(
             Envelope.class,
-            new Envelope(sent.cluster(), sent.applied(), sent.configuration(), request));
+            new Envelope(sent.addressee(), sent.cluster(), sent.applied(), sent.configuration(), request));
     return ByteBuffer.allocate(HEADER_BYTES + body.length)
         .put(frame, 0, HEADER_BYTES)
         .put(body)
@@ -376,7 +379,7 @@ final class TestCoordinators implements AutoCloseable {
 
   private void deliver(int from, Entries life, int to, byte[] frame) {
     Member sender = running.get(from);
-    Member receiver = running.get(to);
+    Member receiver = running.get(aliases.getOrDefault(to, to));
     if (sender == null || sender.entries() != life || cut.contains(from) || cut.contains(to)) {
       return;
     }
