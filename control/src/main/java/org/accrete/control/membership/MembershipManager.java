@@ -248,8 +248,10 @@ public final class MembershipManager {
       rebalancer.requireCanSpare(member);
       coordinatorReplacer.requireCanSpare(node);
     }
-    if (member.draining() != draining) {
-      workingState.put(member.withDraining(draining));
+    boolean gone = draining && !member.live() && !state.view().holdsAnyPartition(node);
+    Member next = gone ? member.asRetired() : member.withDraining(draining);
+    if (!next.equals(member)) {
+      workingState.put(next);
       workingState.put(state.epoch().nextReportVersion());
       rebalancer.eligibleChanged(true);
     }

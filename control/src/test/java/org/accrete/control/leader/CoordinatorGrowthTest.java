@@ -139,6 +139,14 @@ class CoordinatorGrowthTest {
   }
 
   @Test
+  void aNodeThatIsDrainedAfterItsDeathIsMissedNoMore() {
+    cluster.kill(3);
+    cluster.pass(30_000);
+    cluster.ask(new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true), LeaderReply.Done.class);
+    assertEquals(3, status().nodes().size());
+  }
+
+  @Test
   void twoRacksBringAWarningUntilThereIsAThird() {
 
     cluster.restartOnly(
