@@ -29,6 +29,10 @@ public record SurvivingLog(
     return new LogFolder(folder).former().hasLog();
   }
 
+  public static void replayFormer(Path folder, Consensus.StateMachine machine) throws IOException {
+    LogRecovery.replay(new LogFolder(folder).former(), machine);
+  }
+
   /**
    * Applies its entries. The last may never have been committed, but a leader did decide them.
    *

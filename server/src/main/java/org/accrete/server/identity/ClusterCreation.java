@@ -1,5 +1,6 @@
 package org.accrete.server.identity;
 
+import org.accrete.control.state.CommittedState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -89,7 +90,8 @@ public final class ClusterCreation {
    * Opens a node's folder. One of a cluster that these credentials replace keeps its tables, and
    * gives up its log and its position: the operator has brought the credentials here.
    */
-  public static DataFolder open(Path data, ClusterLineage lineage) throws IOException {
+  public static DataFolder open(Path data, ClusterLineage given) throws IOException {
+    ClusterLineage lineage = withUnusedRival(data, given);
     DataFolder folder = new DataFolder(data, lineage);
     try {
       long cluster = folder.identity().lastSeen().position().cluster();
@@ -107,6 +109,37 @@ public final class ClusterCreation {
   /** Whether a crash has left the cluster's first log for {@link #open} to install. */
   public static boolean hasStagedLog(Path data, long cluster) {
     return new FirstLog(DataFolder.consensusIn(data), cluster).isStaged();
+  }
+
+  /**
+   * An operator may have run {@code recover} on several machines, each with its own credentials. A
+   * cluster that was made from the same one as ours, and in which the node never ran, has nothing to
+   * lose.
+   */
+  private static ClusterLineage withUnusedRival(Path data, ClusterLineage lineage)
+      throws IOException {
+    long own = Survivor.hasFormerLog(data) ? clusterUnlessAdmitted(data, lineage) : 0;
+    boolean unused =
+        own != 0
+            && DataFolder.inspect(
+                data,
+                ClusterLineage.UNKNOWN,
+                seen -> seen.position().version() == 0 && lineage.replaced().contains(formerCluster(data)));
+    return unused
+        ? new ClusterLineage(
+            lineage.cluster(), Stream.concat(Stream.of(own), lineage.replaced().stream()).toList())
+        : lineage;
+  }
+
+  private static long clusterUnlessAdmitted(Path data, ClusterLineage lineage) throws IOException {
+    long own = DataFolder.clusterOf(data);
+    return lineage.admits(own) ? 0 : own;
+  }
+
+  private static long formerCluster(Path data) throws IOException {
+    CommittedState state = new CommittedState(System::nanoTime);
+    SurvivingLog.replayFormer(DataFolder.consensusIn(data), state);
+    return state.position().cluster();
   }
 
   private static DataFolder lock(Path data, ClusterLineage lineage) throws IOException {

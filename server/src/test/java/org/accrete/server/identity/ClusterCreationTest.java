@@ -1,5 +1,6 @@
 package org.accrete.server.identity;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -117,6 +118,24 @@ class ClusterCreationTest {
     assertEquals(first, retired.cluster());
     long last = ClusterCreation.recover(retired, other, next, COORDINATORS);
     assertEquals(last, Survivor.read(other, next.lineage()).orElseThrow().cluster());
+  }
+
+  @Test
+  void aFolderThatWasRecoveredByItselfJoinsAnothersRecoveryUnlessItHasRun() throws IOException {
+    Path unused = coordinator("unused", 3);
+    Path used = coordinator("used", 3);
+    for (Path other : List.of(unused, used)) {
+      Survivor own = Survivor.read(other, credentials.lineage()).orElseThrow();
+      ClusterCreation.recover(own, other, new Credentials(Path.of(other + "-keys")), COORDINATORS);
+    }
+    try (DataFolder folder = ClusterCreation.open(used, ClusterLineage.UNKNOWN)) {
+      HistoryPosition position = new HistoryPosition(DataFolder.clusterOf(used), 5, 500);
+      folder.identity().record(new LastSeen(position, COORDINATORS));
+    }
+    long chosen = ClusterCreation.recover(survivor(), data, credentials, COORDINATORS);
+
+    assertEquals(chosen, positionOf(unused).cluster());
+    assertThrows(IOException.class, () -> positionOf(used));
   }
 
   /** The folder of another coordinator of the first cluster. */
