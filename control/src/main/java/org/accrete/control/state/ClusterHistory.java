@@ -3,7 +3,6 @@ package org.accrete.control.state;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.accrete.control.api.Refusal;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Tag;
@@ -75,9 +74,9 @@ public record ClusterHistory(@Tag(1) long cluster, @Tag(2) String build, @Tag(3)
     return seen.cluster() != cluster || includes(seen)
         ? Optional.empty()
         : Optional.of(
-          "this client has seen decisions that the cluster lacks, so the cluster was restored from a"
-              + " backup, or is one of two copies. Its operator should start the right one, or run"
-              + " `accrete recover`. To use it as it is, delete ~/.accrete/seen");
+            "this client has seen decisions that the cluster lacks, so the cluster was restored"
+                + " from a backup, or is one of two copies. Its operator should start the right"
+                + " one, or run `accrete recover`. To use it as it is, delete ~/.accrete/seen");
   }
 
   /** For the operator, of a node whose position this history lacks. */

@@ -142,7 +142,8 @@ class CoordinatorGrowthTest {
   void aNodeThatIsDrainedAfterItsDeathIsMissedNoMore() {
     cluster.kill(3);
     cluster.pass(30_000);
-    cluster.ask(new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true), LeaderReply.Done.class);
+    cluster.ask(
+        new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true), LeaderReply.Done.class);
     assertEquals(3, status().nodes().size());
   }
 

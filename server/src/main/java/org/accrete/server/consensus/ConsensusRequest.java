@@ -1,5 +1,6 @@
 package org.accrete.server.consensus;
 
+import org.accrete.core.env.NodeId;
 import java.util.Optional;
 import org.accrete.control.port.HistoryPosition;
 

@@ -1,7 +1,7 @@
 package org.accrete.server.consensus;
 
-import java.io.RandomAccessFile;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -76,7 +76,9 @@ final class LogMirror {
       return Optional.of(snapshot);
     }
     Path copy = copyOf(snapshot);
-    return Files.exists(copy) && ChecksummedFile.isIntact(copy) ? Optional.of(copy) : Optional.empty();
+    return Files.exists(copy) && ChecksummedFile.isIntact(copy)
+        ? Optional.of(copy)
+        : Optional.empty();
   }
 
   /** Mends the log's own files, and deletes the copies. */

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.accrete.control.port.Consensus;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.consensus.SegmentFile.Condition;
-import org.accrete.server.process.ChecksummedFile;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;

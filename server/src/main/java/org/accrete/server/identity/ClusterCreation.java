@@ -1,6 +1,6 @@
 package org.accrete.server.identity;
 
-import org.accrete.control.state.CommittedState;
+import org.accrete.server.consensus.SurvivingLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.accrete.control.port.ClusterLineage;
 import org.accrete.control.port.HistoryPosition;
+import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.FirstState;
 import org.accrete.control.state.LogEntry;
 import org.accrete.core.env.NodeId;
@@ -113,8 +114,8 @@ public final class ClusterCreation {
 
   /**
    * An operator may have run {@code recover} on several machines, each with its own credentials. A
-   * cluster that was made from the same one as ours, and in which the node never ran, has nothing to
-   * lose.
+   * cluster that was made from the same one as ours, and in which the node never ran, has nothing
+   * to lose.
    */
   private static ClusterLineage withUnusedRival(Path data, ClusterLineage lineage)
       throws IOException {
@@ -124,7 +125,9 @@ public final class ClusterCreation {
             && DataFolder.inspect(
                 data,
                 ClusterLineage.UNKNOWN,
-                seen -> seen.position().version() == 0 && lineage.replaced().contains(formerCluster(data)));
+                seen ->
+                    seen.position().version() == 0
+                        && lineage.replaced().contains(formerCluster(data)));
     return unused
         ? new ClusterLineage(
             lineage.cluster(), Stream.concat(Stream.of(own), lineage.replaced().stream()).toList())

@@ -271,7 +271,10 @@ class LogRecoveryTest {
       List<String> entries = List.of("first", "last");
       entries.forEach(group::commit);
       group.stop(0);
-      Files.write(group.files(0, name).getFirst(), "rot".repeat(30).getBytes(UTF_8), StandardOpenOption.WRITE);
+      Files.write(
+          group.files(0, name).getFirst(),
+          "rot".repeat(30).getBytes(UTF_8),
+          StandardOpenOption.WRITE);
 
       TestCoordinators.Entries read = new TestCoordinators.Entries(() -> {});
       assertEquals(Optional.empty(), SurvivingLog.replay(group.folder(0), read).damage());
@@ -289,7 +292,7 @@ class LogRecoveryTest {
       Path segment = group.files(0, "log_inprogress_").getFirst();
       String bytes = Files.readString(segment, StandardCharsets.ISO_8859_1);
       for (Path copy : List.of(segment, group.files(0, "of-segment.").getFirst())) {
-      Files.writeString(copy, bytes.replace("rotten", "Rotten"), StandardCharsets.ISO_8859_1);
+        Files.writeString(copy, bytes.replace("rotten", "Rotten"), StandardCharsets.ISO_8859_1);
       }
       group.start(0);
       awaitObstacle(group, 0, "no other coordinator has a copy");

@@ -370,7 +370,8 @@ final class TestCoordinators implements AutoCloseable {
     byte[] body =
         Codec.encode(
             Envelope.class,
-            new Envelope(sent.addressee(), sent.cluster(), sent.applied(), sent.configuration(), request));
+            new Envelope(
+                sent.addressee(), sent.cluster(), sent.applied(), sent.configuration(), request));
     return ByteBuffer.allocate(HEADER_BYTES + body.length)
         .put(frame, 0, HEADER_BYTES)
         .put(body)
