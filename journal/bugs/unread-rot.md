@@ -11,3 +11,6 @@ On four processes, one was killed and 4 KiB of noise written into each of the 43
 Any code has a bound. A copy that loses two even or two odd pages of a stripe, or its whole file, still needs the other copy. If that machine was lost before the damage had been found, so was the part. Loaded and saved data now has [a third copy](../decisions/three-copies.md), and `DamagedFilesTest.rotBeyondItsParityAndThenTheLossOfTheOtherMachine` passes with it.
 
 **Test.** `DamagedFilesTest.heavyRotAndThenTheLossOfTheOtherMachine` and the five after it, `theScrubberGetsThroughManySmallFilesAtItsPace`, `aFlippedBitInTheLastCopyIsCorrected` and `ParityFileTest`. The tests that need a copy to be beyond its own repair now delete its parity first. The simulator lets another host lose its data after rot, and the fault runner no longer restarts a node that has rotted. The three drills in which a query must meet rot keep the old ten minutes, or the scrubber would get there first.
+
+**What stays open.** A part with two copies is still lost to such rot and a lost machine: an answer, anything under `--copies 2`, or a load whose third copy is pending or does not fit.
+Acknowledging only at three copies has not been tried. `DamagedFilesTest.theSameWithTwoCopies` is expected to fail.

@@ -1,5 +1,6 @@
 package org.accrete.storage;
 
+import org.accrete.core.testing.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -109,6 +110,15 @@ class DamagedFilesTest {
     cluster.runFor(100);
 
     assertTrue(cluster.holders(large).containsAll(List.of(0, 2, 3)), "the part is lost");
+  }
+
+  /** An answer has two copies, as has a load whose third is still to be made. */
+  @Test
+  void theSameWithTwoCopies() throws IOException {
+    Part large = cluster.commit(cluster.inventTable(20_000, 0));
+    disk(0).flip(large, 690, WHOLE_BYTE);
+    disk(0).flip(large, 690 + 2 * FlakyDisk.PAGE_BYTES, WHOLE_BYTE);
+    ExpectedFailure.of("bugs/unread-rot.md", "expected: <[0, 1, 2]>", () -> assertSurvivesAlone(large));
   }
 
   @Test
