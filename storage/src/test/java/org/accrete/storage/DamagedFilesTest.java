@@ -1,6 +1,5 @@
 package org.accrete.storage;
 
-import org.accrete.core.testing.ExpectedFailure;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.accrete.core.table.Part;
+import org.accrete.core.testing.ExpectedFailure;
 import org.accrete.storage.files.PartFiles;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -118,7 +118,8 @@ class DamagedFilesTest {
     Part large = cluster.commit(cluster.inventTable(20_000, 0));
     disk(0).flip(large, 690, WHOLE_BYTE);
     disk(0).flip(large, 690 + 2 * FlakyDisk.PAGE_BYTES, WHOLE_BYTE);
-    ExpectedFailure.of("bugs/unread-rot.md", "expected: <[0, 1, 2]>", () -> assertSurvivesAlone(large));
+    ExpectedFailure.of(
+        "bugs/unread-rot.md", "expected: <[0, 1, 2]>", () -> assertSurvivesAlone(large));
   }
 
   @Test

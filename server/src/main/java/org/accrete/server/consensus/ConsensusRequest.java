@@ -1,8 +1,8 @@
 package org.accrete.server.consensus;
 
-import org.accrete.core.env.NodeId;
 import java.util.Optional;
 import org.accrete.control.port.HistoryPosition;
+import org.accrete.core.env.NodeId;
 
 /** What one coordinator asks of another. The bytes are Ratis's own messages. */
 @SuppressWarnings("ArrayRecordComponent")

@@ -1,6 +1,5 @@
 package org.accrete.server.identity;
 
-import org.accrete.server.consensus.SurvivingLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -14,6 +13,7 @@ import org.accrete.control.state.LogEntry;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.StoredCodec;
 import org.accrete.server.consensus.FirstLog;
+import org.accrete.server.consensus.SurvivingLog;
 import org.accrete.server.process.DataFolder;
 import org.accrete.server.security.Credentials;
 

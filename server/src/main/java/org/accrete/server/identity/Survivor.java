@@ -54,7 +54,22 @@ public record Survivor(
     for (Path data : folders) {
       read(data, lineage).ifPresent(survivors::add);
     }
-    return survivors.stream().max(Comparator.comparing(Survivor::log, SurvivingLog.BY_PROGRESS));
+    return survivors.stream()
+        .filter(each -> survivors.stream().noneMatch(other -> each.isRedoneFrom(other, lineage)))
+        .max(Comparator.comparing(Survivor::log, SurvivingLog.BY_PROGRESS));
+  }
+
+  /** Whether this is a first log to which no leader has added. Its high term then means nothing. */
+  public boolean hasNeverRun() {
+    return state.author() == cluster;
+  }
+
+  /** Whether the other has more of the very cluster that this unused log was recovered from. */
+  private boolean isRedoneFrom(Survivor other, ClusterLineage lineage) {
+    return hasNeverRun()
+        && lineage.replaced().indexOf(other.cluster) == 0
+        && other.cluster != cluster
+        && other.state.version() >= state.version();
   }
 
   private static Optional<Survivor> replay(Path data, HistoryPosition seen) throws IOException {

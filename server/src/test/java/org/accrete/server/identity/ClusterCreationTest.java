@@ -138,6 +138,19 @@ class ClusterCreationTest {
     assertThrows(IOException.class, () -> positionOf(used));
   }
 
+  @Test
+  void aRecoveryThatNeverStartedIsDoneAgainFromALaterLog() throws IOException {
+    Path later = coordinator("later", 3);
+    LogEntry start = FirstState.ofNewCluster(first);
+    LogEntry further = new LogEntry(50, first, start.time(), start.edits());
+    FirstLog log = new FirstLog(DataFolder.consensusIn(later), first);
+    log.stage(3, COORDINATORS, out -> StoredCodec.write(LogEntry.class, further, out));
+    log.install();
+    ClusterCreation.recover(survivor(), data, credentials, COORDINATORS);
+    assertEquals(
+        later, Survivor.latestOf(List.of(data, later), credentials.lineage()).orElseThrow().data());
+  }
+
   /** The folder of another coordinator of the first cluster. */
   private Path coordinator(String name, long term) throws IOException {
     try (DataFolder folder = ClusterCreation.open(root.resolve(name), credentials.lineage())) {

@@ -209,9 +209,14 @@ public final class RecoverCommand extends ClusterCommand.OfCluster {
               .formatted(Units.plural(missing, "decision")));
     }
     ClusterLineage lineage = credentials.lineage();
+    if (survivor.hasNeverRun() && !lineage.replaced().isEmpty()) {
+      cautions.add(
+          "This log is from a recovery that never started. Whatever its term, it has no more than"
+              + " the log that it was made from.");
+    }
     if (lineage.replaced().contains(survivor.cluster())) {
       cautions.add(
-          "This log is from before the recovery that made cluster %s, and has nothing of that cluster. Use one of its logs, if any is left."
+          "This log is from before the recovery that made cluster %s, and has nothing of that cluster. If that cluster has run, use one of its logs."
               .formatted(HistoryPosition.format(lineage.cluster())));
     }
     List<NodeId> keptOut = FirstState.keptOut(survivor.state(), coordinators);
