@@ -4,8 +4,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.ScalarOperator;
@@ -28,6 +30,11 @@ final class ExpressionCompiler {
     long[] values(long[][] registers, int rows, RowErrors errors) {
       return vector.compute(registers, rows, buffer, errors);
     }
+  }
+
+  /** One value of a conditional. It means nothing in the rows whose test chooses the other. */
+  private interface Choice {
+    long[] values(long[][] registers, long[] tests, int rows, RowErrors errors);
   }
 
   private static final long[] NO_BUFFER = {};
@@ -136,22 +143,57 @@ final class ExpressionCompiler {
 
   private CompiledExpression conditional(List<Expression> operands, int free) {
     Operand test = operand(operands.get(0), free);
-    Operand then = operand(operands.get(1), free + 1);
-    Operand otherwise = operand(operands.get(2), free + 2);
+    Choice then = choice(operands.get(1), true, free + 1);
+    Choice otherwise = choice(operands.get(2), false, free + 2);
     RowErrors ofThen = new RowErrors(maxRows);
     RowErrors ofOtherwise = new RowErrors(maxRows);
     return (registers, rows, out, errors) -> {
       ofThen.clear();
       ofOtherwise.clear();
       long[] holds = test.values(registers, rows, errors);
-      long[] thens = then.values(registers, rows, ofThen);
-      long[] otherwises = otherwise.values(registers, rows, ofOtherwise);
+      long[] thens = then.values(registers, holds, rows, ofThen);
+      long[] otherwises = otherwise.values(registers, holds, rows, ofOtherwise);
       for (int row = 0; row < rows; row++) {
         errors.inherit(row, holds[row] != 0 ? ofThen : ofOtherwise);
         out[row] = holds[row] != 0 ? thens[row] : otherwises[row];
       }
       return out;
     };
+  }
+
+  /** A symbol stays in the dictionary, so none is made for a row that does not choose it. */
+  private Choice choice(Expression value, boolean ifTestHolds, int slot) {
+    Operand operand = operand(value, slot);
+    if (!makesSymbols(value)) {
+      return (registers, _, rows, errors) -> operand.values(registers, rows, errors);
+    }
+    List<Integer> read = value.registers().stream().distinct().toList();
+    RowErrors met = new RowErrors(maxRows);
+    return (registers, tests, rows, errors) -> {
+      int[] chosen =
+          IntStream.range(0, rows).filter(row -> (tests[row] != 0) == ifTestHolds).toArray();
+      long[][] gathered = new long[registers.length][];
+      for (int register : read) {
+        gathered[register] =
+            Arrays.stream(chosen).mapToLong(row -> registers[register][row]).toArray();
+      }
+      met.clear();
+      long[] values = operand.values(gathered, chosen.length, met);
+      // Backwards, since the values may lie in the same buffer.
+      for (int at = chosen.length - 1; at >= 0; at--) {
+        operand.buffer[chosen[at]] = values[at];
+        if (met.has(at)) {
+          errors.raise(chosen[at], EvaluationError.Kind.ofCode(met.code(at)));
+        }
+      }
+      return operand.buffer;
+    };
+  }
+
+  private static boolean makesSymbols(Expression expression) {
+    return expression instanceof Expression.Apply apply
+        && (apply.type() == Type.SYMBOL
+            || apply.operands().stream().anyMatch(ExpressionCompiler::makesSymbols));
   }
 
   private CompiledExpression rangeOf(Expression.RangeOf range, int free) {

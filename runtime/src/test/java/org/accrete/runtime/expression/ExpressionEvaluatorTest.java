@@ -2,12 +2,14 @@ package org.accrete.runtime.expression;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.util.List;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Term;
 import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.ScalarOperator;
@@ -61,6 +63,24 @@ final class ExpressionEvaluatorTest {
     assertEquals(
         List.of(expected),
         new ExpressionRows(1).evaluate(expression(((Literal.Range) range).to())));
+  }
+
+  @Test
+  void aConditionalMakesSymbolsOnlyForTheRowsThatChooseThem() {
+    Expression name =
+        new Expression.Apply(
+            ScalarOperator.TO_STRING,
+            List.of(apply(ScalarOperator.DIVIDE, number(6), X)),
+            Type.SYMBOL);
+    Expression choice =
+        new Expression.Apply(
+            ScalarOperator.IF,
+            List.of(apply(ScalarOperator.EQUAL, X, Y), name, new Expression.Text("none")),
+            Type.SYMBOL);
+    assertEquals(List.of("DIVISION_BY_ZERO", "none", "3"), expressionRows.evaluate(choice));
+    long before = SymbolDictionary.bytesAddedByThisThread();
+    expressionRows.symbols.intern("6");
+    assertNotEquals(before, SymbolDictionary.bytesAddedByThisThread());
   }
 
   @Test
