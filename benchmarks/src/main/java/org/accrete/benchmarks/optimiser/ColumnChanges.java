@@ -97,7 +97,8 @@ final class ColumnChanges {
                       var outer,
                       var locals,
                       var repeated,
-                      var fraction) ->
+                      var fraction,
+                      var guard) ->
                   new Literal.Aggregate(
                       function,
                       result,
@@ -106,7 +107,8 @@ final class ColumnChanges {
                       outer,
                       locals,
                       repeated,
-                      fraction);
+                      fraction,
+                      guard);
               default -> literal;
             })
         .toList();

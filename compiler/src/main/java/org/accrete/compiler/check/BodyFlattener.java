@@ -1,11 +1,14 @@
 package org.accrete.compiler.check;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.accrete.compiler.program.Literal.Aggregate.Function;
 import org.accrete.compiler.syntax.Argument;
 import org.accrete.compiler.syntax.Argument.Variable;
@@ -21,6 +24,10 @@ import org.accrete.core.plan.ScalarOperator;
  * Soufflé's two exceptions. A variable of the aggregated value that the aggregate binds itself is
  * local. And a variable that only a {@code min} or {@code max} binds is a witness: it is local to
  * the aggregate, and the enclosing body binds it by repeating the aggregate's conditions.
+ *
+ * <p>An aggregate or a range within a value of an {@code if} becomes a literal like any other. It
+ * has a <em>guard</em>, a variable that is 0 where that value is not chosen. There it gives one
+ * result, which nothing reads, and cannot fail.
  */
 final class BodyFlattener {
   /**
@@ -31,7 +38,8 @@ final class BodyFlattener {
    */
   record FlatBody(List<UntypedLiteral> literals, List<Argument> results, List<Variable> locals) {}
 
-  private record Deferred(Argument.Aggregate aggregate, Variable result) {}
+  private record Deferred(
+      Argument.Aggregate aggregate, Variable result, Optional<Variable> guard) {}
 
   private final Map<String, String> uniqueNames;
   private final Set<String> taken;
@@ -60,7 +68,7 @@ final class BodyFlattener {
   private FlatBody flatten(List<Conjunct> conjuncts, List<Argument> writtenResults) {
     Set<String> given = new HashSet<>(uniqueNames.values());
     conjuncts.forEach(this::add);
-    List<Argument> results = rewrite(writtenResults);
+    List<Argument> results = rewrite(writtenResults, Optional.empty());
     // Aggregates come last, when all the names that this body uses are known.
     deferred.forEach(each -> given.add(each.result().name()));
     addAggregates(given);
@@ -78,7 +86,7 @@ final class BodyFlattener {
       }
       case Conjunct.Comparison(ScalarOperator operator, Variable left, Argument right, _, _)
           when operator == ScalarOperator.EQUAL && generates(right) ->
-          generate(right, resolve(left));
+          generate(right, resolve(left), Optional.empty());
       case Conjunct.Comparison(
               ScalarOperator operator,
               Argument left,
@@ -111,7 +119,7 @@ final class BodyFlattener {
       own.add(ownNames(aggregate, candidates.get(index), others, bound));
     }
     for (int index = 0; index < deferred.size(); index++) {
-      add(deferred.get(index).aggregate(), deferred.get(index).result(), own.get(index));
+      add(deferred.get(index), own.get(index));
     }
   }
 
@@ -169,7 +177,18 @@ final class BodyFlattener {
     return new Own(values, witnesses);
   }
 
-  private void add(Argument.Aggregate aggregate, Variable result, Own own) {
+  private void add(Deferred use, Own own) {
+    Argument.Aggregate aggregate = use.aggregate();
+    Variable result = use.result();
+    if (use.guard().isPresent() && !own.witnesses().isEmpty()) {
+      throw aggregate
+          .span()
+          .error(
+              "the witness `%s` is unbound where `if` does not choose this aggregate"
+                  .formatted(Collections.min(own.witnesses())),
+              "write a rule for each case, or name the aggregate's result with `=` outside the"
+                  + " `if`");
+    }
     List<Conjunct> conjuncts = conjunction(aggregate);
     List<Argument> value = aggregate.value().stream().toList();
     Map<String, String> visible = new HashMap<>(uniqueNames);
@@ -179,7 +198,7 @@ final class BodyFlattener {
 
     BodyFlattener body = new BodyFlattener(grouping, taken, budget);
     FlatBody inside = body.flatten(conjuncts, value);
-    List<Variable> outer = outer(inside);
+    List<Variable> outer = Stream.concat(outer(inside).stream(), use.guard().stream()).toList();
     body.locals.removeAll(body.repeatedLocals);
 
     List<UntypedLiteral> repeated = new ArrayList<>();
@@ -200,6 +219,7 @@ final class BodyFlattener {
             outer,
             repeated.size(),
             aggregate.fraction().map(ConstantTyping::fraction).orElse(0.5),
+            use.guard(),
             aggregate.span()));
     literals.addAll(repeated);
   }
@@ -232,11 +252,15 @@ final class BodyFlattener {
     return rewrite(argument);
   }
 
-  private List<Argument> rewrite(List<Argument> arguments) {
-    return arguments.stream().map(this::rewrite).toList();
+  private List<Argument> rewrite(List<Argument> arguments, Optional<Variable> guard) {
+    return arguments.stream().map(each -> rewrite(each, guard)).toList();
   }
 
   private Argument rewrite(Argument argument) {
+    return rewrite(argument, Optional.empty());
+  }
+
+  private Argument rewrite(Argument argument, Optional<Variable> guard) {
     budget.spend(argument.span());
     return switch (argument) {
       case Variable variable -> {
@@ -247,16 +271,20 @@ final class BodyFlattener {
         budget.spendText(constant.text(), constant.span());
         yield constant;
       }
+      case Argument.Apply apply
+          when apply.operator() == ScalarOperator.IF
+              && apply.operands().stream().skip(1).anyMatch(BodyFlattener::hasGenerator) ->
+          conditional(apply, guard);
       case Argument.Apply(
               ScalarOperator operator,
               String spelling,
               List<Argument> operands,
               SourceSpan span) ->
-          new Argument.Apply(operator, spelling, rewrite(operands), span);
+          new Argument.Apply(operator, spelling, rewrite(operands, guard), span);
       case Argument.Cast(Argument operand, Token type, SourceSpan span) ->
-          new Argument.Cast(rewrite(operand), type, span);
+          new Argument.Cast(rewrite(operand, guard), type, span);
       case Argument.Range _, Argument.Aggregate _ ->
-          generate(argument, freshVariable(argument.span()));
+          generate(argument, freshVariable(argument.span()), guard);
       case Argument.Wildcard(SourceSpan span) ->
           throw span.error(
               "`_` has no value, so it can only be a whole argument of an atom in a body",
@@ -268,12 +296,56 @@ final class BodyFlattener {
     return argument instanceof Argument.Range || argument instanceof Argument.Aggregate;
   }
 
-  private Variable generate(Argument generator, Variable result) {
+  private static boolean hasGenerator(Argument argument) {
+    return generates(argument) || argument.parts().stream().anyMatch(BodyFlattener::hasGenerator);
+  }
+
+  private Argument conditional(Argument.Apply written, Optional<Variable> guard) {
+    SourceSpan span = written.span();
+    List<Argument> operands = written.operands();
+    Variable holds = named(whereChosen(guard, rewrite(operands.get(0), guard), 0));
+    Argument then = rewrite(operands.get(1), Optional.of(holds));
+    Optional<Variable> fails =
+        Optional.of(operands.get(2))
+            .filter(BodyFlattener::hasGenerator)
+            .map(_ ->
+                named(
+                    whereChosen(
+                        guard, choice(holds, numeral(0, span), numeral(1, span), span), 0)));
+    return choice(holds, then, rewrite(operands.get(2), fails), span);
+  }
+
+  private Variable named(Argument value) {
+    Variable name = freshVariable(value.span());
+    literals.add(new Conjunct.Comparison(ScalarOperator.EQUAL, name, value, false, value.span()));
+    return name;
+  }
+
+  private static Argument whereChosen(Optional<Variable> guard, Argument value, int otherwise) {
+    SourceSpan span = value.span();
+    return guard.map(chosen -> choice(chosen, value, numeral(otherwise, span), span)).orElse(value);
+  }
+
+  private static Argument choice(
+      Argument test, Argument then, Argument otherwise, SourceSpan span) {
+    return new Argument.Apply(ScalarOperator.IF, "if", List.of(test, then, otherwise), span);
+  }
+
+  private static Argument numeral(int value, SourceSpan span) {
+    return new Argument.Constant(Token.Kind.INTEGER, Integer.toString(value), span);
+  }
+
+  private Variable generate(Argument generator, Variable result, Optional<Variable> guard) {
     if (generator instanceof Argument.Aggregate aggregate) {
-      deferred.add(new Deferred(aggregate, result));
-    } else {
-      literals.add(new UntypedLiteral.Range(result, rewrite(generator.parts()), generator.span()));
+      deferred.add(new Deferred(aggregate, result, guard));
+      return result;
     }
+    // A range that is not chosen goes from 0 to 1.
+    List<Argument> bounds = new ArrayList<>();
+    for (Argument bound : rewrite(generator.parts(), guard)) {
+      bounds.add(whereChosen(guard, bound, bounds.isEmpty() ? 0 : 1));
+    }
+    literals.add(new UntypedLiteral.Range(result, bounds, generator.span()));
     return result;
   }
 

@@ -69,7 +69,7 @@ public final class Checker {
     HeadInference heads = new HeadInference(declarations, budget);
     for (Statement statement : statements) {
       errors.collect(() -> {
-        switch (PiSubstitution.apply(statement, budget)) {
+        switch (PiSubstitution.apply(statement, declarations, budget)) {
           case Statement.Clause clause -> add(clause);
           case Statement.Query query -> add(heads.of(query));
           case Statement.Assertion assertion -> add(heads.of(assertion));

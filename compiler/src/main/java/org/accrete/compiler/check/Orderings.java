@@ -26,12 +26,11 @@ final class Orderings {
 
   private Orderings() {}
 
-  /** The options of a question's output. With no limit, {@code per} only keeps groups together. */
+  /** The options of a question's output. By itself, {@code per} keeps groups together. */
   static List<Statement.IoOption> optionsOf(Statement.Query query, List<String> columns) {
     List<Statement.OrderKey> order = new ArrayList<>(query.order());
-    if (query.limit().isEmpty()) {
-      order.addAll(
-          0, query.per().stream().map(name -> new Statement.OrderKey(name, false)).toList());
+    if (order.isEmpty() && query.limit().isEmpty()) {
+      query.per().forEach(name -> order.add(new Statement.OrderKey(name, false)));
     }
     if ((order.isEmpty() && query.limit().isEmpty()) || columns.isEmpty()) {
       keys(order, columns);

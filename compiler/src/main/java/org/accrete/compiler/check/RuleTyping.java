@@ -176,6 +176,7 @@ final class RuleTyping {
             aggregate.outer().stream().map(terms::resolved).toList(),
             inside.locals().stream().map(terms::resolved).toList(),
             aggregate.repeated(),
-            aggregate.fraction());
+            aggregate.fraction(),
+            aggregate.guard().map(terms::resolved));
   }
 }

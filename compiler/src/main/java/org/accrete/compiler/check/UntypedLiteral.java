@@ -1,6 +1,7 @@
 package org.accrete.compiler.check;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.syntax.Argument;
@@ -30,6 +31,7 @@ sealed interface UntypedLiteral
    *
    * @param inside whose one result, if it has one, is the value to aggregate
    * @param repeated as in {@link Literal.Aggregate}
+   * @param guard likewise
    */
   record Aggregate(
       Literal.Aggregate.Function function,
@@ -38,6 +40,7 @@ sealed interface UntypedLiteral
       List<Argument.Variable> outer,
       int repeated,
       double fraction,
+      Optional<Argument.Variable> guard,
       SourceSpan span)
       implements UntypedLiteral {
     @Override

@@ -100,7 +100,8 @@ public final class RuleConstants {
             Lists.concat(aggregate.outer(), since(first)),
             aggregate.locals(),
             aggregate.repeated(),
-            aggregate.fraction());
+            aggregate.fraction(),
+            aggregate.guard());
       }
     };
   }

@@ -46,6 +46,9 @@ public sealed interface Literal {
    * @param repeated so many of the literals that follow it repeat its body, to bind its witnesses.
    *     They hold or fail only once it has a result
    * @param fraction from 0 to 1, for a {@code QUANTILE}
+   * @param guard of an aggregate within a value of an {@code if}: one of {@code outer}, which is 0
+   *     where that value is not chosen. The body is not evaluated there, and the result is 0 or the
+   *     empty symbol
    */
   record Aggregate(
       Function function,
@@ -55,7 +58,8 @@ public sealed interface Literal {
       List<Variable> outer,
       List<Variable> locals,
       int repeated,
-      double fraction)
+      double fraction,
+      Optional<Variable> guard)
       implements Literal {
 
     /** {@code COUNT} is a number, the next three have the value's type, and the rest are floats. */

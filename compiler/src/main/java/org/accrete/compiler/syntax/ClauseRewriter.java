@@ -20,6 +20,14 @@ public abstract class ClauseRewriter {
     return aggregate;
   }
 
+  protected Formula comparison(Formula.Comparison comparison) {
+    return comparison;
+  }
+
+  protected Formula negation(Formula.Not negation) {
+    return negation;
+  }
+
   protected Token type(Token name) {
     return name;
   }
@@ -50,10 +58,11 @@ public abstract class ClauseRewriter {
     return switch (formula) {
       case Formula.Atom atom -> descend(atom, false);
       case Formula.Comparison test ->
-          new Formula.Comparison(
-              test.operator(), argument(test.left()), argument(test.right()), test.span());
+          comparison(
+              new Formula.Comparison(
+                  test.operator(), argument(test.left()), argument(test.right()), test.span()));
       case Formula.Truth truth -> truth;
-      case Formula.Not not -> new Formula.Not(formula(not.operand()));
+      case Formula.Not not -> negation(new Formula.Not(formula(not.operand())));
       case Formula.And and -> new Formula.And(and.operands().stream().map(this::formula).toList());
       case Formula.Or or -> new Formula.Or(or.operands().stream().map(this::formula).toList());
     };

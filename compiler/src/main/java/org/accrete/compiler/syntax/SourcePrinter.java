@@ -65,11 +65,18 @@ public final class SourcePrinter {
     if (aggregate.function() == Literal.Aggregate.Function.QUANTILE) {
       function += "(" + aggregate.fraction() + ")";
     }
-    return "%s%s : { %s }"
-        .formatted(
-            function,
-            aggregate.value().map(value -> " " + operand(value)).orElse(""),
-            body(aggregate.body()));
+    String text =
+        "%s%s : { %s }"
+            .formatted(
+                function,
+                aggregate.value().map(value -> " " + operand(value)).orElse(""),
+                body(aggregate.body()));
+    Type type = aggregate.result().type();
+    Term zero = type == Type.SYMBOL ? new Term.Text("") : new Term.Constant(0, type);
+    return aggregate
+        .guard()
+        .map(guard -> call("if", List.of(condition(guard), text, term(zero))))
+        .orElse(text);
   }
 
   public String term(Term term) {

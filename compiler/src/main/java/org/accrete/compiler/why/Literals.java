@@ -72,7 +72,8 @@ final class Literals {
         aggregate.outer(),
         aggregate.locals(),
         aggregate.repeated(),
-        aggregate.fraction());
+        aggregate.fraction(),
+        aggregate.guard());
   }
 
   static boolean computes(Literal literal) {

@@ -310,9 +310,10 @@ final class ProofQuery {
     List<Term> group = List.copyOf(aggregate.variables());
     Literal.Atom groups = program.derive("groups", group, List.of(enclosing));
     List<Literal> body = Literals.withNamedArguments(aggregate.body(), groups.relation());
+    List<Literal> chosen = new ArrayList<>(List.of(groups));
+    aggregate.guard().ifPresent(guard -> chosen.add(new Literal.Test(guard)));
     Literal.Atom all =
-        program.derive(
-            "matches", Literals.variables(group, body), Lists.concat(List.of(groups), body));
+        program.derive("matches", Literals.variables(group, body), Lists.concat(chosen, body));
     if (Literals.isExtreme(aggregate)) {
       Literal reaches = new Literal.Equality(aggregate.result(), aggregate.value().orElseThrow());
       Literal.Atom shown =
@@ -329,7 +330,8 @@ final class ProofQuery {
             aggregate.variables(),
             Lists.without(all.variables(), aggregate.variables()),
             0,
-            0);
+            0,
+            Optional.empty());
     Literal.Atom sizes =
         program.output(program.derive("sizes", Lists.plus(group, size), List.of(groups, count)));
     Literal.Atom shown = showFirst(all, group, Literals.choices(body));

@@ -24,8 +24,28 @@ record Bindings(String name, @Nullable Value value, @Nullable Bindings rest) {
     return switch (term) {
       case Term.Variable variable -> find(variable) != null;
       case Term.Value _ -> true;
+      case Term.Apply(var operator, var operands, _) when operator == ScalarOperator.IF ->
+          knows(operands.getFirst()) && knowsChoice(operands);
       case Term.Apply apply -> knowsAll(apply.operands());
     };
+  }
+
+  /** A conditional whose test fails needs neither value. */
+  private boolean knowsChoice(List<Term> operands) {
+    try {
+      return knows(chosen(operands));
+    } catch (UndefinedValue _) {
+      return true;
+    }
+  }
+
+  private Term chosen(List<Term> operands) {
+    return operands.get(valueOf(operands.getFirst()).equals(Value.of(0)) ? 2 : 1);
+  }
+
+  /** False also if it has no value yet. */
+  boolean isZero(Term term) {
+    return knows(term) && valueOf(term).equals(Value.of(0));
   }
 
   boolean knowsAll(List<? extends Term> terms) {
@@ -39,7 +59,7 @@ record Bindings(String name, @Nullable Value value, @Nullable Bindings rest) {
       case Term.Constant constant -> Value.decode(constant.type(), constant.bits(), NO_SYMBOLS);
       case Term.Text text -> Value.of(text.text());
       case Term.Apply(var operator, var operands, _) when operator == ScalarOperator.IF ->
-          valueOf(operands.get(valueOf(operands.getFirst()).equals(Value.of(0)) ? 2 : 1));
+          valueOf(chosen(operands));
       case Term.Apply apply ->
           Arithmetic.apply(apply.operator(), apply.type(), values(apply.operands()));
     };

@@ -77,6 +77,9 @@ final class BodySolver {
               ? 100
               : -1;
       case Literal.Test _, Literal.Negation _ -> bindings.knowsAll(literal.terms()) ? 100 : -1;
+      case Literal.Aggregate aggregate
+          when aggregate.guard().filter(bindings::isZero).isPresent() ->
+          100;
       case Literal.Range _, Literal.Aggregate _ ->
           bindings.knowsAll(literal.terms().subList(1, literal.terms().size())) ? 50 : -1;
     };
@@ -130,6 +133,11 @@ final class BodySolver {
   }
 
   private Optional<Value> aggregate(Literal.Aggregate aggregate, Bindings outer) {
+    if (aggregate.guard().filter(outer::isZero).isPresent()) {
+      Type type = aggregate.result().type();
+      return Optional.of(
+          type == Type.SYMBOL ? Value.of("") : Conversions.convert(Value.of(0), type));
+    }
     Map<List<Value>, Value> assignments = new HashMap<>();
     Term value = aggregate.value().orElse(new Term.Constant(1, Type.NUMBER));
     if (!solve(

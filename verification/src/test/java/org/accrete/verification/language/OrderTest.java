@@ -10,6 +10,7 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.accrete.cli.Accrete;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,15 @@ final class OrderTest {
         "4,1,9 2,0,7 7,2,4",
         rows(".param k: number = 1 ?- halo(h, s, m, _) order by m desc limit $k per s."));
     assertEquals(
-        "3,0 4,1 7,2", rows("?- halo(id: h, snapshot: s, descendant:-1) order by h desc per s."));
+        "7,2 4,1 3,0", rows("?- halo(id: h, snapshot: s, descendant:-1) order by h desc per s."));
+  }
+
+  @Test
+  void aLimitThatRemovesNoRowChangesNoOrder() {
+    for (String order : List.of("s desc, m desc", "m desc", "h, s desc")) {
+      String question = "?- halo(h, s, m, _) order by " + order;
+      assertEquals(rows(question + " limit 99 per s."), rows(question + " per s."));
+    }
   }
 
   @Test
@@ -89,7 +98,7 @@ final class OrderTest {
         Files.readAllLines(out.resolve("r.csv")));
   }
 
-  private static String rows(String question) {
+  static String rows(String question) {
     return run(HALOES + question, "-").strip().replace('\t', ',').replace('\n', ' ');
   }
 

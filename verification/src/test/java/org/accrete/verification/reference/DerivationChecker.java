@@ -140,7 +140,8 @@ public final class DerivationChecker {
                       whole.outer(),
                       whole.locals(),
                       whole.repeated(),
-                      whole.fraction());
+                      whole.fraction(),
+                      whole.guard());
               default -> literal;
             })
         .toList();

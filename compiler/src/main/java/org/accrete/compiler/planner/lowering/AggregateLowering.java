@@ -21,6 +21,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Reduction;
+import org.accrete.core.plan.ScalarOperator;
 import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store.Merge;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,11 @@ final class AggregateLowering {
   /** The branch binds the group of the aggregate, which is one of the whole body's. */
   List<Case> cases(Body.Aggregate aggregate, Branch branch, Body whole) {
     long defaults = whole.aggregates().stream().filter(Body.Aggregate::hasDefault).count();
+    if (aggregate.guard().isPresent()
+        && aggregate.outcome().isEmpty()
+        && defaults <= MOST_DEFAULTS) {
+      return splitByGuard(aggregate, branch, whole);
+    }
     List<Register> group = aggregate.group();
     List<Goal> settled =
         Goal.evaluable(branch.goals().stream().filter(goal -> !scope.isRecursive(goal)).toList());
@@ -79,7 +85,9 @@ final class AggregateLowering {
       if (maySplit && bindsItsGroup(aggregate)) {
         return casesOf(aggregate, branch, resultsForAll(aggregate), List.of());
       }
-      if (!aggregate.needsRelation() && fitsOnePartition(aggregate)) {
+      if (!aggregate.needsRelation()
+          && aggregate.conditionOfDefault().isEmpty()
+          && fitsOnePartition(aggregate)) {
         return List.of(new Case(branch.and(subquery(aggregate)), List.of()));
       }
       Clause asking = lowering.clause(Atom.of(name("groups", aggregate), group), branch.goals());
@@ -103,17 +111,36 @@ final class AggregateLowering {
     }
     Atom groups = groupsOf(aggregate, settled, whole);
     Optional<RankByCount> rank = RankByCount.of(aggregate, settled, scope);
-    if (rank.isPresent()) {
-      Results ranks = new Results(rank.get().define(groups, lowering, scope), Optional.empty());
-      return casesOf(aggregate, branch, ranks, null);
-    }
-    Results results = resultsFor(aggregate, List.of(new Goal.Match(groups)));
+    Results results =
+        rank.isPresent()
+            ? new Results(rank.get().define(groups, lowering, scope), Optional.empty())
+            : resultsFor(aggregate, List.of(new Goal.Match(groups)));
     if (aggregate.outcome().isPresent()) {
       return List.of(new Case(branch.and(outcomes(aggregate, groups, results)), List.of()));
+    } else if (rank.isPresent()) {
+      return casesOf(aggregate, branch, results, null);
     }
     return fill
         ? casesOf(aggregate, branch, filled(aggregate, groups, results), null)
         : casesOf(aggregate, branch, results, List.of());
+  }
+
+  /** Where it is chosen, the aggregate is then planned as if there were no {@code if}. */
+  private List<Case> splitByGuard(Body.Aggregate aggregate, Branch branch, Body whole) {
+    Register guard = aggregate.guard().orElseThrow();
+    Goal chosen = new Goal.Test(guard);
+    Goal skipped = new Goal.Test(Expressions.numeric(ScalarOperator.EQUAL, guard, 0));
+    Goal zero = new Goal.Define(aggregate.result(), Expressions.zero(aggregate.result().type()));
+    return Lists.plus(
+        cases(aggregate.unguarded(), branch.and(chosen), whole.after(List.of(chosen))),
+        new Case(branch.and(skipped), List.of(zero)));
+  }
+
+  /** The goals that give a group with no rows its result. */
+  private static List<Goal> defaultOf(Body.Aggregate aggregate, Register result) {
+    return Lists.plus(
+        aggregate.conditionOfDefault().stream().<Goal>map(Goal.Test::new).toList(),
+        new Goal.Define(result, Expressions.zero(result.type())));
   }
 
   /**
@@ -188,9 +215,9 @@ final class AggregateLowering {
             sound.and(new Goal.Match(Atom.of(results.values(), row))),
             List.of(new Goal.Define(result, canFail ? new Expression.Raise(code, value) : value))));
     if (aggregate.hasDefault() && emptyIf != null) {
-      Goal zero = new Goal.Define(result, Expressions.zero(result.type()));
+
       Goal missing = new Goal.Absent(Atom.of(results.values(), group));
-      cases.add(new Case(sound.and(missing), Lists.plus(emptyIf, zero)));
+      cases.add(new Case(sound.and(missing), Lists.concat(emptyIf, defaultOf(aggregate, result))));
     }
     return cases;
   }
@@ -199,15 +226,15 @@ final class AggregateLowering {
   private Results filled(Body.Aggregate aggregate, Atom groups, Results results) {
     Register value = lowering.variables().fresh(aggregate.result().type());
     Register code = lowering.variables().fresh(Type.NUMBER);
+    List<Register> row = Lists.plus(groups.variables(), value);
     Atom head =
-        Atom.of(
-            name("defaults", aggregate), Lists.concat(groups.variables(), List.of(value, code)));
+        Atom.of(name("defaults", aggregate), isMerged(aggregate) ? row : Lists.plus(row, code));
     List<Goal> missing =
-        List.of(
-            new Goal.Match(groups),
-            new Goal.Absent(Atom.of(results.values(), groups.variables())),
-            new Goal.Define(value, Expressions.zero(value.type())),
-            new Goal.Define(code, Expressions.number(0)));
+        Lists.concat(
+            List.of(
+                new Goal.Match(groups),
+                new Goal.Absent(Atom.of(results.values(), groups.variables()))),
+            Lists.plus(defaultOf(aggregate, value), new Goal.Define(code, Expressions.number(0))));
     List<Clause> clauses =
         List.of(
             Clause.copying(head.relation(), results.values(), head.types()),
@@ -255,7 +282,11 @@ final class AggregateLowering {
             new Goal.Match(groups),
             new Goal.Absent(Atom.of(withRows, group)),
             noError,
-            new Goal.Define(outcome.holds(), Expressions.number(aggregate.hasDefault() ? 1 : 0)));
+            new Goal.Define(
+                outcome.holds(),
+                aggregate
+                    .conditionOfDefault()
+                    .orElse(Expressions.number(aggregate.hasDefault() ? 1 : 0))));
     bodies.add(Lists.concat(empty, Lists.concat(sound, noValues)));
     errors
         .map(each -> new Goal.Match(Atom.of(each, Lists.plus(group, code))))
@@ -333,9 +364,7 @@ final class AggregateLowering {
   /** The least and the greatest are merged. The others must see each assignment exactly once. */
   private String defineValues(Body.Aggregate aggregate, List<Branch> branches) {
     String function = aggregate.function().name();
-    boolean merged =
-        aggregate.function() == Literal.Aggregate.Function.MIN
-            || aggregate.function() == Literal.Aggregate.Function.MAX;
+    boolean merged = isMerged(aggregate);
     List<Register> value = aggregate.value().stream().toList();
     List<Register> row = new ArrayList<>(aggregate.group());
     row.addAll(merged ? List.of() : Lists.without(aggregate.locals(), value));
@@ -364,6 +393,11 @@ final class AggregateLowering {
     String function = aggregate.function().name().toLowerCase(Locale.ROOT) + " in";
     return scope.name(
         part.equals("results") ? function : part + " of " + function, lowering.headRelation());
+  }
+
+  private static boolean isMerged(Body.Aggregate aggregate) {
+    return aggregate.function() == Literal.Aggregate.Function.MIN
+        || aggregate.function() == Literal.Aggregate.Function.MAX;
   }
 
   private static boolean bindsItsGroup(Body.Aggregate aggregate) {

@@ -5,10 +5,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.program.Literal;
+import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.ScalarOperator;
 
 /** A conjunction in the planner's terms, with its aggregates still to be turned into relations. */
 public record Body(List<Goal> goals, List<Aggregate> aggregates) {
@@ -19,6 +22,7 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
    *
    * @param witnesses in an error check, the repeated body, which counts only once there is a result
    * @param outcome if present, the aggregate holds for every group: see {@link StandIns}
+   * @param guard one of the group, which the body tests. Where it is 0, the aggregate holds as zero
    */
   record Aggregate(
       Literal.Aggregate.Function function,
@@ -29,7 +33,8 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
       List<Register> locals,
       Body witnesses,
       Optional<Outcome> outcome,
-      double fraction) {
+      double fraction,
+      Optional<Register> guard) {
 
     /** The variables that tell its groups and their solutions apart. */
     List<Register> namedVariables() {
@@ -47,7 +52,26 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
           locals,
           EMPTY,
           Optional.of(newOutcome),
-          fraction);
+          fraction,
+          guard);
+    }
+
+    /** What it is where its guard is not 0. */
+    Aggregate unguarded() {
+      return guard
+          .map(chosen ->
+              new Aggregate(
+                  function,
+                  result,
+                  value,
+                  body.without(new Goal.Test(chosen)),
+                  Lists.minus(group, chosen),
+                  locals,
+                  witnesses,
+                  outcome,
+                  fraction,
+                  Optional.empty()))
+          .orElse(this);
     }
 
     Aggregate rename(UnaryOperator<Register> renaming) {
@@ -60,7 +84,8 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
           locals.stream().map(renaming).toList(),
           witnesses.rename(renaming),
           outcome.map(each -> each.rename(renaming)),
-          fraction);
+          fraction,
+          guard.map(renaming));
     }
 
     /** Whether its result can overflow, or be NaN. */
@@ -76,8 +101,19 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
       return function == Literal.Aggregate.Function.QUANTILE;
     }
 
-    /** Whether it holds, as zero, for a group with no rows. */
+    /** Whether it may hold, as zero, for a group with no rows. */
     boolean hasDefault() {
+      return isZeroIfEmpty() || guard.isPresent();
+    }
+
+    /** What such a group must pass for that. */
+    Optional<Expression> conditionOfDefault() {
+      return guard
+          .filter(_ -> !isZeroIfEmpty())
+          .map(chosen -> Expressions.numeric(ScalarOperator.EQUAL, chosen, 0));
+    }
+
+    private boolean isZeroIfEmpty() {
       return function == Literal.Aggregate.Function.COUNT
           || function == Literal.Aggregate.Function.SUM;
     }
@@ -148,6 +184,28 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
       }
     }
     return rest;
+  }
+
+  /** Whether an {@code if} chooses between values, one of which has a variable that may fail. */
+  boolean mayIgnoreAFailedValue() {
+    List<Register> certain = certain();
+    return goals.stream()
+        .anyMatch(goal ->
+            switch (goal) {
+              case Goal.Define(_, Expression value) -> choosesOthers(value, certain);
+              case Goal.Test(Expression condition) -> choosesOthers(condition, certain);
+              default -> false;
+            });
+  }
+
+  private static boolean choosesOthers(Expression expression, List<Register> certain) {
+    return expression instanceof Expression.Apply(ScalarOperator operator, var operands, _)
+        && (operands.stream().anyMatch(each -> choosesOthers(each, certain))
+            || (operator == ScalarOperator.IF
+                && !operands.stream()
+                    .skip(1)
+                    .map(Expressions::variables)
+                    .allMatch(certain::containsAll)));
   }
 
   /** The variables that have a value whatever fails. */

@@ -94,6 +94,8 @@ public final class LiteralTranslator {
     LiteralTranslator inner = new LiteralTranslator(variables, isCheck);
     inner.addAll(aggregate.body());
     Optional<Register> value = aggregate.value().map(inner::variableFor);
+    Optional<Register> guard = aggregate.guard().map(variables::of);
+    guard.ifPresent(chosen -> inner.goals.add(new Goal.Test(chosen)));
     return new Body.Aggregate(
         aggregate.function(),
         variables.of(aggregate.result()),
@@ -103,7 +105,8 @@ public final class LiteralTranslator {
         variablesFor(aggregate.locals()),
         witnesses.body(),
         Optional.empty(),
-        aggregate.fraction());
+        aggregate.fraction(),
+        guard);
   }
 
   private Atom atom(Literal.Atom atom) {

@@ -50,7 +50,6 @@ record RankByCount(
     ProgramStatistics statistics = scope.statistics();
     List<Goal> known = outside.stream().filter(scope::isAnalysed).toList();
     if (aggregate.function() != Literal.Aggregate.Function.COUNT
-        || aggregate.outcome().isPresent()
         || !aggregate.body().aggregates().isEmpty()
         || statistics.bounds(Lists.concat(known, aggregate.body().goals())).mayFail()) {
       return Optional.empty();
@@ -80,7 +79,7 @@ record RankByCount(
         || !ORDERINGS.contains(operator)) {
       return Optional.empty();
     }
-    List<Goal> others = Lists.without(aggregate.body().goals(), List.of(goal));
+    List<Goal> others = Lists.without(aggregate.unguarded().body().goals(), List.of(goal));
     Expression value = sides.get(swapped ? 1 : 0);
     Expression bound = sides.get(swapped ? 0 : 1);
     boolean isGreater =

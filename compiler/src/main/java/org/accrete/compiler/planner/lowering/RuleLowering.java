@@ -28,8 +28,9 @@ import org.accrete.core.query.Cancellation;
  * <p>In an error check, a value that can fail carries its error's code to whatever is computed from
  * it. If an atom, a range or an aggregate needs the value, the check splits instead, into the
  * bindings where it fails and those where it does not. Where it does, the goals that need the value
- * are left out, which counts them as passed. An error check's goals never fail themselves, so their
- * order cannot matter.
+ * are left out, which counts them as passed. An {@code if} may mention the value and not need it,
+ * so a body with one has {@link StandIns}, and leaves nothing out. An error check's goals never
+ * fail themselves, so their order cannot matter.
  */
 public final class RuleLowering {
   /** With so few ranges and aggregates, or cases, splitting is cheaper than stand-ins. */
@@ -136,7 +137,8 @@ public final class RuleLowering {
 
   private boolean needsStandIns(Body body) {
     int splits = body.aggregates().size() + Lists.ofKind(Goal.Range.class, body.goals()).size();
-    return mode == Mode.CHECK_WITH_STAND_INS || (mode == Mode.CHECK && splits > MOST_SPLITS);
+    return mode == Mode.CHECK_WITH_STAND_INS
+        || (mode == Mode.CHECK && (splits > MOST_SPLITS || body.mayIgnoreAFailedValue()));
   }
 
   /** Takes one more goal or aggregate into the branch; empty if there is none that it can take. */

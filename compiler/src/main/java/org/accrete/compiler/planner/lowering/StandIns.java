@@ -9,6 +9,7 @@ import org.accrete.compiler.planner.logical.Variables;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.ScalarOperator;
 
 /**
  * Rewrites the ranges and aggregates of an error check so that they hold even where they, or their
@@ -79,7 +80,10 @@ final class StandIns {
             variables.fresh(Type.NUMBER),
             standIns,
             witnesses.isEmpty() ? Body.EMPTY : aggregate.witnesses().after(copies));
-    Register code = worstOf(List.of(outcome.code()), aggregate.group());
+    Register code =
+        worstOf(
+            List.of(outcome.code()),
+            aggregate.group().stream().map(each -> asReadBy(aggregate, each)).toList());
     goals.add(new Goal.Test(new Expression.Raise(code, outcome.holds())));
     goals.add(new Goal.Define(aggregate.result(), new Expression.Raise(code, value)));
     for (int at = 0; at < witnesses.size(); at++) {
@@ -88,8 +92,19 @@ final class StandIns {
     return aggregate.total(value, outcome);
   }
 
+  /** An aggregate that is not chosen needs none of its group but the guard. */
+  private static Expression asReadBy(Body.Aggregate aggregate, Register variable) {
+    Type type = variable.type();
+    return aggregate
+        .guard()
+        .<Expression>map(guard ->
+            new Expression.Apply(
+                ScalarOperator.IF, List.of(guard, variable, Expressions.zero(type)), type))
+        .orElse(variable);
+  }
+
   /** Defines a variable as the worst of these codes and of the operands' errors. */
-  private Register worstOf(List<Expression> codes, List<Register> operands) {
+  private Register worstOf(List<Expression> codes, List<? extends Expression> operands) {
     List<Expression> inherited =
         operands.stream().<Expression>map(Expression.ErrorCode::new).toList();
     Register code = variables.fresh(Type.NUMBER);
