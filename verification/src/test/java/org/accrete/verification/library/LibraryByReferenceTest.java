@@ -30,13 +30,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class LibraryByReferenceTest extends LibraryAnswers {
   @Override
   RelationRows answer(String text, RelationRows given) {
-    Program program = Compiler.compile("library.dl", text);
+    Outcome outcome = outcome(Compiler.compile("library.dl", text), given);
+    return new RelationRows(new HashMap<>(((Outcome.Fixpoint) outcome).relations()));
+  }
+
+  private static Outcome outcome(Program program, RelationRows given) {
     Map<String, List<List<Value>>> inputs = new HashMap<>();
     program
         .inputs()
         .forEach(input -> inputs.put(input.name(), List.copyOf(given.of(input.name()))));
-    Outcome outcome = ReferenceEvaluator.evaluate(program, inputs, new StepBudget(Long.MAX_VALUE));
-    return new RelationRows(new HashMap<>(((Outcome.Fixpoint) outcome).relations()));
+    return ReferenceEvaluator.evaluate(program, inputs, new StepBudget(Long.MAX_VALUE));
   }
 
   /** Programs that are included together must not use one name for two things. */
@@ -121,6 +124,22 @@ final class LibraryByReferenceTest extends LibraryAnswers {
     assertInstanceOf(
         Outcome.EvaluationFails.class,
         ReferenceEvaluator.evaluate(program, inputs, new StepBudget(Long.MAX_VALUE)));
+  }
+
+  /** The record says that snapshot 0 was not loaded with the relation that it describes. */
+  @ParameterizedTest
+  @CsvSource({"mergers, stellar_scale", "infall, velocity_scale", "ex-situ, recorded_scale"})
+  void aSnapshotThatWasNotLoadedIsNotTakenToBeEmptyUnlessAFactSaysSo(String name, String scale) {
+    String given =
+        "galaxy(2) halo(2, -1, 1, 1, 2) stellar(2, 1) velocity(2, 1) star(7, 1, 1) member(7, 1, 2)"
+            + (name.equals("ex-situ") ? "" : " halo(1, 2, 0, 1, 1)");
+    for (String fact :
+        List.of("", name.equals("ex-situ") ? "loaded_snapshot(0)." : scale + "(0, 0).")) {
+      Program program =
+          Compiler.compile("p.dl", ".include \"%s\" %s(1, 1). %s".formatted(name, scale, fact));
+      RelationRows rows = RelationRows.parse(program, given);
+      assertEquals(fact.isEmpty(), outcome(program, rows) instanceof Outcome.EvaluationFails);
+    }
   }
 
   /** Alone, or beside a program that has other inputs and adds to what is checked. */

@@ -1,0 +1,18 @@
+# The library took a snapshot that was not loaded for an empty one
+
+**Who found it.** An independent review of 7143d708 found it in `particle-path`, and a tester of 7143d708 in `ex-situ`. We found the others by reading every program.
+
+**How it showed.** With trees that cover more snapshots than `member`, `particle-path` called each move across the gap a `return`, and the first loaded snapshot an `accretion`. `particle-lineage` gave too late a `first_held`.
+With the early snapshots left out, `ex-situ` took older stars as born in the first loaded one. `mergers` took the haloes of such a snapshot to have no stars, and `infall` could miss the peak velocity.
+
+**Cause.** These programs read the absence of a row as a fact about the particle or the halo. Only the programs that link haloes checked for missing snapshots.
+
+**Fix.** The rows that would give the right answer are not there, so each program fails if its answer rests on a halo in such a snapshot. The message gives a fact with which to go on.
+`parts/searched-snapshots` checks `member`, by the simulation's record or else by its rows. A snapshot may well have no stars, so `stellar` and `velocity` are checked only by the record.
+We did not add the linking programs' check of gaps, since trees and particles that are equally sparse give sound answers.
+
+**Cost.** Queries that were answered from partial data now need the snapshots, or those facts. Saved results of these programs also depend on the simulation's `scale`.
+
+**What is left.** `accretion-histories` and `merger-rates` cannot tell a snapshot of `scale` that the trees leave out from one that has no haloes.
+
+**Test.** The last two rows of `broken-assumptions.csv`, and `LibraryByReferenceTest.aSnapshotThatWasNotLoadedIsNotTakenToBeEmptyUnlessAFactSaysSo`.
