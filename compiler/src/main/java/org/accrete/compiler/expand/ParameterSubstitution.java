@@ -1,23 +1,30 @@
 package org.accrete.compiler.expand;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import org.accrete.compiler.syntax.Argument;
 import org.accrete.compiler.syntax.ClauseRewriter;
+import org.accrete.compiler.syntax.SourceSpan;
+import org.accrete.compiler.syntax.SourceText;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
 
 /**
  * Replaces each {@code $name} by the parameter's value, so that the planner sees a constant. The
- * value is that of the last statement that sets it, or else the default.
+ * value is the default, unless a statement sets it. The query's options come before the main file,
+ * and that before the files that it includes. Settings of equal rank must agree, whatever their
+ * order.
  */
 final class ParameterSubstitution extends ClauseRewriter {
   private static final int MOST_SHOWN_CHARACTERS = 2 << 20;
 
   private final Map<String, Statement.Parameter> parameters = new LinkedHashMap<>();
+  private final Map<String, Statement.Parameter> settings = new HashMap<>();
   private long shownCharacters;
 
   private ParameterSubstitution() {}
@@ -31,7 +38,10 @@ final class ParameterSubstitution extends ClauseRewriter {
             .map(Statement.Parameter.class::cast)
             .toList();
     written.stream().filter(each -> each.type().isPresent()).forEach(substitution::declare);
-    written.stream().filter(each -> each.type().isEmpty()).forEach(substitution::set);
+    written.stream()
+        .filter(each -> each.type().isEmpty())
+        .sorted(Comparator.comparingInt(ParameterSubstitution::rank).reversed())
+        .forEach(substitution::set);
     List<Statement> substituted = new ArrayList<>(substitution.parameters.values());
     for (Statement statement : statements) {
       if (statement instanceof Statement.Assertion(Token message, Statement.Clause clause)) {
@@ -96,7 +106,29 @@ final class ParameterSubstitution extends ClauseRewriter {
   }
 
   private void set(Statement.Parameter setting) {
-    parameters.put(setting.name().text(), withValue(named(setting.name()), setting.value()));
+    Token name = setting.name();
+    Statement.Parameter changed = withValue(named(name), setting.value());
+    Statement.Parameter chosen = settings.putIfAbsent(name.text(), setting);
+    if (chosen == null) {
+      parameters.put(name.text(), changed);
+    } else if (rank(chosen) == rank(setting)
+        && !signature(changed).equals(signature(named(name)))) {
+      throw name.span()
+          .error(
+              "parameter `%s` is set to another value at %s"
+                  .formatted(name.text(), chosen.name().span().position()),
+              "a parameter has one value in the whole program, even in components: set it once");
+    }
+  }
+
+  /** In the shell, each setting replaces those before it. */
+  private static int rank(Statement.Parameter setting) {
+    SourceSpan span = setting.name().span();
+    return switch (span.position().file()) {
+      case SourceText.PARAMETERS -> Integer.MAX_VALUE;
+      case SourceText.SHELL_SESSION, SourceText.SHELL_ENTRY -> 2 + span.start();
+      case String file -> file.equals(span.source().mainFile()) ? 1 : 0;
+    };
   }
 
   private Statement.Parameter named(Token name) {

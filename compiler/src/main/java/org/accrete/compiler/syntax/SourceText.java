@@ -15,6 +15,15 @@ import org.accrete.compiler.program.SourcePosition;
  * {@code #line 7 "tree.dl"} says where the lines after it came from.
  */
 public final class SourceText {
+  /** The file that a query's options for parameters are said to be in. */
+  public static final String PARAMETERS = "<parameters>";
+
+  /** The same for the shell's earlier entries. */
+  public static final String SHELL_SESSION = "<session>";
+
+  /** The same for its latest entry. */
+  public static final String SHELL_ENTRY = "<input>";
+
   static final Pattern LINE_MARKER =
       Pattern.compile("#(?:line)? (\\d{1,8}) \"([^\"\\n]*+)\"[^\\n]*+");
 
@@ -52,7 +61,7 @@ public final class SourceText {
   }
 
   /** The file that the text starts in. The others were included. */
-  String mainFile() {
+  public String mainFile() {
     return Objects.requireNonNull(origins.floorEntry(1)).getValue().file();
   }
 
