@@ -53,7 +53,7 @@ public final class Checker {
     Declarations.checkArity(relation, atom);
     List<Term.Value> values = new ArrayList<>();
     for (Argument argument : atom.arguments()) {
-      if (!(argument instanceof Argument.Constant constant)) {
+      if (!(withInfinity(argument) instanceof Argument.Constant constant)) {
         throw argument
             .span()
             .error(
@@ -63,6 +63,14 @@ public final class Checker {
       values.add(ConstantTyping.value(constant, relation.types().get(values.size())));
     }
     return new Fact(relation.name(), List.copyOf(values));
+  }
+
+  /** A fact by itself has no variables, so it can spell an infinity as outputs do. */
+  private static Argument withInfinity(Argument argument) {
+    String text = argument.span().text();
+    return text.equals("inf") || text.equals("-inf")
+        ? new Argument.Constant(Token.Kind.FLOAT, text, argument.span())
+        : argument;
   }
 
   private Program program(List<Statement> statements) {

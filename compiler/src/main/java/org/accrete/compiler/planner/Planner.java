@@ -57,7 +57,8 @@ public final class Planner {
   private static NextAction decide(
       Program program, PlanningContext context, LogicalPlanCache cache) {
     List<String> known = passNames();
-    List<String> unknown = Lists.without(program.disabledPasses(), known);
+    List<String> unknown =
+        Lists.without(program.disabledPasses(), Lists.plus(known, Program.ERROR_CHECKS));
     if (!unknown.isEmpty()) {
       return new NextAction.Fail(
           "there is no pass `%s` to disable; the passes are %s"
@@ -151,6 +152,9 @@ public final class Planner {
    */
   private static Optional<NextAction> checkForErrors(
       Program program, LogicalPlan plan, Worklist worklist, BooleanSupplier goal) {
+    if (program.disabledPasses().contains(Program.ERROR_CHECKS)) {
+      return Optional.empty();
+    }
     Set<Integer> reported =
         worklist.context().errors().stream().map(EvaluationError::rule).collect(toSet());
     Set<Integer> unwitnessed = plan.rulesToCheck();

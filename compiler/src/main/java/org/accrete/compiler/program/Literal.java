@@ -1,5 +1,6 @@
 package org.accrete.compiler.program;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -71,6 +72,38 @@ public sealed interface Literal {
       MEAN,
       STDDEV,
       QUANTILE
+    }
+
+    /**
+     * The body, in which each nested aggregate binds its witnesses itself. As text, the other
+     * variables of a repeated body would multiply the matches.
+     */
+    public List<Literal> bodyAsWritten() {
+      List<Literal> written = new ArrayList<>();
+      for (int next = 0; next < body.size(); ) {
+        Literal literal = body.get(next++);
+        if (literal instanceof Aggregate nested && nested.repeated > 0) {
+          literal = nested.over(body.subList(next, next + nested.repeated));
+          next += nested.repeated;
+        }
+        written.add(literal);
+      }
+      return written;
+    }
+
+    /** A repeated body ends by equating its value with the result. */
+    private Aggregate over(List<Literal> copy) {
+      Optional<Term> copiedValue = Optional.of(((Equality) copy.getLast()).left());
+      return new Aggregate(
+          function,
+          result,
+          copiedValue,
+          copy.subList(0, copy.size() - 1),
+          outer,
+          locals,
+          0,
+          fraction,
+          guard);
     }
   }
 

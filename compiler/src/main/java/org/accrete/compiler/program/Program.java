@@ -23,6 +23,13 @@ public record Program(
     List<Parameter> parameters,
     List<String> disabledPasses,
     List<Diagnostic> warnings) {
+
+  /**
+   * Among {@link #disabledPasses}, makes a binding that meets an evaluation error derive nothing.
+   * It is for replaying a complete query's superseded values, whose errors never counted.
+   */
+  public static final String ERROR_CHECKS = "error-checks";
+
   /** Rough sizes on the heap, with their terms and positions. */
   private static final int BYTES_PER_LITERAL = 400;
 

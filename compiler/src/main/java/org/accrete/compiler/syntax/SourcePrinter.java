@@ -70,7 +70,7 @@ public final class SourcePrinter {
             .formatted(
                 function,
                 aggregate.value().map(value -> " " + operand(value)).orElse(""),
-                body(aggregate.body()));
+                body(aggregate.bodyAsWritten()));
     Type type = aggregate.result().type();
     Term zero = type == Type.SYMBOL ? new Term.Text("") : new Term.Constant(0, type);
     return aggregate

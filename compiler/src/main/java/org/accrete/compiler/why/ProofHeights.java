@@ -10,6 +10,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.program.Literal;
+import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
 import org.accrete.compiler.program.Stratum;
@@ -113,6 +114,8 @@ final class ProofHeights {
    * can contribute to the rows of {@code asked} are evaluated.
    */
   void addRounds(int rounds, Function<Literal.Atom, Literal.Atom> asked) {
+    // The replay makes every value final, but the errors of superseded ones must not count.
+    program.disable(Program.ERROR_CHECKS);
     Map<String, String> keys = new HashMap<>();
     Map<String, String> states = new HashMap<>();
     Function<Literal.Atom, Literal.Atom> wanted = row -> renamed(keys, row.relation(), keyOf(row));

@@ -63,14 +63,16 @@ final class RewrittenProgram {
             .filter(start -> originals.keySet().stream().noneMatch(name -> name.startsWith(start)))
             .findFirst()
             .orElseThrow();
-    for (String pass : program.disabledPasses()) {
-      text.append(".pragma \"disable-passes\" " + Lexer.quoted(pass) + "\n");
-    }
+    program.disabledPasses().forEach(this::disable);
     goal = declare("goal", Literals.row(asked.readTypes()));
     Set<String> needed = program.neededBy(List.of(asked.name()));
     program.strata().stream()
         .filter(stratum -> stratum.relations().stream().anyMatch(needed::contains))
         .forEach(this::copy);
+  }
+
+  void disable(String pass) {
+    text.append(".pragma \"disable-passes\" " + Lexer.quoted(pass) + "\n");
   }
 
   /** The relation whose one row is the fact. The row comes with the query, as a fact. */
@@ -285,14 +287,7 @@ final class RewrittenProgram {
 
   /** In source text, an outer variable in the aggregated value could be taken for a local one. */
   private Literal printableAggregate(Literal.Aggregate aggregate) {
-    List<Term> known = Lists.concat(aggregate.outer(), aggregate.locals());
-    if (!Literals.isExtreme(aggregate) && !known.containsAll(Literals.choices(aggregate.body()))) {
-      // As text, the variables that only find the witness would multiply the matches.
-      throw new WhyQuestion.Failure(
-          "a rule takes a witness of `min` or `max` inside another aggregate; derive the witness in"
-              + " a rule of its own");
-    }
-    List<Literal> body = aggregate.body().stream().map(this::printable).toList();
+    List<Literal> body = aggregate.bodyAsWritten().stream().map(this::printable).toList();
     Optional<Term> value = aggregate.value();
     if (value.isPresent() && !Collections.disjoint(value.get().variables(), aggregate.outer())) {
       Term alias = Literals.fresh("value" + aliases++, value.get().type());

@@ -219,14 +219,53 @@ class DerivationsTest {
   }
 
   @Test
-  void aWitnessInsideACountIsRefused() {
+  void aWitnessInsideACountDoesNotMultiplyItsMatches() {
     String nested =
         """
         .decl e(x: number, y: number, z: number) e(1, 2, 3). e(1, 2, 4).
         ?- n = count : { _least = min x : { e(x, y, _) }, y > 0 }.
         """;
-    Exception refusal = assertThrows(WhyQuestion.Failure.class, () -> explain(nested, "answer(1)"));
-    assertTrue(String.valueOf(refusal.getMessage()).contains("in a rule of its own"));
+    assertEquals(3, explain(nested, "answer(1)").steps().size());
+    assertEquals("2 = 1 is false", reason(explain(nested, "answer(2)")));
+  }
+
+  @Test
+  void theOverflowOfASupersededValueDoesNotCount() {
+    String costs =
+"""
+.decl road(x: number, y: number, toll: number) road(1, 2, 5). road(2, 3, 1).
+.decl cost(x: number, min c: number) .output cost
+cost(y, 9223372036854775807) :- road(_, y, _).
+cost(1, 0).
+cost(y, c + t) :- cost(x, c), road(x, y, t).
+cost(3, c / 2) :- cost(3, c).
+""";
+    assertEquals(
+        3,
+        explain(costs, "cost(3, 0)").steps().stream().filter(Explanation.Step::superseded).count());
+  }
+
+  @Test
+  void anAggregateThatIsNotChosenCitesNothing() {
+    String text =
+"""
+.decl e(x: number, y: number) e(1, 2). e(2, 3). e(3, 1).
+?- e(x, _y), m = if(x = 1, max z : { e(_y, z) }, 0), n = if(x = 1, count : { e(_, x) }, 0).
+""";
+    assertEquals(3, explain(text, "answer(1, 3, 1)").steps().getLast().because().size());
+    assertEquals(1, explain(text, "answer(2, 0, 0)").steps().getLast().because().size());
+    assertEquals(List.of(), explain(text, "answer(2, 1, 0)").steps());
+  }
+
+  @Test
+  void aRowWithAnInfinityCanBeAskedAbout() {
+    Program program =
+        Compiler.compile(Example.FILE, ".decl m(x: float) m(0). ?- m(_x), a = log(_x), b = -a.");
+    assertEquals(
+        List.of("m(0)", "answer(-inf, inf)"),
+        explain(program, Map.of(), "answer(-inf, inf)", new Random(1)).steps().stream()
+            .map(Explanation.Step::fact)
+            .toList());
   }
 
   @Test
