@@ -123,7 +123,7 @@ final class HeaderRows {
   private static double ageInSeconds(double scaleFactor, ToDoubleFunction<String> value) {
     double matter = value.applyAsDouble("Omega0");
     double lambda = value.applyAsDouble("OmegaLambda");
-    double hubble = 100 * value.applyAsDouble("HubbleParam") / KILOMETRES_PER_MEGAPARSEC;
+    double hubble = value.applyAsDouble("HubbleParam") * hubbleUnit(value);
     double step = Math.sqrt(scaleFactor) / INTEGRATION_STEPS;
     double sum = 0;
     for (int point = 0; point < INTEGRATION_STEPS; point++) {
@@ -133,5 +133,18 @@ final class HeaderRows {
     return matter > 0 && hubble > 0 && value.applyAsDouble(COMOVING) != 0
         ? sum * step / hubble
         : Double.NaN;
+  }
+
+  /**
+   * What HubbleParam multiplies, per second. That is 100 km/s/Mpc, unless GADGET-4's Hubble says
+   * otherwise by more than the rounding of its units.
+   */
+  private static double hubbleUnit(ToDoubleFunction<String> value) {
+    double usual = 100 / KILOMETRES_PER_MEGAPARSEC;
+    double stated =
+        value.applyAsDouble("Hubble")
+            * value.applyAsDouble("UnitVelocity_in_cm_per_s")
+            / value.applyAsDouble("UnitLength_in_cm");
+    return Math.abs(stated / usual - 1) > 1e-5 ? stated : usual;
   }
 }

@@ -35,6 +35,7 @@ final class SnapshotDescription {
   /** Not the commit or the initial conditions' file: a run may be restarted with others. */
   static final List<String> PARAMETERS =
       List.of(
+          "Hubble",
           "HubbleParam",
           "Omega0",
           "OmegaBaryon",

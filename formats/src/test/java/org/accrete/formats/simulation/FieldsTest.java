@@ -144,4 +144,19 @@ class FieldsTest {
     // astropy's FlatLambdaCDM(70, 0.3).age(1).
     assertEquals(5.75164694, Double.parseDouble(header.getOrDefault("Age_in_Gyr", "")), 1e-7);
   }
+
+  @Test
+  void theAgeFollowsAHubbleConstantThatIsGivenWithoutH() throws IOException {
+    new ToySimulation(folder, Code.GADGET4, 0, 4)
+        .with("Parameters/HubbleParam", 1.0)
+        .with("Parameters/Hubble", 0.07)
+        .with("Parameters/UnitVelocity_in_cm_per_s", 1e5)
+        .with("Parameters/UnitLength_in_cm", 3.085678e21)
+        .with("Parameters/Omega0", 0.3)
+        .with("Parameters/OmegaLambda", 0.7)
+        .add(63, 2, 3);
+    load();
+    String age = column("header", 1, 2).getOrDefault("Age_in_Gyr", "");
+    assertEquals(5.75164694, Double.parseDouble(age), 1e-5);
+  }
 }
