@@ -221,7 +221,7 @@ public final class OutputOptions {
       options.put("format", "parquet");
     } else {
       if (format == Format.CSV) {
-        options.remove("format");
+        options.computeIfPresent("format", (_, own) -> own.equals("csv") ? own : null);
         options.putAll(Map.of("delimiter", ",", "rfc4180", "true"));
       }
       if (headers) {

@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.client.api.ProgramText;
 import org.accrete.compiler.Compiler;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * is compiled only if need be, since a cluster checks it anyway.
  */
 public final class ProgramFile {
+  private static final Pattern STRING_OR_COMMENT =
+      Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"|//.*|(?s:/\\*.*?(?:\\*/|\\z))");
+
   /** What help says about an argument that {@link #read} takes. */
   public static final String HELP =
       "A file of rules, or the name of one that `accrete rules` lists.";
@@ -117,10 +123,29 @@ public final class ProgramFile {
     Path file = Path.of(path);
     try {
       return Files.exists(file) && !Files.isDirectory(file)
-          ? Optional.of(new String(Files.readAllBytes(file), UTF_8))
+          ? Optional.of(decode(path, Files.readAllBytes(file)))
           : Optional.empty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * A comment may be in any encoding. In a string, bytes that are replaced would change a symbol.
+   */
+  private static String decode(String path, byte[] bytes) {
+    String text = new String(bytes, UTF_8);
+    if (Arrays.equals(bytes, text.getBytes(UTF_8))) {
+      return text;
+    }
+    for (Matcher token = STRING_OR_COMMENT.matcher(text); token.find(); ) {
+      if (token.group().startsWith("\"")
+          && token.group().contains(UTF_8.newDecoder().replacement())) {
+        throw CommandFailure.badInput(
+            "%s:%d: this string is not UTF-8.\n  Save the program and its data as UTF-8."
+                .formatted(path, text.substring(0, token.end()).lines().count()));
+      }
+    }
+    return text;
   }
 }

@@ -60,6 +60,20 @@ class CommandFilesTest {
   }
 
   @Test
+  void askingForCsvTwiceKeepsTheHeader() throws Exception {
+    shell.write("p.dl", ".decl r(a: number, b: number) r(1, 2). .output r(format=\"csv\")");
+    shell.script(RUN + "p.dl --format csv").expect(0);
+    assertEquals(List.of("1,2", "a,b"), shell.sortedLines("r.csv"));
+  }
+
+  @Test
+  void onlyTheCommentsOfAProgramMayBeInAnotherEncoding() throws Exception {
+    String program = "printf '// \"M\\374ller\"\\n?- x = \"%s\".' >p.dl; " + RUN + "p.dl -D -";
+    assertEquals("a\n", shell.script(program.formatted("a")).expect(0).out());
+    shell.script(program.formatted("\\374")).expect(2, "p.dl:2: this string is not UTF-8");
+  }
+
+  @Test
   void aQuietLoadStillSaysWhatItLeavesOut() throws Exception {
     shell.write("a.facts", "1\n");
     shell.write("p.dl", ".decl a(x: number) .input a .decl b(x: number) .input b");
