@@ -7,4 +7,7 @@
 **Fix.** Links are followed, and a node still checks each file. Sources are looked for where HDF5 looks. Unlike HDF5, two sources of one name are never both taken for the file that
 is there.
 
-**Test.** `ParquetTypesTest.linksToFoldersAreFollowed`, and the two tests of sources in `Hdf5ViewsTest`.
+The first fix let a node take a source outside `--allow` for one that had been moved, so it could have read a namesake instead. A node may not tell whether such a file exists, so it still refuses
+those sources. The command reads them.
+
+**Test.** `LoadTaskPlannerTest.aFileThatMayNotBeReadIsNotTakenToBeAbsent`, `ParquetTypesTest.linksToFoldersAreFollowed`, and the two tests of sources in `Hdf5ViewsTest`.

@@ -23,9 +23,9 @@ public interface FileOpener {
 
   <T> T with(Path name, Use<T> use) throws IOException;
 
-  /** Whether the name leads to a file that may be used. */
-  default boolean finds(Path name) {
-    return Files.exists(name);
+  /** Whether there is no such file. False where that is unknown, or may not be told. */
+  default boolean lacks(Path name) {
+    return Files.notExists(name);
   }
 
   /** The file's version, as far as this machine knows. */

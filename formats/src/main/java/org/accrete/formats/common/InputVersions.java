@@ -58,9 +58,9 @@ public final class InputVersions {
         });
   }
 
-  /** Whether there is such a file, among those that may be read. */
-  public static boolean finds(Path file) {
-    return (READING.isBound() ? READING.get().input.opener : FileOpener.ANY_FILE).finds(file);
+  /** Whether the input's opener knows that there is no such file. */
+  public static boolean lacks(Path file) {
+    return (READING.isBound() ? READING.get().input.opener : FileOpener.ANY_FILE).lacks(file);
   }
 
   /** Notes that one of the input's files keeps rows in this other one. */

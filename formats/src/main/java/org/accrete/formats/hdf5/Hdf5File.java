@@ -155,14 +155,14 @@ public final class Hdf5File implements AutoCloseable {
   private Path locate(String name) {
     Path self = guard.file();
     Path stated = self.resolveSibling(name);
-    if (InputVersions.finds(stated)) {
+    if (!InputVersions.lacks(stated)) {
       return stated;
     }
     String relative = name.startsWith("/") ? name.substring(name.lastIndexOf('/') + 1) : name;
     Path real = guard.call("its path", self::toRealPath);
     // Files of one name in several folders must not all be taken for the one that is here.
     return Stream.of(self.resolveSibling(relative), real.resolveSibling(relative))
-        .filter(other -> !other.equals(self) && !other.equals(real) && InputVersions.finds(other))
+        .filter(other -> !other.equals(self) && !other.equals(real) && !InputVersions.lacks(other))
         .findFirst()
         .filter(other -> namesOfMoved.computeIfAbsent(other, _ -> name).equals(name))
         .orElse(stated);

@@ -152,7 +152,8 @@ final class LoadSources {
     try {
       return InputFiles.files(folder, input.schema(), input.options());
     } catch (InputError error) {
-      Path parent = folder.resolve(error.file()).getParent();
+      Path named = folder.resolve(error.file());
+      Path parent = Files.isDirectory(named) ? named : named.getParent();
       try {
         if (parent != null && Files.exists(parent)) {
           allowed.check(parent);

@@ -40,11 +40,11 @@ public record AllowedFolders(List<Path> realFolders, Optional<Path> realBackupFo
   }
 
   @Override
-  public boolean finds(Path name) {
+  public boolean lacks(Path name) {
     try {
-      return with(name, _ -> true);
+      return with(name, _ -> false);
     } catch (IOException | Refusal _) {
-      return false;
+      return realFolders.stream().anyMatch(name.normalize()::startsWith);
     }
   }
 

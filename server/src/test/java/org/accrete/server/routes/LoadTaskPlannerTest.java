@@ -243,6 +243,25 @@ class LoadTaskPlannerTest {
   }
 
   @Test
+  void norThoseOfALinkedFolderOfParquet(@TempDir Path outside) throws IOException {
+    Files.createSymbolicLink(folder.resolve("r.parquet"), outside);
+    Files.createFile(outside.resolve("private.parquet"));
+    Refusal ofFile = assertThrows(Refusal.class, () -> open("nan=0", "x: number"));
+    Files.createSymbolicLink(outside.resolve("private=loop"), outside);
+    Refusal ofLoop = assertThrows(Refusal.class, () -> open("nan=0", "x: number"));
+    assertFalse((ofFile + " " + ofLoop).contains("private"));
+  }
+
+  /** Otherwise a virtual dataset would take a namesake beside it for a source that was moved. */
+  @Test
+  void aFileThatMayNotBeReadIsNotTakenToBeAbsent(@TempDir Path outside) throws IOException {
+    AllowedFolders allowed = AllowedFolders.of(List.of(folder), Optional.empty());
+    assertTrue(allowed.lacks(folder.toRealPath().resolve("a")));
+    assertFalse(allowed.lacks(outside.resolve("a")));
+    assertFalse(allowed.lacks(Files.createFile(outside.resolve("a"))));
+  }
+
+  @Test
   void aLinkGivesItsOwnName() throws IOException {
     write("halo_000", ROW, 0);
     Files.createSymbolicLink(folder.resolve("halo_099.txt"), folder.resolve("halo_000.facts"));
