@@ -813,6 +813,10 @@ components:
         superseded: {type: array, items: *input, description: "What the query read, but the save itself replaced or made stale"}
         past_changes: {type: object, additionalProperties: *string, description: "By data set, a change that had made it stale before one of its inputs was dropped"}
         former_dataset: {type: [string, "null"], description: "The name that its data set had then, if it has been restored under another"}
+        lookups:
+          type: [array, "null"]
+          items: {type: object, properties: {dataset: *string, relation: *string, columns: {type: [array, "null"], items: *string}}}
+          description: The relations that the query looked for in vain, which have no `columns`, and the columns of those that it did not declare
     Output:
       type: object
       properties:

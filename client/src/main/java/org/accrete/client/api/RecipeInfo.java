@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param pastChanges by data set, a change that had made it stale before one of its inputs was
  *     dropped
  * @param formerDataset the name that its data set had then, if it has been restored under another
+ * @param lookups the relations that the query looked for in vain, and the columns of those that it
+ *     did not declare; null in a backup of release 0.2.0 or earlier
  */
 public record RecipeInfo(
     String clusterId,
@@ -25,7 +27,11 @@ public record RecipeInfo(
     List<Input> inputs,
     List<Input> superseded,
     Map<String, String> pastChanges,
-    @Nullable String formerDataset) {
+    @Nullable String formerDataset,
+    @Nullable List<Lookup> lookups) {
+
+  /** A stored relation that was looked for. It has no columns if it was not there. */
+  public record Lookup(String dataset, String relation, @Nullable List<String> columns) {}
 
   /** A stored relation as it was read. A restore may have lost its version. */
   public record Input(String dataset, String relation, @Nullable String version) {}

@@ -58,7 +58,7 @@ public final class Linker {
     List<Statement> statements = new ArrayList<>(Expander.flatten(written));
     ClashingDefinitions.check(written, options.only());
     if (options.equals(LinkOptions.NONE)) {
-      return whole;
+      return whole + Links.sectionAfter(whole, List.of());
     }
     if (!options.only().isEmpty() && statements.removeIf(Statement.Only.class::isInstance)) {
       whole = withoutOnly(source, written);
@@ -74,8 +74,8 @@ public final class Linker {
         + section(
             "<outputs>",
             options.only().stream().map(relation -> ".only " + name("outputs", relation)).toList())
-        + section(
-            STORED_RELATIONS, new StoredRelations(statements, options, catalogue).statements());
+        + Links.sectionAfter(
+            whole, new StoredRelations(statements, options, catalogue).statements());
   }
 
   /** The text with spaces for each name in an {@code .only}, and for the word or comma before. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.syntax.ClauseRewriter;
 import org.accrete.compiler.syntax.Formula;
@@ -31,13 +33,18 @@ import org.accrete.core.rows.RelationSchema;
  */
 final class StoredRelations {
   /** A relation of a data set, which may not exist. */
-  private record Location(String dataset, String relation) {}
+  private record Location(String dataset, String relation) {
+    Links.Lookup lookup(String name, Optional<List<String>> columns) {
+      return new Links.Lookup(name, dataset, relation, columns);
+    }
+  }
 
   private final LinkOptions options;
   private final Function<String, List<RelationSchema>> catalogue;
   private final Map<String, List<RelationSchema>> fetched = new HashMap<>();
   private final Map<String, SourceSpan> mentioned = new LinkedHashMap<>();
-  private final Set<String> declared = new HashSet<>();
+  private final Map<String, Statement.Declaration> declarations = new HashMap<>();
+  private final Set<String> declared = declarations.keySet();
   private final Set<String> derived = new HashSet<>();
   private final Set<String> inputs = new HashSet<>();
 
@@ -63,7 +70,8 @@ final class StoredRelations {
         };
     for (Statement statement : program) {
       switch (statement) {
-        case Statement.Declaration declaration -> declared.add(declaration.name().text());
+        case Statement.Declaration declaration ->
+            declarations.put(declaration.name().text(), declaration);
         case Statement.IoStatement io -> note(io);
         case Statement.Only only -> mention(only.relation());
         default -> atoms.rewrite(statement);
@@ -104,6 +112,31 @@ final class StoredRelations {
     return statements;
   }
 
+  /** The lookups that ended in these {@link #statements}. */
+  List<Links.Lookup> lookups(StoredRelations written) {
+    List<Links.Lookup> lookups = new ArrayList<>();
+    for (String name : mentioned.keySet()) {
+      if (options.supplied().contains(name) || !needsLinking(name)) {
+        continue;
+      }
+      Location found = located.getOrDefault(name, written.located.get(name));
+      List<Location> missed = List.of();
+      if (found == null) {
+        missed = Stream.concat(namesakes(name), qualified(name)).toList();
+      } else if (!located.containsKey(name) && !found.relation().equals(name)) {
+        missed = namesakes(name).toList();
+      }
+      missed.forEach(place -> lookups.add(place.lookup(name, Optional.empty())));
+      Statement.Declaration declaration = written.declarations.get(name);
+      if (found != null && declaration != null) {
+        List<String> columns =
+            declaration.columns().stream().map(column -> column.name().text()).toList();
+        lookups.add(found.lookup(name, Optional.of(columns)));
+      }
+    }
+    return lookups;
+  }
+
   private boolean needsLinking(String name) {
     if (!inputs.contains(name)) {
       return !derived.contains(name);
@@ -132,14 +165,8 @@ final class StoredRelations {
 
   /** A stored relation of that very name comes before reading {@code sky.halo} as sky's halo. */
   private Optional<Location> find(String name, SourceSpan place) {
-    String chosen = options.use().get(name);
     List<Location> found =
-        (chosen == null ? options.datasets() : List.of(chosen))
-            .stream()
-                .distinct()
-                .map(dataset -> new Location(dataset, name))
-                .filter(location -> schema(location).isPresent())
-                .toList();
+        namesakes(name).filter(location -> schema(location).isPresent()).toList();
     if (found.size() > 1) {
       String dataset = found.getFirst().dataset();
       throw place.error(
@@ -149,16 +176,22 @@ final class StoredRelations {
           "choose one with `--use %1$s=%2$s`, or in the program write `%3$s.%1$s(...)` or `.input %1$s(dataset=\"%2$s\")`"
               .formatted(name, dataset, identifier(dataset)));
     }
-    return found.stream().findFirst().or(() -> findQualified(name));
+    return found.stream()
+        .findFirst()
+        .or(() -> qualified(name).filter(location -> schema(location).isPresent()).findFirst());
   }
 
-  private Optional<Location> findQualified(String name) {
+  private Stream<Location> namesakes(String name) {
+    String chosen = options.use().get(name);
+    return (chosen == null ? options.datasets() : List.of(chosen))
+        .stream().distinct().map(dataset -> new Location(dataset, name));
+  }
+
+  private Stream<Location> qualified(String name) {
     int dot = name.indexOf('.');
     return options.datasets().stream()
         .filter(dataset -> dot > 0 && identifier(dataset).equals(name.substring(0, dot)))
-        .map(dataset -> new Location(dataset, name.substring(dot + 1)))
-        .filter(location -> schema(location).isPresent())
-        .findFirst();
+        .map(dataset -> new Location(dataset, name.substring(dot + 1)));
   }
 
   private ProgramError unknown(String name, SourceSpan place) {
@@ -199,16 +232,22 @@ final class StoredRelations {
   }
 
   private static String declaration(String name, RelationSchema schema) {
-    Set<String> names = new HashSet<>();
-    List<String> columns = new ArrayList<>();
+    List<String> columns = columnsOf(schema);
+    return IntStream.range(0, schema.arity())
+        .mapToObj(
+            at -> columns.get(at) + ": " + schema.types().get(at).name().toLowerCase(Locale.ROOT))
+        .collect(Collectors.joining(", ", ".decl " + name + "(", ")"));
+  }
+
+  static List<String> columnsOf(RelationSchema schema) {
+    Set<String> names = new LinkedHashSet<>();
     for (int index = 0; index < schema.arity(); index++) {
       String column = identifier(schema.columns().get(index));
       while (!names.add(column)) {
         column = column + "_" + index;
       }
-      columns.add(column + ": " + schema.types().get(index).name().toLowerCase(Locale.ROOT));
     }
-    return ".decl " + name + "(" + String.join(", ", columns) + ")";
+    return List.copyOf(names);
   }
 
   private static String input(String name, Location location) {

@@ -171,7 +171,7 @@ public interface ClusterService {
   CompletableFuture<QueryRequest> submission(long query);
 
   /** The stored relations on which a query's answer depends, at the versions that it read. */
-  CompletableFuture<List<Recipe.Input>> inputs(long query);
+  CompletableFuture<QueryInputs> inputs(long query);
 
   /** Oldest first, without the details of their stages. */
   CompletableFuture<List<QueryReport>> queries(LongConsumer reserve);

@@ -41,4 +41,11 @@ public record DatasetName(String dataset, Optional<String> tag) {
               .formatted(name, what));
     }
   }
+
+  /**
+   * The name of a data set or a tag, once the data set {@code former} is called {@code present}.
+   */
+  public static String renamed(String name, String former, String present) {
+    return parse(name).dataset().equals(former) ? present + name.substring(former.length()) : name;
+  }
 }

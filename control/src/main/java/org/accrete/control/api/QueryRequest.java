@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.accrete.compiler.link.LinkOptions;
+import org.accrete.compiler.link.Links;
 import org.accrete.core.plan.ColumnRanges;
 import org.accrete.core.wire.Tag;
 
@@ -111,11 +113,7 @@ public record QueryRequest(
 
   /** The same query, for a data set that has been restored under another name. */
   public QueryRequest renaming(String former, String name) {
-    UnaryOperator<String> rename =
-        each ->
-            DatasetName.parse(each).dataset().equals(former)
-                ? name + each.substring(former.length())
-                : each;
+    UnaryOperator<String> rename = each -> DatasetName.renamed(each, former, name);
     return new QueryRequest(
         requestId,
         programName,
@@ -129,6 +127,22 @@ public record QueryRequest(
         clusterKeys,
         invocation.renaming(rename),
         excluded);
+  }
+
+  /** What its stored relations were linked with. The other options are part of its text. */
+  public LinkOptions linkOptions() {
+    return new LinkOptions(
+        Map.of(), List.of(), facts.keySet(), invocation.datasets(), invocation.use());
+  }
+
+  /** Its text, without what the linker took from the data sets. */
+  public String unlinkedProgram() {
+    return Links.sourceOf(program, linkOptions());
+  }
+
+  /** The same query, with another {@linkplain Links#section section} of stored relations. */
+  public QueryRequest linkedBy(String section) {
+    return withProgram(unlinkedProgram() + section);
   }
 
   public QueryRequest withProgram(String text) {

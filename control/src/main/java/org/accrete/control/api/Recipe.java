@@ -2,7 +2,9 @@ package org.accrete.control.api;
 
 import java.util.List;
 import java.util.Map;
-import org.accrete.compiler.link.Linker;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -19,6 +21,10 @@ import org.accrete.core.wire.Tag;
  * @param pastChanges by data set, a change that had made it stale before one of its inputs was
  *     dropped
  * @param formerDataset the name that its data set had then, if it has been restored under another
+ * @param lookups what else the outputs depend on: the relations that the query looked for in vain,
+ *     and the columns of those that it did not declare
+ * @param hasLookups false if it was stored in format 6 or earlier, and they have yet to be worked
+ *     out
  */
 public record Recipe(
     @Tag(1) long version,
@@ -27,7 +33,9 @@ public record Recipe(
     @Tag(4) List<String> outputs,
     @Tag(5) List<Input> superseded,
     @Tag(6) Map<String, String> pastChanges,
-    @Tag(7) String formerDataset) {
+    @Tag(7) String formerDataset,
+    @Tag(8) List<Lookup> lookups,
+    @Tag(9) boolean hasLookups) {
   /** The recipe of a save that is being made. */
   public Recipe(
       long version,
@@ -35,36 +43,54 @@ public record Recipe(
       List<Input> inputs,
       List<String> outputs,
       List<Input> superseded) {
-    this(version, request, inputs, outputs, superseded, Map.of(), "");
-  }
-
-  /**
-   * The request, to be run again in the data set that has this name now. The linker wrote the
-   * former name into the program, beside each stored relation that it found there.
-   */
-  public QueryRequest requestIn(String dataset) {
-    String program = request.program();
-    int linked = program.lastIndexOf(Linker.STORED_RELATIONS);
-    if (formerDataset.isEmpty() || linked < 0) {
-      return request;
-    }
-    return request.withProgram(
-        program.substring(0, linked)
-            + program
-                .substring(linked)
-                .replace(
-                    "(dataset=" + Linker.quoted(formerDataset),
-                    "(dataset=" + Linker.quoted(dataset))
-                .replace("(dataset=\"" + formerDataset + "@", "(dataset=\"" + dataset + "@"));
+    this(version, request, inputs, outputs, superseded, Map.of(), "", List.of(), true);
   }
 
   public Recipe remembering(Map<String, String> changes) {
-    return new Recipe(version, request, inputs, outputs, superseded, changes, formerDataset);
+    return new Recipe(
+        version, request, inputs, outputs, superseded, changes, formerDataset, lookups, hasLookups);
+  }
+
+  /** The columns of a superseded input no longer matter. */
+  public Recipe withLookups(List<Lookup> all) {
+    Set<Input> gone = superseded.stream().map(Input::place).collect(Collectors.toSet());
+    List<Lookup> kept =
+        all.stream().filter(each -> !gone.contains(each.place())).distinct().toList();
+    return new Recipe(
+        version, request, inputs, outputs, superseded, pastChanges, formerDataset, kept, true);
+  }
+
+  /**
+   * A stored relation that a query looked for.
+   *
+   * @param columns the names that the program took from it, if it was found
+   */
+  public record Lookup(
+      @Tag(1) String dataset,
+      @Tag(2) String relation,
+      @Tag(3) boolean wasFound,
+      @Tag(4) List<String> columns) {
+    public static Lookup of(String dataset, String relation, Optional<List<String>> columns) {
+      return new Lookup(dataset, relation, columns.isPresent(), columns.orElse(List.of()));
+    }
+
+    public Lookup in(String other) {
+      return new Lookup(other, relation, wasFound, columns);
+    }
+
+    public Input place() {
+      return new Input(dataset, relation, Input.UNKNOWN);
+    }
   }
 
   /** A stored relation, at the version that a query read. */
   public record Input(@Tag(1) String dataset, @Tag(2) String relation, @Tag(3) long version) {
     /** For a version that this cluster has no number for. It is older than any. */
     public static final long UNKNOWN = -1;
+
+    /** The same relation, at no version. */
+    public Input place() {
+      return new Input(dataset, relation, UNKNOWN);
+    }
   }
 }

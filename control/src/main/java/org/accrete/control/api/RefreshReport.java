@@ -7,7 +7,7 @@ import org.accrete.core.query.QueryState;
  * How a refresh is doing. Unless it is complete, it has changed nothing.
  *
  * @param queries those that it has begun, unless they have been deleted
- * @param skipped the stale relations that it has left as they were
+ * @param skipped the relations that were stale when it began, and that it has left stale
  */
 public record RefreshReport(
     long id,

@@ -7,7 +7,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.accrete.control.api.Recipe;
 import org.accrete.control.state.Catalogue;
 
@@ -15,32 +17,34 @@ import org.accrete.control.state.Catalogue;
  * The inputs of a new {@link Recipe}. A query may replace a relation that it reads, directly or
  * through other saved relations. Its own save must not make it stale, so such an input gives way to
  * the inputs that it was made from.
+ *
+ * @param missing what the makers of the superseded inputs looked for, and is still not there
  */
-record RecipeInputs(List<Recipe.Input> kept, List<Recipe.Input> superseded) {
+record RecipeInputs(
+    List<Recipe.Input> kept, List<Recipe.Input> superseded, List<Recipe.Lookup> missing) {
 
-  /** For a query that has read these, and is about to replace those relations of a data set. */
+  /** For a query that has read these, and is about to save those relations in a data set. */
   static RecipeInputs of(
-      Catalogue state,
-      Staleness now,
-      List<Recipe.Input> read,
-      String dataset,
-      Set<String> replaced) {
+      Catalogue state, Staleness now, List<Recipe.Input> read, String dataset, Set<String> saved) {
+    Predicate<Recipe.Input> isSaved =
+        input -> input.dataset().equals(dataset) && saved.contains(input.relation());
     Set<Long> outdated = new HashSet<>();
     Predicate<Recipe.Input> isSuperseded =
         input ->
             now.changeOf(input).isEmpty()
-                && ((input.dataset().equals(dataset) && replaced.contains(input.relation()))
+                && (isSaved.test(input)
                     || recipeOf(now, input)
                         .filter(made -> outdated.contains(made.version()))
                         .isPresent());
     for (Recipe recipe : state.recipes()) {
-      if (recipe.inputs().stream().anyMatch(isSuperseded)) {
+      if (recipe.inputs().stream().anyMatch(isSuperseded)
+          || stillMissing(now, recipe).map(Recipe.Lookup::place).anyMatch(isSaved)) {
         outdated.add(recipe.version());
       }
     }
 
     Set<Recipe.Input> kept = new LinkedHashSet<>();
-    Set<Long> expanded = new HashSet<>();
+    Set<Long> expanded = new TreeSet<>();
     Deque<Recipe.Input> open = new ArrayDeque<>(read);
     while (!open.isEmpty()) {
       Recipe.Input input = open.remove();
@@ -52,7 +56,17 @@ record RecipeInputs(List<Recipe.Input> kept, List<Recipe.Input> superseded) {
         kept.add(input);
       }
     }
-    return new RecipeInputs(List.copyOf(kept), read.stream().filter(isSuperseded).toList());
+    return new RecipeInputs(
+        List.copyOf(kept),
+        read.stream().filter(isSuperseded).toList(),
+        expanded.stream()
+            .flatMap(made -> stillMissing(now, state.recipe(made).orElseThrow()))
+            .toList());
+  }
+
+  private static Stream<Recipe.Lookup> stillMissing(Staleness now, Recipe recipe) {
+    return recipe.lookups().stream()
+        .filter(each -> !each.wasFound() && now.find(each.dataset(), each.relation()).isEmpty());
   }
 
   /**

@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.incremental.SavedChange;
 import org.accrete.control.api.Caller;
@@ -21,6 +23,7 @@ import org.accrete.control.state.DatasetEntry.StoredRelation;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RefreshEntry;
 import org.accrete.control.state.RelationChange;
+import org.accrete.control.state.StaleRelation;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TablePin;
 import org.accrete.core.plan.Table;
@@ -62,33 +65,32 @@ public final class RefreshResults {
   public RefreshEntry begin(RefreshEntry queued) {
     DatasetEntry dataset = datasets.named(queued.dataset());
     Staleness staleness = datasets.staleness();
-    List<StoredRelation> stale =
-        dataset.relations().stream()
-            .filter(each -> staleness.reason(dataset.name(), each.name()).isPresent())
-            .toList();
-    List<Long> recipes = stale.stream().map(StoredRelation::created).distinct().sorted().toList();
+    List<Long> recipes = staleness.renewalOrder(dataset);
     List<DatasetEntry> snapshot =
         Stream.concat(
                 Stream.of(dataset.name()),
-                recipes.stream()
-                    .flatMap(each -> saves.recipe(each).inputs().stream())
-                    .map(Recipe.Input::dataset))
+                recipes.stream().map(saves::recipe).flatMap(RefreshResults::datasetsOf))
             .distinct()
             .flatMap(name -> state.find(DatasetEntry.class, name).stream())
             .toList();
-    List<String> unreadable =
-        stale.stream()
-            .map(StoredRelation::name)
-            .filter(name -> staleness.contradicts(dataset.name(), name))
-            .toList();
+    List<StaleRelation> stale =
+        snapshot.stream().flatMap(each -> staleness.within(each).stream()).toList();
     return queued
-        .with(new RefreshEntry.Work(snapshot, recipes, false, List.of()))
-        .withSkipped(unreadable, List.of());
+        .with(new RefreshEntry.Work(snapshot, recipes, false, List.of(), stale))
+        .withSkipped(
+            staleness.within(dataset).stream().map(StaleRelation::relation).toList(), List.of());
   }
 
-  /** Refuses a query of the refresh that reads what no other query could. Returns its notes. */
-  public List<String> checkReading(RefreshEntry refresh, Recipe recipe, List<Recipe.Input> read) {
-    DatasetEntry dataset = refresh.work().orElseThrow().snapshot().getFirst();
+  private static Stream<String> datasetsOf(Recipe recipe) {
+    return Stream.of(
+            recipe.inputs().stream().map(Recipe.Input::dataset),
+            recipe.request().dataset().stream(),
+            recipe.request().invocation().datasets().stream())
+        .flatMap(names -> names);
+  }
+
+  /** Refuses a recipe that must not be run again, whatever it would read. */
+  public void checkRenewable(DatasetEntry dataset, Recipe recipe) {
     for (StoredRelation output : outputsOf(datasets.named(dataset.name()), recipe.version())) {
       Optional<String> loss = output.origin().lossOnRenewal(output.name());
       if (loss.isPresent()) {
@@ -98,18 +100,60 @@ public final class RefreshResults {
     if (!RenewalAdvice.canRunAgain(dataset.name(), recipe)) {
       throw Refusal.failed("the query that saved it cannot simply be run again");
     }
-    for (Recipe.Input input : read) {
-      if (input.dataset().equals(dataset.name()) && refresh.skipped().contains(input.relation())) {
-        throw Refusal.failed("it is made from " + input.relation() + ", which stays stale");
+  }
+
+  /**
+   * Refuses a query of the refresh that would miss one of its recipe's inputs, read an outdated
+   * one, or have nothing new to read. Returns its notes.
+   */
+  public List<String> checkReading(
+      RefreshEntry refresh, Recipe recipe, List<Recipe.Input> read, List<Recipe.Lookup> lookups) {
+    DatasetEntry dataset = refresh.work().orElseThrow().snapshot().getFirst();
+    Set<Recipe.Input> former =
+        recipe.inputs().stream().map(Recipe.Input::place).collect(Collectors.toSet());
+    for (Recipe.Lookup lookup : lookups) {
+      if (!lookup.wasFound()
+          && former.contains(lookup.place())
+          && !recipe.lookups().contains(lookup)) {
+        throw Refusal.failed(Staleness.nameOf(lookup.place()) + " has been dropped");
       }
+    }
+    List<StaleRelation> stale = staleAmong(read, refresh);
+    Optional<StaleRelation> obstacle = stale.stream().filter(StaleRelation::isOutdated).findFirst();
+    if (recipe.pastChanges().isEmpty()
+        && Set.copyOf(recipe.inputs()).containsAll(read)
+        && recipe.lookups().equals(lookups)) {
+      obstacle = obstacle.or(() -> stale.stream().findFirst());
+    }
+    if (obstacle.isPresent()) {
+      throw Refusal.failed(
+          "it is made from %s in data set %s, which stays stale"
+              .formatted(obstacle.get().relation(), obstacle.get().dataset()));
     }
     return saves.checkReading(
         read.stream().filter(input -> !input.dataset().equals(dataset.name())).toList());
   }
 
+  /** Those of these relations that are stale in the snapshot, with the results so far. */
+  private static List<StaleRelation> staleAmong(List<Recipe.Input> read, RefreshEntry refresh) {
+    Map<Recipe.Input, Long> versions = new HashMap<>();
+    read.forEach(input -> versions.put(input.place(), input.version()));
+    List<StaleRelation> stale = new ArrayList<>();
+    for (StaleRelation then : refresh.work().orElseThrow().stale()) {
+      Long version =
+          versions.get(new Recipe.Input(then.dataset(), then.relation(), Recipe.Input.UNKNOWN));
+      if (version != null && !Table.Span.isPending(version)) {
+        stale.add(then);
+      } else if (version != null && refresh.skipped().contains(then.relation())) {
+        stale.add(new StaleRelation(then.dataset(), then.relation(), false));
+      }
+    }
+    return stale;
+  }
+
   /** Puts what a query has derived into its refresh's snapshot, and returns its outputs. */
   public Map<String, QueryOutcome.SavedAnswer> add(
-      SubmissionEntry query, List<SavedChange> derived) {
+      SubmissionEntry query, List<Recipe.Lookup> lookups, List<SavedChange> derived) {
     RefreshEntry refresh =
         state.all(RefreshEntry.class).stream()
             .filter(each -> each.queries().contains(query.query()))
@@ -125,22 +169,22 @@ public final class RefreshResults {
             version,
             query.target().inputs(),
             StoredInputs.baseline(query.stored(), changes, state),
-            changes));
+            changes,
+            query.request().program().substring(query.request().unlinkedProgram().length()),
+            lookups));
     List<DatasetEntry> snapshot = new ArrayList<>(work.snapshot());
     snapshot.set(0, changing.applied(snapshot.getFirst(), changes, version));
 
     Map<String, QueryOutcome.SavedAnswer> answers = new TreeMap<>();
     List<StoredRelation> outputs = outputsOf(snapshot.getFirst(), version);
     outputs.forEach(output -> answers.put(output.name(), answerOf(output)));
+    List<String> names = List.copyOf(answers.keySet());
+    boolean staysStale = !staleAmong(query.target().inputs(), refresh).isEmpty();
     workingState.put(
         refresh
-            .with(
-                new RefreshEntry.Work(
-                    List.copyOf(snapshot),
-                    work.waiting().stream().skip(1).toList(),
-                    false,
-                    List.copyOf(results)))
-            .withRefreshed(List.copyOf(answers.keySet())));
+            .with(work.next(snapshot, List.copyOf(results)))
+            .withRefreshed(names)
+            .withSkipped(staysStale ? names : List.of(), List.of()));
     workingState.put(
         new TablePin(
             "refreshed/" + refresh.dataset() + "/" + outputs.getFirst().name(),
@@ -171,12 +215,7 @@ public final class RefreshResults {
     LongUnaryOperator real = version -> committed.getOrDefault(version, version);
     for (RefreshEntry.Result result : work.results()) {
       Recipe former = saves.recipe(result.recipe());
-      List<Recipe.Input> read =
-          result.read().stream()
-              .map(each ->
-                  new Recipe.Input(
-                      each.dataset(), each.relation(), real.applyAsLong(each.version())))
-              .toList();
+      List<Recipe.Input> read = renumbered(result.read(), real);
       List<Recipe.Input> inputs = RecipeInputs.withAncestors(datasets.staleness(), read, name);
       long version = workingState.issueVersion();
       committed.put(result.pendingVersion(), version);
@@ -184,8 +223,19 @@ public final class RefreshResults {
       saves.keep(
           name,
           renumbered(result.baseline(), real),
-          new Recipe(version, former.requestIn(name), inputs, former.outputs(), List.of()));
+          new Recipe(
+                  version,
+                  former.request().linkedBy(result.links()),
+                  inputs,
+                  former.outputs(),
+                  List.of())
+              .withLookups(result.lookups()));
     }
+    refresh.queries().stream()
+        .flatMap(query -> state.find(SubmissionEntry.class, query).stream())
+        .filter(query ->
+            query.inputs().stream().anyMatch(each -> committed.containsKey(each.version())))
+        .forEach(query -> workingState.put(query.withInputs(renumbered(query.inputs(), real))));
     if (!work.results().isEmpty()) {
       CachedPieces.renumber(real, workingState);
       workingState.logAfterCommit(refresh.caller().analyst() + " refreshed data set " + name);
@@ -218,6 +268,13 @@ public final class RefreshResults {
     return change.removed().map(state::table).stream()
         .allMatch(removed ->
             relation.allTables().stream().map(state::table).allMatch(removed::hasLayoutOf));
+  }
+
+  private static List<Recipe.Input> renumbered(List<Recipe.Input> inputs, LongUnaryOperator real) {
+    return inputs.stream()
+        .map(each ->
+            new Recipe.Input(each.dataset(), each.relation(), real.applyAsLong(each.version())))
+        .toList();
   }
 
   private static Baseline renumbered(Baseline baseline, LongUnaryOperator real) {

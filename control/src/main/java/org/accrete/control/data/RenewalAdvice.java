@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.accrete.compiler.link.Linker;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.Invocation;
 import org.accrete.control.api.Recipe;
@@ -34,9 +34,11 @@ final class RenewalAdvice {
     stale.forEach(advice::renew);
     List<String> lines = new ArrayList<>(advice.remarks);
     if (lines.isEmpty() && !advice.refreshes.isEmpty()) {
+      // The first of two refreshes of one data set leaves something stale, and so exits with 1.
+      String then = Lists.hasRepeats(advice.refreshes) ? "; " : " && ";
       lines.add(
           "`%s` computes only what has changed. The commands below start afresh."
-              .formatted(String.join(" && ", advice.refreshes)));
+              .formatted(String.join(then, advice.refreshes)));
     }
     lines.addAll(advice.placeholders);
     if (!advice.commands.isEmpty()) {
@@ -82,7 +84,7 @@ final class RenewalAdvice {
           "Repeat the queries that made %s, with --save-as %s --replace."
               .formatted(name, relation.dataset()));
     } else {
-      recipe.inputs().forEach(this::renew);
+      staleness.sourcesOf(recipe).forEach(this::renew);
       commands.add(command(relation, recipe));
       String refresh = "accrete refresh " + relation.dataset();
       if (refreshes.isEmpty() || !refreshes.getLast().equals(refresh)) {
@@ -107,7 +109,7 @@ final class RenewalAdvice {
     }
     String former = Pattern.quote(recipe.formerDataset());
     String qualifier = Pattern.quote(recipe.formerDataset().replaceAll("\\W", "_"));
-    String written = recipe.request().program().split(Pattern.quote(Linker.STORED_RELATIONS), 2)[0];
+    String written = recipe.request().unlinkedProgram();
     return recipe.inputs().stream()
             .anyMatch(input -> !DatasetName.parse(input.dataset()).dataset().equals(dataset))
         || Pattern.compile("dataset\\s*=\\s*\"?" + former + "|" + qualifier + "\\.\\w+\\s*\\(")

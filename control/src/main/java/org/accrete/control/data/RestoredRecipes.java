@@ -186,6 +186,11 @@ final class RestoredRecipes {
         recipe.outputs(),
         recipe.superseded(),
         pastChanges,
-        firstName.equals(dataset) ? "" : firstName);
+        firstName.equals(dataset) ? "" : firstName,
+        recipe.lookups().stream()
+            .map(each ->
+                each.in(DatasetName.renamed(each.dataset(), restored.formerDataset(), dataset)))
+            .toList(),
+        recipe.hasLookups());
   }
 }

@@ -6,8 +6,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.incremental.SavedChange;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.IfMatch;
@@ -81,7 +83,8 @@ public final class SavedRelations {
   }
 
   /** Saves a query's answers in one step and returns its notes, or refuses and changes nothing. */
-  public List<String> commit(SubmissionEntry submission, List<SavedChange> derived) {
+  public List<String> commit(
+      SubmissionEntry submission, List<Recipe.Lookup> lookups, List<SavedChange> derived) {
     String name = submission.request().saveAs().orElseThrow();
     SaveTarget then = submission.target();
     SaveTarget now = target(name, submission.outputs(), then.inputs());
@@ -102,7 +105,7 @@ public final class SavedRelations {
             .map(each -> each.added().orElseThrow().id())
             .toList();
     RecipeInputs inputs =
-        RecipeInputs.of(state, datasets.staleness(), then.inputs(), name, now.replaced().keySet());
+        RecipeInputs.of(state, datasets.staleness(), then.inputs(), name, new TreeSet<>(relations));
     long version = datasets.replace(submission.caller(), name, submission.outputs(), tables);
     RelationChanges changing = new RelationChanges(workingState, datasets);
     List<RelationChange> changes = RelationChanges.named(submission, derived);
@@ -112,7 +115,8 @@ public final class SavedRelations {
         StoredInputs.baseline(submission.stored(), changes, state),
         then.isKnown()
             ? new Recipe(
-                version, submission.request(), inputs.kept(), relations, inputs.superseded())
+                    version, submission.request(), inputs.kept(), relations, inputs.superseded())
+                .withLookups(Lists.concat(lookups, inputs.missing()))
             : UnrecordedSaves.recipeOf(state, submission, version));
     return datasets
         .staleness()

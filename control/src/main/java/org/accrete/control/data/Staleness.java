@@ -7,17 +7,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.accrete.compiler.check.StronglyConnectedComponents;
+import org.accrete.compiler.link.Links;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.control.api.DatasetName;
 import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Tagging;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.StaleRelation;
 
 /**
  * Which saved relations are stale, at one version of the catalogue. One is stale if a relation that
- * it was made from has changed since, or is stale itself.
+ * it was made from has changed since, or is stale itself, or if one that its query looked for in
+ * vain has come.
  *
  * <p>If the change was in its own data set, it contradicts the relations beside it, as trees do
  * that lack the newest snapshot. No query may read it then. Otherwise it is an older result, and
@@ -57,6 +66,12 @@ final class Staleness {
                   source -> found.putIfAbsent(source.dataset(), nameOf(source) + " has changed"));
         }
       }
+      for (Recipe.Lookup lookup : overturnedLookups(recipe)) {
+        found.putIfAbsent(
+            lookup.dataset(),
+            nameOf(lookup.place())
+                + (lookup.wasFound() ? " has changed its columns" : " has been added"));
+      }
       if (!found.isEmpty()) {
         changes.put(recipe.version(), found);
       }
@@ -85,6 +100,24 @@ final class Staleness {
     return remembering;
   }
 
+  /** Those that would end otherwise now. A save is not made stale by its own outputs. */
+  List<Recipe.Lookup> overturnedLookups(Recipe recipe) {
+    return recipe.lookups().stream()
+        .filter(lookup ->
+            find(lookup.dataset(), lookup.relation())
+                .filter(now -> now.created() != recipe.version())
+                .filter(now ->
+                    !lookup.wasFound() || !Links.columnsOf(now.schema()).equals(lookup.columns()))
+                .isPresent())
+        .toList();
+  }
+
+  /** What the recipe was made from, and what else it would read now. */
+  List<Recipe.Input> sourcesOf(Recipe recipe) {
+    return Lists.concat(
+        recipe.inputs(), overturnedLookups(recipe).stream().map(Recipe.Lookup::place).toList());
+  }
+
   /** If not, only tags have it. */
   private boolean isRenewable(Recipe recipe) {
     return recipe.request().saveAs().stream()
@@ -111,6 +144,37 @@ final class Staleness {
       throw Refusal.badRequest(explain(contradicting));
     }
     return advice(inputs);
+  }
+
+  /** The data set's stale relations. */
+  List<StaleRelation> within(DatasetEntry dataset) {
+    List<StaleRelation> stale = new ArrayList<>();
+    for (DatasetEntry.StoredRelation stored : dataset.relations()) {
+      Set<String> changed = changesOf(dataset.name(), stored.name()).keySet();
+      if (!changed.isEmpty()) {
+        stale.add(
+            new StaleRelation(dataset.name(), stored.name(), !changed.equals(Set.of(NOWHERE))));
+      }
+    }
+    return stale;
+  }
+
+  /**
+   * The data set's stale recipes, each after those whose outputs it reads, and else oldest first.
+   */
+  List<Long> renewalOrder(DatasetEntry dataset) {
+    List<Long> stale = dataset.recipes().stream().filter(changes::containsKey).sorted().toList();
+    Function<Long, Set<Long>> staleSources =
+        version ->
+            sourcesOf(state.recipe(version).orElseThrow()).stream()
+                .filter(source -> source.dataset().equals(dataset.name()))
+                .flatMap(source -> find(source.dataset(), source.relation()).stream())
+                .map(DatasetEntry.StoredRelation::created)
+                .filter(changes::containsKey)
+                .collect(Collectors.toCollection(TreeSet::new));
+    return StronglyConnectedComponents.of(stale, staleSources).stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Whether a change in its own data set has made the relation stale. */

@@ -23,6 +23,7 @@ import org.accrete.control.api.LoadStatus;
 import org.accrete.control.api.Origin;
 import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.Profile;
+import org.accrete.control.api.QueryInputs;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
@@ -394,7 +395,7 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<List<Recipe.Input>> inputs(long query) {
+  public CompletableFuture<QueryInputs> inputs(long query) {
     return ask(
         new LeaderRequest.FindSubmission(query),
         LeaderReply.Submitted.class,

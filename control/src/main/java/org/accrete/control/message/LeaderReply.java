@@ -10,6 +10,7 @@ import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadStatus;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.Profile;
+import org.accrete.control.api.QueryInputs;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
@@ -84,7 +85,7 @@ public sealed interface LeaderReply {
 
   record Text(String text) implements LeaderReply {}
 
-  record Submitted(QueryRequest request, List<Recipe.Input> inputs) implements LeaderReply {}
+  record Submitted(QueryRequest request, QueryInputs inputs) implements LeaderReply {}
 
   /** Only a snapshot that was taken earlier has an age. */
   record Outputs(QueryResult result, long ageMillis) implements LeaderReply {

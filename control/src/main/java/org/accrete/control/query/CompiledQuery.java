@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.accrete.compiler.ProgramCache;
+import org.accrete.compiler.link.Links;
 import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.compiler.planner.LogicalPlanCache;
 import org.accrete.compiler.planner.NextAction;
@@ -16,6 +18,7 @@ import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.program.Relation;
+import org.accrete.control.api.QueryInputs;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
@@ -29,8 +32,12 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.rows.IoDirective;
 import org.accrete.core.rows.RelationSchema;
 
-/** A request's program and facts, checked. Making one can take a while. */
-record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
+/**
+ * A request's program and facts, checked. Making one can take a while.
+ *
+ * @param links those of its text, if it saves its outputs
+ */
+record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied, Links links) {
 
   /** A block of a few bytes can decode to millions of values. */
   private static final long MOST_SUPPLIED_VALUES = 2 << 20;
@@ -40,8 +47,9 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
    *
    * @param tables by the program's name for the relation
    * @param read those on which its answer depends
+   * @param unbound see {@link QueryInputs}
    */
-  record Binding(Map<String, List<Long>> tables, List<Recipe.Input> read) {}
+  record Binding(Map<String, List<Long>> tables, List<Recipe.Input> read, List<String> unbound) {}
 
   private record Source(String dataset, DatasetEntry.StoredRelation stored) {}
 
@@ -68,7 +76,10 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
               program.find(name).orElseThrow(() -> misfit(name, "the program does not declare it"));
           supplied.put(name, blocks.stream().map(b -> decode(relation, b, symbols)).toList());
         });
-    return new CompiledQuery(program, supplied);
+    return new CompiledQuery(
+        program,
+        supplied,
+        request.saveAs().isPresent() ? RecipeLookups.linksOf(request) : Links.NONE);
   }
 
   /** Asks the planner, which can take a while. */
@@ -103,6 +114,7 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
       Optional<DatasetEntry> usual, Function<String, DatasetEntry> datasets, Catalogue state) {
     StoredInputs tables = new StoredInputs(Map.of(), state);
     Set<Recipe.Input> read = new LinkedHashSet<>();
+    List<String> unbound = new ArrayList<>();
     Set<String> needed = program.neededRelations();
     for (Relation input : program.inputs()) {
       List<Source> sources =
@@ -112,9 +124,12 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
         sources.forEach(each ->
             read.add(
                 new Recipe.Input(each.dataset(), each.stored().name(), each.stored().version())));
+        if (sources.isEmpty() && !supplied.containsKey(input.name())) {
+          unbound.add(input.name());
+        }
       }
     }
-    return new Binding(tables.ids(), List.copyOf(read));
+    return new Binding(tables.ids(), List.copyOf(read), unbound);
   }
 
   private List<Source> sourcesOf(

@@ -15,6 +15,7 @@ import org.accrete.compiler.planner.notes.MergedRows;
 import org.accrete.compiler.program.EmptyOutputs;
 import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryReport;
+import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.data.RefreshResults;
 import org.accrete.control.data.SavedRelations;
@@ -70,7 +71,8 @@ final class QueryFinisher {
   void complete(ActiveQuery run, NextAction.Done done) {
     SubmissionEntry submission = run.submission;
     if (submission.target().refreshed().isPresent()) {
-      Map<String, QueryOutcome.SavedAnswer> saved = refreshes.add(submission, done.changes());
+      Map<String, QueryOutcome.SavedAnswer> saved =
+          refreshes.add(submission, lookupsOf(run), done.changes());
       end(run, QueryState.COMPLETE, "", Map.of(), submission.notes());
       workingState.put(state.get(QueryOutcome.class, run.id()).with(saved));
       return;
@@ -83,7 +85,7 @@ final class QueryFinisher {
     List<String> notes = new ArrayList<>(notes(run, rows));
     if (submission.request().saveAs().isPresent()) {
       try {
-        notes.addAll(saves.commit(submission, done.changes()));
+        notes.addAll(saves.commit(submission, lookupsOf(run), done.changes()));
       } catch (Refusal refusal) {
         // A client that waits for `complete` must not take the outputs for saved.
         String reason =
@@ -119,6 +121,11 @@ final class QueryFinisher {
           rows.put(relation, answer.rows());
         });
     end(run, QueryState.COMPLETE, "", Map.of(), notes(run, rows), answers, Optional.of(shared));
+  }
+
+  private static List<Recipe.Lookup> lookupsOf(ActiveQuery run) {
+    return RecipeLookups.of(
+        run.submission.request(), run.compiled.resultNow(), run.submission.target().inputs());
   }
 
   private void dropSamples(Map<String, Table> answers) {

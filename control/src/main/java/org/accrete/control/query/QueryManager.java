@@ -9,6 +9,7 @@ import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.compiler.planner.context.StoredNames;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.IfMatch;
+import org.accrete.control.api.QueryInputs;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
@@ -68,6 +69,7 @@ public final class QueryManager implements ClusteringQueries {
   private final SubmissionBudget budget;
   private final SubmissionIntake intake;
   private final RefreshManager refreshes;
+  private final RecipeLookups recipeLookups;
   private long recountAtMillis;
 
   public QueryManager(
@@ -80,6 +82,7 @@ public final class QueryManager implements ClusteringQueries {
     this.workingState = workingState;
     this.state = workingState.state();
     this.datasets = datasets;
+    recipeLookups = new RecipeLookups(workingState, context.scheduler());
     historyRecorder = new HistoryRecorder(context, workingState, rebalancer);
     budget = new SubmissionBudget(workingState);
     copyPolicy = new CopyPolicy(context, workingState, replicaTracker);
@@ -116,6 +119,7 @@ public final class QueryManager implements ClusteringQueries {
   public void step() {
     lostTables.step(queryScheduler.all());
     queryScheduler.step();
+    recipeLookups.step();
     refreshes.step();
     copyPolicy.step();
     rebuilder.step();
@@ -200,7 +204,7 @@ public final class QueryManager implements ClusteringQueries {
         owner,
         request,
         queryScheduler.compile(request),
-        new CompiledQuery.Binding(stored, List.of()),
+        new CompiledQuery.Binding(stored, List.of(), List.of()),
         SaveTarget.NONE,
         List.of(),
         workingState.millis());
@@ -217,6 +221,7 @@ public final class QueryManager implements ClusteringQueries {
     return intake.explain(
         caller,
         request,
+        () -> request,
         compiled ->
             queryScheduler.planningContext(
                 compiled, inputsToExplain(request, compiled), SealedWork.none(0)));
@@ -227,10 +232,7 @@ public final class QueryManager implements ClusteringQueries {
     if (recipe.recipe().request().program().isEmpty()) {
       throw Refusal.failed("an earlier release stored it without its program");
     }
-    return intake.explain(
-        caller,
-        recipe.recipe().requestIn(dataset),
-        compiled -> refreshes.contextOf(recipe, datasets.named(dataset), compiled));
+    return refreshes.explain(caller, recipe, datasets.named(dataset), intake);
   }
 
   public DeferredReply await(long query, long timeoutNanos) {
@@ -274,7 +276,7 @@ public final class QueryManager implements ClusteringQueries {
   public LeaderReply request(long query) {
     return new LeaderReply.Submitted(
         SharedPrograms.requestOf(submission(query), state).withoutFacts(),
-        submission(query).inputs());
+        new QueryInputs(submission(query).inputs(), submission(query).unbound()));
   }
 
   public LeaderReply profile(long query) {
@@ -344,7 +346,8 @@ public final class QueryManager implements ClusteringQueries {
             compiled.outputs(),
             target,
             notes,
-            binding.read()),
+            binding.read(),
+            binding.unbound()),
         compiled);
     return query;
   }
@@ -358,7 +361,10 @@ public final class QueryManager implements ClusteringQueries {
         .filter(input -> dataset.flatMap(found -> found.find(input.name())).isEmpty())
         .forEach(input -> given.putIfAbsent(input.name(), List.of()));
     return RecordedSnapshots.bind(
-            new CompiledQuery(compiled.program(), given), request, datasets::named, state)
+            new CompiledQuery(compiled.program(), given, compiled.links()),
+            request,
+            datasets::named,
+            state)
         .binding()
         .tables();
   }

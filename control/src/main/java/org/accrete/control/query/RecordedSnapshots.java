@@ -47,6 +47,7 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
     Set<Recipe.Input> read = new LinkedHashSet<>(others.read());
     Set<String> needed = program.neededRelations();
     StoredInputs stored = new StoredInputs(others.tables(), state);
+    List<String> unbound = new ArrayList<>(others.unbound());
     List<String> notes = new ArrayList<>();
     for (Relation input : program.relations()) {
       List<Optional<DatasetEntry>> origins =
@@ -66,10 +67,12 @@ record RecordedSnapshots(CompiledQuery.Binding binding, List<String> notes) {
         stored.add(input.name(), scale);
         read.add(new Recipe.Input(dataset.name(), scale.name(), scale.version()));
         note(dataset).ifPresent(notes::add);
+      } else if (needed.contains(input.name()) && !origins.isEmpty()) {
+        unbound.add(input.name());
       }
     }
     return new RecordedSnapshots(
-        new CompiledQuery.Binding(stored.ids(), List.copyOf(read)),
+        new CompiledQuery.Binding(stored.ids(), List.copyOf(read), List.copyOf(unbound)),
         notes.stream().distinct().toList());
   }
 

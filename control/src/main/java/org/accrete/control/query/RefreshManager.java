@@ -9,18 +9,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.context.Saving;
-import org.accrete.compiler.planner.context.StoredNames;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryReport;
-import org.accrete.control.api.QueryRequest;
-import org.accrete.control.api.Recipe;
 import org.accrete.control.api.RefreshReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.data.RefreshResults;
-import org.accrete.control.data.StoredInputs;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
@@ -38,13 +33,15 @@ import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.QueryState;
 
 /**
- * Runs the recipes of a data set's stale relations again, oldest first, each as an ordinary query.
+ * Runs the recipes of a data set's stale relations again, inputs first, each as an ordinary query.
  * All of its progress is in the catalogue, so a new leader carries on. The refreshes of one data
  * set take turns. {@link RefreshResults} makes each atomic.
  */
 public final class RefreshManager {
   private static final int MOST_UNFINISHED_EACH = 16;
   private static final long LONGEST_WAIT_MILLIS = 60_000;
+
+  private record Compilation(RecipeRun run, CompletableFuture<CompiledQuery> compiled) {}
 
   private final LeaderContext context;
   private final WorkingState workingState;
@@ -56,7 +53,7 @@ public final class RefreshManager {
   private final Set<Long> unfinished = new TreeSet<>();
 
   /** By refresh, the program of its first waiting recipe. */
-  private final Map<Long, CompletableFuture<CompiledQuery>> compiling = new HashMap<>();
+  private final Map<Long, Compilation> compiling = new HashMap<>();
 
   RefreshManager(
       LeaderContext context,
@@ -122,33 +119,41 @@ public final class RefreshManager {
         workingState, Math.min(LONGEST_WAIT_MILLIS, timeoutNanos / 1_000_000), () -> status(id));
   }
 
-  /** What the planner would be told if this recipe of the data set were run again now. */
-  PlanningContext contextOf(RecipeEntry recipe, DatasetEntry dataset, CompiledQuery compiled) {
-    var inputs =
-        RecordedSnapshots.bind(compiled, recipe.recipe().request(), datasets::named, state)
-            .binding()
-            .tables();
-    List<String> outputs =
-        RefreshResults.outputsOf(dataset, recipe.recipe().version()).stream()
-            .map(StoredRelation::name)
-            .toList();
-    return queryScheduler
-        .planningContext(compiled, withFormer(inputs, recipe, dataset), SealedWork.none(0))
-        .with(Optional.of(new Saving(outputs, Optional.of(recipe.baseline().inputs()))));
+  /** Says how this recipe of the data set would be run again now. */
+  DeferredReply explain(
+      Caller caller, RecipeEntry recipe, DatasetEntry dataset, SubmissionIntake intake) {
+    results.checkRenewable(dataset, recipe.recipe());
+    RecipeRun run = new RecipeRun(recipe, List.of(dataset), state);
+    return intake.explain(
+        caller,
+        recipe.recipe().request(),
+        run::link,
+        compiled -> {
+          RecipeRun.Bound bound = run.bind(compiled, datasets, state);
+          Saving saving =
+              new Saving(
+                  outputsOf(dataset, recipe.recipe().version()),
+                  Optional.of(bound.baseline().inputs()));
+          return queryScheduler
+              .planningContext(compiled, bound.tables(), SealedWork.none(0))
+              .with(Optional.of(saving));
+        });
   }
 
   void step() {
     Set<String> busy = new HashSet<>();
     for (long id : List.copyOf(unfinished)) {
       if (busy.add(entry(id).dataset())) {
-        try {
-          while (advance(entry(id))) {
-            // Nothing else need happen before the next step can.
-          }
-        } catch (Refusal refusal) {
-          end(entry(id), QueryState.FAILED, refusal.getMessage());
-        }
+        workingState
+            .attempts()
+            .run(() -> advance(id), reason -> end(entry(id), QueryState.FAILED, reason));
       }
+    }
+  }
+
+  private void advance(long id) {
+    while (advance(entry(id))) {
+      // Nothing else need happen before the next step can.
     }
   }
 
@@ -158,6 +163,10 @@ public final class RefreshManager {
     if (work == null) {
       results.checkPermitted(refresh.caller(), refresh.dataset());
       workingState.put(results.begin(refresh));
+      return true;
+    } else if (work.lacksStaleness()) {
+      stopQuery(refresh, "its refresh begins again after an upgrade");
+      workingState.put(RefreshEntry.queued(refresh.id(), refresh.caller(), refresh.dataset()));
       return true;
     } else if (work.isRunning()) {
       long query = refresh.queries().getLast();
@@ -178,10 +187,7 @@ public final class RefreshManager {
 
   private boolean beginNext(RefreshEntry refresh, RefreshEntry.Work work) {
     long version = work.waiting().getFirst();
-    List<String> outputs =
-        RefreshResults.outputsOf(work.snapshot().getFirst(), version).stream()
-            .map(StoredRelation::name)
-            .toList();
+    List<String> outputs = outputsOf(work.snapshot().getFirst(), version);
     String names = String.join(", ", outputs);
     RecipeEntry recipe =
         state
@@ -190,109 +196,73 @@ public final class RefreshManager {
                 Refusal.failed(
                     "%s in data set %s was changed or dropped meanwhile"
                         .formatted(names, refresh.dataset())));
-    RefreshEntry passedOver =
-        refresh.with(
-            new RefreshEntry.Work(
-                work.snapshot(), work.waiting().stream().skip(1).toList(), false, work.results()));
-    if (!hasNewInputs(recipe.recipe(), work)) {
-      workingState.put(passedOver);
-      return true;
-    }
-    CompletableFuture<CompiledQuery> compiled =
-        compiling.computeIfAbsent(
-            refresh.id(),
-            _ ->
-                context
-                    .planningPool()
-                    .submit(
-                        refresh.caller().analyst(),
-                        () ->
-                            queryScheduler.compile(recipe.recipe().requestIn(refresh.dataset()))));
-    if (!compiled.isDone()) {
-      return false;
-    }
-    compiling.keySet().remove(refresh.id());
     try {
-      if (compiled.isCompletedExceptionally()) {
-        throw Refusal.of(compiled.exceptionNow());
+      results.checkRenewable(work.snapshot().getFirst(), recipe.recipe());
+      Compilation next =
+          compiling.computeIfAbsent(
+              refresh.id(),
+              _ -> compile(refresh.caller(), new RecipeRun(recipe, work.snapshot(), state)));
+      if (!next.compiled().isDone()) {
+        return false;
+      } else if (next.compiled().isCompletedExceptionally()) {
+        throw Refusal.of(next.compiled().exceptionNow());
       }
-      submit(refresh, work, recipe, outputs, compiled.resultNow());
+      submit(refresh, next.run(), outputs, next.compiled().resultNow());
     } catch (Refusal refusal) {
       workingState.put(
-          passedOver.withSkipped(
-              outputs, List.of(names + " was not refreshed: " + refusal.getMessage())));
+          refresh
+              .with(work.next(work.snapshot(), work.results()))
+              .withSkipped(
+                  outputs, List.of(names + " was not refreshed: " + refusal.getMessage())));
     }
+    compiling.remove(refresh.id());
     return true;
   }
 
-  /** If not, it is stale only because an input was dropped, or is stale in another data set. */
-  private static boolean hasNewInputs(Recipe recipe, RefreshEntry.Work work) {
-    return !recipe.pastChanges().isEmpty()
-        || recipe.inputs().stream()
-            .anyMatch(input ->
-                inSnapshot(work, input.dataset())
-                    .flatMap(dataset -> dataset.find(input.relation()))
-                    .filter(now -> now.version() != input.version())
-                    .isPresent());
+  private Compilation compile(Caller caller, RecipeRun run) {
+    return new Compilation(
+        run,
+        context.planningPool().submit(caller.analyst(), () -> queryScheduler.compile(run.link())));
   }
 
   private void submit(
-      RefreshEntry refresh,
-      RefreshEntry.Work work,
-      RecipeEntry recipe,
-      List<String> outputs,
-      CompiledQuery compiled) {
-    QueryRequest request = recipe.recipe().requestIn(refresh.dataset());
-    RecordedSnapshots bound =
-        RecordedSnapshots.bind(
-            compiled,
-            request,
-            name -> inSnapshot(work, name).orElseGet(() -> datasets.named(name)),
-            state);
-    List<Recipe.Input> read = bound.binding().read();
-    List<String> notes = new ArrayList<>(results.checkReading(refresh, recipe.recipe(), read));
-    notes.addAll(bound.notes());
-    QueryLimitPolicy.check(refresh.caller(), request, bound.binding().tables(), state);
+      RefreshEntry refresh, RecipeRun run, List<String> outputs, CompiledQuery compiled) {
+    RecipeRun.Bound bound = run.bind(compiled, datasets, state);
+    CompiledQuery.Binding binding = bound.inputs().binding();
+    List<String> notes =
+        new ArrayList<>(
+            results.checkReading(refresh, run.recipe(), binding.read(), bound.lookups()));
+    notes.addAll(bound.inputs().notes());
+    QueryLimitPolicy.check(refresh.caller(), bound.request(), binding.tables(), state);
     long query = workingState.issueQuery();
-    workingState.put(
-        refresh
-            .withQuery(query)
-            .with(new RefreshEntry.Work(work.snapshot(), work.waiting(), true, work.results())));
+    workingState.put(refresh.withQuery(query).with(refresh.work().orElseThrow().running()));
     queryScheduler.add(
         new SubmissionEntry(
             query,
             refresh.caller(),
-            request,
+            bound.request(),
             workingState.millis(),
             context.wallClock().millis(),
-            withFormer(bound.binding().tables(), recipe, work.snapshot().getFirst()),
+            bound.tables(),
             compiled.outputs().stream()
                 .filter(output -> outputs.contains(output.relation()))
                 .toList(),
-            new SaveTarget(Optional.empty(), Map.of(), read, true, Optional.of(recipe.baseline())),
+            new SaveTarget(
+                Optional.empty(), Map.of(), binding.read(), true, Optional.of(bound.baseline())),
             notes,
-            read),
+            binding.read(),
+            binding.unbound()),
         compiled);
   }
 
-  /** What has been lost is left out, and so is derived again. */
-  private Map<String, List<Long>> withFormer(
-      Map<String, List<Long>> inputs, RecipeEntry recipe, DatasetEntry dataset) {
-    StoredInputs all = new StoredInputs(inputs, state);
-    recipe
-        .baseline()
-        .relations()
-        .forEach((identity, name) ->
-            dataset
-                .findAmongAll(name)
-                .filter(former -> former.created() == recipe.recipe().version())
-                .filter(datasets::isAvailable)
-                .ifPresent(former -> all.add(StoredNames.former(identity), former)));
-    return all.ids();
+  private static List<String> outputsOf(DatasetEntry dataset, long recipe) {
+    return RefreshResults.outputsOf(dataset, recipe).stream().map(StoredRelation::name).toList();
   }
 
-  private static Optional<DatasetEntry> inSnapshot(RefreshEntry.Work work, String name) {
-    return work.snapshot().stream().filter(dataset -> dataset.name().equals(name)).findAny();
+  private void stopQuery(RefreshEntry refresh, String reason) {
+    refresh.queries().stream()
+        .flatMap(query -> queryScheduler.find(query).stream())
+        .forEach(run -> queryScheduler.stop(run, QueryState.CANCELLED, reason));
   }
 
   private void end(RefreshEntry refresh, QueryState ending, String reason) {

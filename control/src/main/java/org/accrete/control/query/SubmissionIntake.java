@@ -3,6 +3,7 @@ package org.accrete.control.query;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.accrete.compiler.planner.FusedPlanner;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlanningContext;
@@ -53,6 +54,7 @@ final class SubmissionIntake {
     return whileCompiling(
         caller,
         request,
+        () -> request,
         compiled -> {
           long loggedBytes = budget.bytesOf(request, compiled);
           long bytes = loggedBytes + compiled.heapBytes();
@@ -68,11 +70,16 @@ final class SubmissionIntake {
         });
   }
 
+  /** {@code linked} gives the request with its final text, off the control thread. */
   DeferredReply explain(
-      Caller caller, QueryRequest request, Function<CompiledQuery, PlanningContext> planning) {
+      Caller caller,
+      QueryRequest request,
+      Supplier<QueryRequest> linked,
+      Function<CompiledQuery, PlanningContext> planning) {
     return whileCompiling(
         caller,
         request,
+        linked,
         compiled -> {
           PlanningContext now = planning.apply(compiled);
           CompletableFuture<String> text =
@@ -107,7 +114,10 @@ final class SubmissionIntake {
 
   /** Compiles, and then goes on with {@code next}. The request counts until it has its reply. */
   private DeferredReply whileCompiling(
-      Caller caller, QueryRequest request, Function<CompiledQuery, DeferredReply> next) {
+      Caller caller,
+      QueryRequest request,
+      Supplier<QueryRequest> linked,
+      Function<CompiledQuery, DeferredReply> next) {
     budget.checkSize(request);
     String analyst = caller.analyst();
     long bytes = Math.max(request.bytes(), LEAST_REQUEST_BYTES);
@@ -120,7 +130,7 @@ final class SubmissionIntake {
     CompletableFuture<DeferredReply> rest =
         context
             .planningPool()
-            .submit(analyst, () -> queryScheduler.compile(request))
+            .submit(analyst, () -> queryScheduler.compile(linked.get()))
             .thenApply(next);
     return () -> {
       boolean replied = true;

@@ -39,26 +39,45 @@ public record RefreshEntry(
    *
    * @param snapshot the data sets that it reads, as they were when it began. Its own comes first,
    *     and has the results so far under {@linkplain Table.Span#isPending pending} versions.
-   * @param waiting the numbers of the recipes that are left, oldest first
+   * @param waiting the numbers of the recipes that are left, in the order in which they will run
    * @param isRunning whether the last query is that of the first waiting recipe
+   * @param stale the relations of the snapshot that were stale when it was taken
    */
   public record Work(
       @Tag(1) List<DatasetEntry> snapshot,
       @Tag(2) List<Long> waiting,
       @Tag(3) boolean isRunning,
-      @Tag(4) List<Result> results) {}
+      @Tag(4) List<Result> results,
+      @Tag(5) List<StaleRelation> stale) {
+    public Work running() {
+      return new Work(snapshot, waiting, true, results, stale);
+    }
+
+    /** Goes on to the next recipe. */
+    public Work next(List<DatasetEntry> datasets, List<Result> all) {
+      return new Work(List.copyOf(datasets), waiting.stream().skip(1).toList(), false, all, stale);
+    }
+
+    /** Whether it was begun in format 6, which did not record what was stale. */
+    public boolean lacksStaleness() {
+      return stale.isEmpty() && !(waiting.isEmpty() && results.isEmpty());
+    }
+  }
 
   /**
    * What one query has derived, and from what.
    *
    * @param recipe the number of the one that it replaces
+   * @param links the section of stored relations that its program was given
    */
   public record Result(
       @Tag(1) long recipe,
       @Tag(2) long pendingVersion,
       @Tag(3) List<Recipe.Input> read,
       @Tag(4) Baseline baseline,
-      @Tag(5) List<RelationChange> changes) {}
+      @Tag(5) List<RelationChange> changes,
+      @Tag(6) String links,
+      @Tag(7) List<Recipe.Lookup> lookups) {}
 
   public static RefreshEntry queued(long id, Caller caller, String dataset) {
     return new RefreshEntry(

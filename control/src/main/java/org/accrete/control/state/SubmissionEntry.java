@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.accrete.compiler.planner.context.Saving;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.QueryInputs;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Recipe;
 import org.accrete.core.rows.RelationSchema;
@@ -18,6 +19,7 @@ import org.accrete.core.wire.Tag;
  * @param outputs the relations with an {@code .output} directive
  * @param notes on the stale relations that it reads, and the gaps in its snapshots
  * @param inputs the stored relations on which its answer depends
+ * @param unbound see {@link QueryInputs}
  */
 @Tag(12)
 public record SubmissionEntry(
@@ -30,7 +32,8 @@ public record SubmissionEntry(
     @Tag(7) List<RelationSchema> outputs,
     @Tag(8) SaveTarget target,
     @Tag(9) List<String> notes,
-    @Tag(10) List<Recipe.Input> inputs)
+    @Tag(10) List<Recipe.Input> inputs,
+    @Tag(11) List<String> unbound)
     implements CatalogueEntry {
 
   /** Whether the leader runs it to cluster stored rows. Its id is negative, and no user sees it. */
@@ -64,7 +67,23 @@ public record SubmissionEntry(
         outputs,
         SaveTarget.NONE,
         notes,
-        inputs);
+        inputs,
+        unbound);
+  }
+
+  public SubmissionEntry withInputs(List<Recipe.Input> read) {
+    return new SubmissionEntry(
+        query,
+        caller,
+        request,
+        atMillis,
+        wallMillis,
+        stored,
+        outputs,
+        target,
+        notes,
+        read,
+        unbound);
   }
 
   @Override

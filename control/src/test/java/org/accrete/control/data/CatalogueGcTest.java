@@ -154,6 +154,7 @@ class CatalogueGcTest {
               List.of(),
               SaveTarget.NONE,
               List.of(),
+              List.of(),
               List.of()));
       workingState.put(QueryHistoryEntry.empty(query));
       workingState.put(new TableParts(query, List.of()));

@@ -93,6 +93,7 @@ class UnrecordedSavesTest {
         List.of(),
         SaveTarget.NONE,
         List.of(),
+        List.of(),
         List.of());
   }
 

@@ -41,6 +41,7 @@ final class QueryAdmissionTest {
             List.of(),
             SaveTarget.NONE,
             List.of(),
+            List.of(),
             List.of()),
         new CompletableFuture<>());
   }

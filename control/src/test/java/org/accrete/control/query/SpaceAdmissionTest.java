@@ -75,7 +75,17 @@ final class SpaceAdmissionTest {
     QueryRequest request = QueryRequest.of("request" + id, "", "sky");
     return new ActiveQuery(
         new SubmissionEntry(
-            id, analyst, request, 0, 0, Map.of(), List.of(), SaveTarget.NONE, List.of(), List.of()),
+            id,
+            analyst,
+            request,
+            0,
+            0,
+            Map.of(),
+            List.of(),
+            SaveTarget.NONE,
+            List.of(),
+            List.of(),
+            List.of()),
         new CompletableFuture<>());
   }
 }

@@ -38,12 +38,18 @@ final class LoadRoutes {
   private final ClusterRoutes cluster;
   private final LoadTaskPlanner tasks;
   private final RecipeBackups recipes;
+  private final ProgramCompiler compiler;
   private final ConcurrencyLimit limit;
 
   /** To learn what a task needs, a file's footer may be read, before any heap is reserved. */
   private final ConcurrencyLimit measuring;
 
-  LoadRoutes(ClusterService service, ClusterRoutes cluster, LocalNode localNode) {
+  LoadRoutes(
+      ClusterService service,
+      ClusterRoutes cluster,
+      ProgramCompiler compiler,
+      LocalNode localNode) {
+    this.compiler = compiler;
     this.service = service;
     this.cluster = cluster;
     tasks = new LoadTaskPlanner(localNode.self(), localNode.allowedFolders());
@@ -154,7 +160,7 @@ final class LoadRoutes {
   private LoadApi.Receipt runTask(RouteRequest request) {
     LoadApi.Task task = request.json(LoadApi.Task.class);
     if (RecipeBackups.isOwn(task)) {
-      return recipes.restore(request, task);
+      return recipes.restore(request, task, compiler);
     }
     long generatorBytes = LoadTaskReader.generatorBytes(task);
     request.room().await(Math.max(request.room().bytes(), 2 * generatorBytes));

@@ -21,9 +21,11 @@ import org.accrete.client.api.RecipeInfo;
 import org.accrete.client.api.Schema;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.DatasetName;
+import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.RestoredRecipe;
 import org.accrete.control.api.Save;
+import org.accrete.control.query.RecipeLookups;
 import org.accrete.server.backup.BackupFolder;
 import org.accrete.server.backup.BackupReader;
 import org.accrete.server.security.AllowedFolders;
@@ -91,7 +93,7 @@ final class RecipeBackups {
     return task.task().startsWith(TASK_PREFIX);
   }
 
-  LoadApi.Receipt restore(RouteRequest request, LoadApi.Task given) {
+  LoadApi.Receipt restore(RouteRequest request, LoadApi.Task given, ProgramCompiler compiler) {
     byte[] text = Base64.getDecoder().decode(given.task().substring(TASK_PREFIX.length()));
     RestoreTask task = Json.decode(RestoreTask.class, text);
     request
@@ -101,13 +103,18 @@ final class RecipeBackups {
                 request.room().bytes(), RecipeRoutes.HEAP_PER_BYTE * (long) task.file().bytes()));
     RecipeInfo info =
         BackupReader.recipe(allowed.check(Path.of(task.folder())), task.file(), allowed);
+    Recipe stored = recipes.read(info, task.dataset());
+    Recipe recipe =
+        stored.hasLookups()
+            ? stored
+            : compiler.run(request, task.file().bytes(), () -> RecipeLookups.completed(stored));
     RestoredRecipe restored =
         new RestoredRecipe(
             request.id("load"),
             task.dataset(),
             task.relations(),
             task.file().outdatedInputs(),
-            recipes.read(info, task.dataset()));
+            recipe);
     await(service.restoreRecipe(request.caller(), restored));
     return new LoadApi.Receipt(0, 0, null);
   }

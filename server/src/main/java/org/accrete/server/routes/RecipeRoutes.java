@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.accrete.client.api.QuerySubmission;
 import org.accrete.client.api.RecipeInfo;
 import org.accrete.client.api.SubmissionInfo;
@@ -17,6 +18,7 @@ import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Save;
+import org.accrete.core.plan.Table;
 
 /** Saved relations' recipes, as the API and backups have them. */
 record RecipeRoutes(ClusterService service) {
@@ -44,7 +46,8 @@ record RecipeRoutes(ClusterService service) {
         recipe.inputs().stream().map(RecipeRoutes::info).toList(),
         recipe.superseded().stream().map(RecipeRoutes::info).toList(),
         new TreeMap<>(recipe.pastChanges()),
-        recipe.formerDataset().isEmpty() ? null : recipe.formerDataset());
+        recipe.formerDataset().isEmpty() ? null : recipe.formerDataset(),
+        recipe.hasLookups() ? recipe.lookups().stream().map(RecipeRoutes::info).toList() : null);
   }
 
   /** The recipe of a backup. Another cluster's versions mean nothing here. */
@@ -77,6 +80,13 @@ record RecipeRoutes(ClusterService service) {
                 given.facts(),
                 given.factRows()),
             Map.of());
+    List<Recipe.Lookup> lookups =
+        Stream.ofNullable(info.lookups())
+            .flatMap(List::stream)
+            .map(each ->
+                Recipe.Lookup.of(
+                    each.dataset(), each.relation(), Optional.ofNullable(each.columns())))
+            .toList();
     return new Recipe(
         Long.parseLong(info.version()),
         request,
@@ -84,7 +94,9 @@ record RecipeRoutes(ClusterService service) {
         info.outputs(),
         info.superseded().stream().map(input -> read(input, isOwn)).toList(),
         info.pastChanges(),
-        requireNonNullElse(info.formerDataset(), ""));
+        requireNonNullElse(info.formerDataset(), ""),
+        lookups,
+        info.lookups() != null);
   }
 
   private RecipeInfo show(RouteRequest request) {
@@ -104,8 +116,15 @@ record RecipeRoutes(ClusterService service) {
     return await(service.cluster()).coordination().clusterId();
   }
 
+  private static RecipeInfo.Lookup info(Recipe.Lookup lookup) {
+    return new RecipeInfo.Lookup(
+        lookup.dataset(), lookup.relation(), lookup.wasFound() ? lookup.columns() : null);
+  }
+
+  /** What a refresh has derived has no version unless it is saved. */
   static RecipeInfo.Input info(Recipe.Input input) {
-    boolean isKnown = input.version() != Recipe.Input.UNKNOWN;
+    boolean isKnown =
+        input.version() != Recipe.Input.UNKNOWN && !Table.Span.isPending(input.version());
     return new RecipeInfo.Input(
         input.dataset(), input.relation(), isKnown ? Long.toString(input.version()) : null);
   }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.accrete.client.api.OutputInfo;
@@ -42,10 +43,16 @@ final class ResultCache {
           shown);
     }
 
+    /** A refresh leaves out the outputs that have been dropped or replaced since their save. */
     Map<String, OutputInfo> outputs() {
+      Map<String, QueryResult.Relation> derived = new TreeMap<>();
+      answer.relations().forEach(each -> derived.put(each.schema().relation(), each));
       Map<String, OutputInfo> outputs = new LinkedHashMap<>();
-      for (Relation declared : declared.stream().filter(Relation::isOutput).toList()) {
-        QueryResult.Relation found = relation(declared.name());
+      for (Relation declared : declared) {
+        QueryResult.Relation found = derived.get(declared.name());
+        if (found == null) {
+          continue;
+        }
         String digest = Digest.format(found.digest());
         outputs.put(
             declared.name(),
@@ -55,12 +62,16 @@ final class ResultCache {
       return outputs;
     }
 
-    /** Only a status has these rows: a relation that is just counted is not in an answer. */
+    /**
+     * Only a status has these rows: a relation that is just counted is not in an answer. A refresh
+     * counts only what it saves.
+     */
     Map<String, Long> sizes(Map<String, OutputInfo> counted) {
       Map<String, Long> sizes = new LinkedHashMap<>();
       declared.stream()
           .filter(Relation::printSize)
           .map(Relation::name)
+          .filter(counted::containsKey)
           .forEach(name -> sizes.put(name, Objects.requireNonNull(counted.get(name)).rows()));
       return sizes;
     }

@@ -83,7 +83,7 @@ record VersionRoutes(ClusterService service) {
         await(cluster).coordination().clusterId(),
         Long.toString(query),
         Invocations.info(await(submission)),
-        await(inputs).stream().map(RecipeRoutes::info).toList(),
+        await(inputs).read().stream().map(RecipeRoutes::info).toList(),
         null);
   }
 

@@ -31,7 +31,6 @@ import org.accrete.control.api.Origin;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
-import org.accrete.control.api.Recipe;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -201,14 +200,13 @@ final class WhyRoute {
 
     /** The rerun is checked once it has its tables, so no change can come in between. */
     private void requireSameInputs(long rerun) {
-      List<Recipe.Input> then = await(service.inputs(query));
-      for (Recipe.Input now : await(service.inputs(rerun))) {
-        if (!then.contains(now)) {
-          await(service.cancel(request.caller(), rerun));
-          throw Refusal.badRequest(
-              "%s in data set %s has changed since query %d read it; run the query again. A query over a tag can always be explained"
-                  .formatted(now.relation(), now.dataset(), query));
-        }
+      Optional<String> changed =
+          await(service.inputs(rerun)).changedSince(await(service.inputs(query)));
+      if (changed.isPresent()) {
+        await(service.cancel(request.caller(), rerun));
+        throw Refusal.badRequest(
+            "%s has changed since query %d read it; run the query again. A query over a tag can always be explained"
+                .formatted(changed.get(), query));
       }
     }
 

@@ -1,0 +1,100 @@
+package org.accrete.control.query;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.accrete.compiler.link.Links;
+import org.accrete.compiler.planner.context.StoredNames;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Recipe;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.data.DatasetManager;
+import org.accrete.control.data.StoredInputs;
+import org.accrete.control.state.Baseline;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.DatasetEntry.StoredRelation;
+import org.accrete.control.state.RecipeEntry;
+
+/**
+ * A recipe as it would run now: linked and bound as a fresh query is, but blind to its own outputs.
+ * It holds the data sets as they were when it was made.
+ */
+final class RecipeRun {
+  /**
+   * What its query is given.
+   *
+   * @param tables those of the binding, and what the last run left to continue from
+   */
+  record Bound(
+      QueryRequest request,
+      RecordedSnapshots inputs,
+      List<Recipe.Lookup> lookups,
+      Baseline baseline,
+      Map<String, List<Long>> tables) {}
+
+  private final RecipeEntry entry;
+  private final DatasetEntry target;
+  private final Map<String, DatasetEntry> visible = new TreeMap<>();
+
+  /**
+   * The snapshot begins with the recipe's own data set. Those that it lacks are taken as they are.
+   */
+  RecipeRun(RecipeEntry entry, List<DatasetEntry> snapshot, Catalogue state) {
+    this.entry = entry;
+    target = snapshot.getFirst();
+    Lists.concat(state.all(DatasetEntry.class), snapshot)
+        .forEach(each -> visible.put(each.name(), each));
+    List<StoredRelation> others =
+        target.relations().stream()
+            .filter(each -> each.created() != entry.recipe().version())
+            .toList();
+    visible.put(target.name(), target.with(others, target.version()));
+  }
+
+  Recipe recipe() {
+    return entry.recipe();
+  }
+
+  /** Safe for any thread, and can take a while. */
+  QueryRequest link() {
+    QueryRequest saved = recipe().request();
+    String text =
+        Links.renew(
+            saved.programName(),
+            saved.program(),
+            saved.linkOptions(),
+            name -> named(name).relations().stream().map(StoredRelation::schema).toList());
+    QueryRequest.checkProgram(saved.programName(), text);
+    return saved.withProgram(text);
+  }
+
+  /** Former rows say nothing of a program that now means something else, so that starts afresh. */
+  Bound bind(CompiledQuery compiled, DatasetManager datasets, Catalogue state) {
+    QueryRequest request = recipe().request().linkedBy(compiled.links().section());
+    RecordedSnapshots inputs = RecordedSnapshots.bind(compiled, request, this::named, state);
+    List<Recipe.Lookup> lookups = RecipeLookups.of(request, compiled, inputs.binding().read());
+    boolean isSame =
+        request.program().equals(recipe().request().program())
+            && lookups.equals(recipe().lookups());
+    Baseline baseline = isSame ? entry.baseline() : Baseline.NONE;
+    StoredInputs all = new StoredInputs(inputs.binding().tables(), state);
+    // What has been lost is left out, and so is derived again.
+    baseline
+        .relations()
+        .forEach((identity, name) ->
+            target
+                .findAmongAll(name)
+                .filter(former -> former.created() == recipe().version())
+                .filter(datasets::isAvailable)
+                .ifPresent(former -> all.add(StoredNames.former(identity), former)));
+    return new Bound(request, inputs, lookups, baseline, all.ids());
+  }
+
+  private DatasetEntry named(String name) {
+    return Optional.ofNullable(visible.get(name))
+        .orElseThrow(() -> Refusal.notFound("unknown data set '" + name + "'"));
+  }
+}
